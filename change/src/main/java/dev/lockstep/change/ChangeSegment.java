@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * The producer, the sequence numbers and a checksum belong to whatever carries the segment.
  */
 public final class ChangeSegment {
-    private static final int FORMAT_VERSION = 2;
+    /** The version of a segment without {@link CommitConditions}. It keeps a retry's bytes equal to those of the first attempt. */
+    private static final int PLAIN_VERSION = 2;
 
     /** The version of release 0.1.0, which has no header. */
     private static final int FIRST_VERSION = 1;
@@ -154,18 +155,19 @@ public final class ChangeSegment {
     }
 
     private static void writePrefix(int transactionCount, @Nullable StatementHeader header, ByteWriter writer) {
-        writer.writeVarint(FORMAT_VERSION)
+        CommitConditions conditions = header == null ? null : header.conditions();
+        writer.writeVarint(conditions == null ? PLAIN_VERSION : conditions.formatVersion())
                 .writeVarint(transactionCount)
                 .writeNullable(header, StatementHeader::writeTo);
     }
 
     private static Prefix readPrefix(ByteReader reader) {
-        int version = reader.readVersion("change segment", FIRST_VERSION, FORMAT_VERSION);
+        int version = reader.readVersion("change segment", FIRST_VERSION, CommitConditions.CURRENT_VERSION);
         int transactionCount = reader.readVarintAsInt();
         ChangeList.checkLimit("transactionCount", transactionCount, ChangeList.MAX_CHANGE_COUNT);
         return new Prefix(
                 version,
                 transactionCount,
-                version == FIRST_VERSION ? null : reader.readNullable(StatementHeader::readFrom));
+                version == FIRST_VERSION ? null : reader.readNullable(_ -> StatementHeader.readFrom(reader, version)));
     }
 }

@@ -26,11 +26,11 @@ public record StatementHeader(
                 .writeNullable(conditions, CommitConditions::writeTo);
     }
 
-    static StatementHeader readFrom(ByteReader reader) {
+    static StatementHeader readFrom(ByteReader reader, int formatVersion) {
         return new StatementHeader(
                 reader.readLong(),
                 reader.readVarintAsInt(),
                 reader.readIntList(),
-                reader.readNullable(CommitConditions::readFrom));
+                reader.readNullable(_ -> CommitConditions.readFrom(reader, formatVersion)));
     }
 }

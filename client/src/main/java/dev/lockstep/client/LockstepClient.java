@@ -76,7 +76,7 @@ public final class LockstepClient implements AutoCloseable {
     /** Runs statements that are separated by semicolons. They are never repeated: see {@code OUTCOME_UNKNOWN}. */
     public QueryResult execute(String sql) {
         Utf8Text.checkEncodable("sql", sql);
-        return awaitResult(requests.sendWrite(id -> new Message.Execute(id, sql), requestTimeout)
+        return awaitResult(requests.sendWrite(id -> new Message.Execute(id, sql, getHighestTimestamp()), requestTimeout)
                 .thenApply(this::toQueryResult));
     }
 

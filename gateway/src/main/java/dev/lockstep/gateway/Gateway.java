@@ -249,11 +249,6 @@ public final class Gateway implements Backend {
     }
 
     @Override
-    public long getKnownTimestamp() {
-        return Math.max(getPublishedTimestamp(), ingest.getAcknowledgedTimestamp());
-    }
-
-    @Override
     public long getWriteHeadroomBytes() {
         return ingest.getAdmission().getComputedBytesLimit();
     }

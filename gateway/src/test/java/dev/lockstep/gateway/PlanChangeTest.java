@@ -114,7 +114,7 @@ class PlanChangeTest {
     private void correctRow(Subscription feed, List<ChangeEvent> events) {
         client.execute("UPDATE %s SET term = 1 WHERE id = 3".formatted(table));
         client.query("SELECT * FROM %s_eur".formatted(table));
-        long timestamp = TestCluster.getShared().gateways.getFirst().getKnownTimestamp();
+        long timestamp = TestCluster.getShared().gateways.getFirst().getSeenTimestamp();
         TestCluster.waitUntil(
                 () -> feed.getCompletion().isDone() || events.getLast().getTimestamp() >= timestamp);
     }

@@ -58,7 +58,7 @@ class CopyTest {
             Id,Who,When/1,a,/2,b,/id,payee_name,booked/3,c, | row 4 has the column names, but row 1 may be
             Payments/1,,/id,payee_name,booked/3,c, | row 3 has the column names, but row 2 may be
             Payments/x,a,/id,payee_name,booked/3,c, | row 3 has the column names, but row 2 may be
-            /1,a,/2,b,                      | row 2, [1, a, ], may be the header or data
+            //1,a,/2,b,                     | row 3, [1, a, ], may be the header or data
             h/1,a,/2,b                      | line 3: expected 3 fields but found 2
             h/1,a,/2,"b                     | line 3: unterminated
             h/,a,                           | line 2:

@@ -3,6 +3,8 @@ package dev.lockstep.pgwire;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.reflect.Reflection;
+import dev.lockstep.query.Backend;
 import dev.lockstep.query.EmbeddedBackend;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
@@ -18,8 +20,10 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.StringJoiner;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 
 /** A server on an in-process engine, with feeds that a test drives by hand. */
@@ -31,6 +35,7 @@ final class TestServer implements AutoCloseable {
 
     private final EmbeddedBackend backend = new EmbeddedBackend(2);
     private final BlockingQueue<ManualFeed> openedFeeds = new LinkedBlockingQueue<>();
+    private final Queue<String> scriptsBeforeCommit = new ConcurrentLinkedQueue<>();
     private final PgwireServer server;
 
     TestServer() {
@@ -41,7 +46,7 @@ final class TestServer implements AutoCloseable {
         executeScript("ALTER USER " + USER_NAME + " PASSWORD '" + PASSWORD + "'");
         InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
         server = PgwireServer.start(
-                new PgwireOptions(address, sslContext, maxConnectionCount), backend, (request, sink) -> {
+                new PgwireOptions(address, sslContext, maxConnectionCount), interceptCommits(), (request, sink) -> {
                     ManualFeed feed = new ManualFeed(request, sink);
                     sink.handleStart();
                     openedFeeds.add(feed);
@@ -51,6 +56,20 @@ final class TestServer implements AutoCloseable {
 
     void executeScript(String script) {
         backend.openSession().executeScript(script, rows -> {});
+    }
+
+    /** Runs a script when a client's next transaction begins its upload, which for a small one is at its commit. */
+    void runBeforeCommit(String script) {
+        scriptsBeforeCommit.add(script);
+    }
+
+    private Backend interceptCommits() {
+        return Reflection.newProxy(Backend.class, (_, method, arguments) -> {
+            if (method.getName().equals("beginTransaction") && !scriptsBeforeCommit.isEmpty()) {
+                executeScript(scriptsBeforeCommit.remove());
+            }
+            return method.invoke(backend, arguments);
+        });
     }
 
     int getPort() {

@@ -67,9 +67,6 @@ public interface Backend {
         return SecretCipher.EPHEMERAL;
     }
 
-    /** Returns the newest timestamp that this process has published or acknowledged. Another may know a newer one. */
-    long getKnownTimestamp();
-
     /** Returns the memory that the values which one timestamp's statements compute may take, over all shards. */
     default long getWriteHeadroomBytes() {
         return 1L << 30;

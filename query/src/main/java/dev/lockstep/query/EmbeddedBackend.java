@@ -175,11 +175,6 @@ public final class EmbeddedBackend implements Backend, AutoCloseable {
     }
 
     @Override
-    public long getKnownTimestamp() {
-        return getTimestamp();
-    }
-
-    @Override
     public CompletableFuture<WriteOutcome> fetchWriteOutcome(long commitTimestamp, long transactionId) {
         return callLocked(() -> requireNonNull(writeOutcomes.remove(transactionId)));
     }

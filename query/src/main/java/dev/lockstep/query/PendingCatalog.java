@@ -6,16 +6,15 @@ import dev.lockstep.core.TableDefinition;
 import dev.lockstep.dataflow.write.WriteFailure;
 import dev.lockstep.optimizer.Optimizer;
 import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.catalog.CatalogRelation;
 import dev.lockstep.plan.catalog.CatalogTable;
-import dev.lockstep.plan.catalog.CatalogUser;
 import dev.lockstep.plan.catalog.DefinitionLimits;
-import dev.lockstep.plan.catalog.Grant;
-import dev.lockstep.plan.catalog.Privilege;
 import dev.lockstep.query.write.PendingWrites;
 import dev.lockstep.sql.statement.Statement.ChangeCatalog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** The DDL of an open transaction, which commits as one catalog version. */
@@ -48,6 +47,11 @@ final class PendingCatalog {
 
     /** Applies a statement, given as a function that binds and authorizes it against any catalog. */
     ChangeCatalog apply(Function<Catalog, ChangeCatalog> statement) {
+        // Without changes, the other statements of the transaction have been bound against the cached catalog.
+        Catalog cached = backend.getCachedCatalog();
+        if (!hasChanges() && cached.getVersion() > base.getVersion()) {
+            rebindStatements(cached);
+        }
         ChangeCatalog change = bind(statement);
         statements.add(statement);
         return change;
@@ -55,6 +59,21 @@ final class PendingCatalog {
 
     boolean hasChanges() {
         return catalog.getVersion() != base.getVersion();
+    }
+
+    /** Returns whether the statements have assigned the id. In a committed catalog it then means another relation, or none. */
+    boolean isUncommitted(int relationId) {
+        return relationId >= base.getNextId();
+    }
+
+    /** Throws a conflict unless {@code committed} defines a relation as the catalog does on which the statements are based. */
+    void checkUnchanged(int relationId, Catalog committed) {
+        CatalogRelation relation = base.findRelation(relationId);
+        if (relation != null
+                && committed.getVersion() != base.getVersion()
+                && !relation.equals(committed.findRelation(relationId))) {
+            throw WriteFailure.forCatalogConflict(relation.name()).toException();
+        }
     }
 
     /** Commits DDL without writes, and waits until it is active. */
@@ -68,15 +87,16 @@ final class PendingCatalog {
         }
     }
 
-    /** Commits the DDL and {@code writes} in one record, waits until the DDL is active, and returns the timestamp. */
-    long commitWithWrites(PendingWrites writes, SessionBinder binder) {
+    /** Commits the DDL and {@code writes} in one record, waits until the DDL is active, and returns the timestamp. {@code accessCheck} authorizes the writes against a committed catalog. */
+    long commitWithWrites(PendingWrites writes, Consumer<Catalog> accessCheck) {
         List<TableDefinition> tables = writes.getWrittenTableIds().stream()
                 .map(id -> catalog.getTable(id).definition())
                 .toList();
         long timestamp = writes.commitWithCatalog(
                 catalog,
                 prepared -> commitWithRetries(next -> {
-                    tables.forEach(table -> checkWritable(table, next, binder.getUser(base)));
+                    tables.forEach(table -> checkWritable(table, next));
+                    accessCheck.accept(base);
                     boolean readsExpiringRows = tables.stream()
                             .anyMatch(table -> base.findRelation(table.id()) instanceof CatalogTable stored
                                     && stored.retention() != null);
@@ -106,21 +126,23 @@ final class PendingCatalog {
                     throw failure;
                 }
             }
-            base = catalog;
-            statements.forEach(this::bind);
+            rebindStatements(catalog);
         }
     }
 
+    private void rebindStatements(Catalog newBase) {
+        base = newBase;
+        catalog = newBase;
+        statements.forEach(this::bind);
+    }
+
     /** Binding again gives a new table another id if a concurrent transaction has taken its own. */
-    private void checkWritable(TableDefinition table, Catalog next, CatalogUser user) {
+    private void checkWritable(TableDefinition table, Catalog next) {
         if (!next.hasTable(table)) {
             throw WriteFailure.forCatalogConflict(table.name()).toException();
         }
         if (base.findRelation(table.id()) != null) {
-            base.checkGrant(
-                    user,
-                    new Grant(
-                            Privilege.WRITE, base.getWritableTable(table.name()).id()));
+            base.getWritableTable(table.name());
         }
     }
 

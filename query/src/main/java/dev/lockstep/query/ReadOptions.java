@@ -22,4 +22,9 @@ public record ReadOptions(
     public ReadOptions withRequestedMinTimestamp(long timestamp) {
         return new ReadOptions(asOfTimestamp, maxStalenessMillis, Math.max(minTimestamp, timestamp), timestamp);
     }
+
+    ReadOptions withMinTimestamp(long timestamp) {
+        return new ReadOptions(
+                asOfTimestamp, maxStalenessMillis, Math.max(minTimestamp, timestamp), requestedMinTimestamp);
+    }
 }

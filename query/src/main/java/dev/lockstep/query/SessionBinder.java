@@ -16,6 +16,7 @@ import dev.lockstep.sql.syntax.StatementSyntax;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Binds and authorizes one user's statements: against the cached catalog first, and a fresh one if that fails. */
@@ -26,6 +27,7 @@ final class SessionBinder {
     private final SessionSettings settings;
     private long lastCatalogVersion;
     private boolean lastStatementNamesRelations;
+    private Set<Grant> lastGrants = Set.of();
     private Runnable lastAccessCheck = () -> {};
 
     SessionBinder(Backend backend, Waiter waiter, Login login, SessionSettings settings) {
@@ -55,6 +57,11 @@ final class SessionBinder {
         return lastStatementNamesRelations;
     }
 
+    /** Returns the grants that the last statement needs, which name its tables and views. */
+    Set<Grant> getLastGrants() {
+        return lastGrants;
+    }
+
     /** Returns a check that the user may still run the last statement. */
     Runnable getLastAccessCheck() {
         return lastAccessCheck;
@@ -72,24 +79,43 @@ final class SessionBinder {
     /** Binds a query against the catalog of its timestamp. The newest grants apply to the relations that still exist. */
     Statement bindAtSnapshot(Snapshot snapshot, ParsedStatement parsed, List<Literal> values) {
         BoundStatement bound = Binder.bind(snapshot.catalog(), parsed, values, settings.getTimeZone());
-        recordBinding(bound, snapshot.catalog());
+        recordBinding(bound, snapshot.catalog(), _ -> false);
         lastAccessCheck.run();
         return bound.statement();
     }
 
-    StatementDescription describe(@Nullable Catalog pendingCatalog, ParsedStatement parsed, List<DataType> types) {
+    StatementDescription describe(
+            @Nullable PendingCatalog pendingCatalog, ParsedStatement parsed, List<DataType> types) {
         return resolve(pendingCatalog, catalog -> Binder.describe(catalog, parsed, types));
     }
 
-    Statement bind(@Nullable Catalog pendingCatalog, ParsedStatement parsed, List<Literal> values) {
-        return resolve(pendingCatalog, catalog -> bindAgainst(catalog, parsed, values, settings.getTimeZone()));
+    /** A pending catalog has the grants of the time when it was opened, so the newest ones are checked as well. */
+    Statement bind(@Nullable PendingCatalog pendingCatalog, ParsedStatement parsed, List<Literal> values) {
+        IntPredicate isUncommitted = id -> pendingCatalog != null && pendingCatalog.isUncommitted(id);
+        Statement statement = resolve(
+                pendingCatalog, catalog -> bindAgainst(catalog, isUncommitted, parsed, values, settings.getTimeZone()));
+        if (pendingCatalog != null && !(statement instanceof Statement.Rollback)) {
+            lastAccessCheck.run();
+        }
+        return statement;
     }
 
-    Statement bindAgainst(Catalog catalog, ParsedStatement parsed, List<Literal> values, SqlTimeZone zone) {
+    /** Binds DDL, whose commit binds it again unless {@code catalog} is based on the newest version. */
+    Statement.ChangeCatalog bindChange(
+            Catalog catalog, ParsedStatement parsed, List<Literal> values, SqlTimeZone zone) {
+        return (Statement.ChangeCatalog) bindAgainst(catalog, _ -> true, parsed, values, zone);
+    }
+
+    private Statement bindAgainst(
+            Catalog catalog,
+            IntPredicate isUncommitted,
+            ParsedStatement parsed,
+            List<Literal> values,
+            SqlTimeZone zone) {
         CatalogUser user = getUser(catalog);
         BoundStatement bound = Binder.bind(catalog, parsed, values, zone);
         bound.checkAccess(catalog, user);
-        recordBinding(bound, catalog);
+        recordBinding(bound, catalog, isUncommitted);
         if (bound.statement() instanceof Statement.ChangeCatalog change && change.catalog() != null) {
             if (change.commandTag().equals(StatementSyntax.RefreshView.COMMAND_TAG)) {
                 return ViewRebuilds.resolveRefresh(backend, catalog, user, change);
@@ -102,10 +128,13 @@ final class SessionBinder {
         return bound.statement();
     }
 
-    private void recordBinding(BoundStatement bound, Catalog catalog) {
-        Set<Grant> grants = bound.requiredGrants();
+    private void recordBinding(BoundStatement bound, Catalog catalog, IntPredicate isUncommitted) {
+        lastGrants = bound.requiredGrants();
+        List<Grant> grants = lastGrants.stream()
+                .filter(grant -> grant.relationId() == Grant.ALL_RELATIONS || !isUncommitted.test(grant.relationId()))
+                .toList();
         lastCatalogVersion = catalog.getVersion();
-        lastStatementNamesRelations = !grants.isEmpty() || bound.readsSystemView();
+        lastStatementNamesRelations = !lastGrants.isEmpty() || bound.readsSystemView();
         lastAccessCheck = () -> {
             Catalog newest = backend.getCachedCatalog();
             getUser(newest);
@@ -118,9 +147,9 @@ final class SessionBinder {
         };
     }
 
-    private <T> T resolve(@Nullable Catalog pendingCatalog, Function<Catalog, T> resolver) {
+    private <T> T resolve(@Nullable PendingCatalog pendingCatalog, Function<Catalog, T> resolver) {
         if (pendingCatalog != null) {
-            return resolver.apply(pendingCatalog);
+            return resolver.apply(pendingCatalog.getCatalog());
         }
         Catalog cached = backend.getCachedCatalog();
         try {

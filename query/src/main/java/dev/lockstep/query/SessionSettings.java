@@ -70,14 +70,16 @@ public final class SessionSettings {
     private @Nullable Map<String, String> valuesAfterRollback;
     private long changeCount;
 
+    /** The modes of the open transaction, which no change of the session's settings affects. */
+    private final Map<String, String> transactionModes = new HashMap<>();
+
+    private boolean areModesFixed;
+
     /** Returns a setting's value; the name is in lower case. */
     public String getValue(String name) {
-        boolean isTransactionMode = name.equals(ISOLATION) || name.equals(READ_ONLY);
-        return values.getOrDefault(
-                name,
-                isTransactionMode
-                        ? getValue(DEFAULT_PREFIX + name)
-                        : getSetting(name).defaultValue());
+        return isTransactionMode(name)
+                ? transactionModes.getOrDefault(name, getValue(DEFAULT_PREFIX + name))
+                : values.getOrDefault(name, getSetting(name).defaultValue());
     }
 
     /** Returns the zone in which the session reads, computes with and prints timestamptz values. */
@@ -98,6 +100,10 @@ public final class SessionSettings {
 
     /** Sets a value, or the default if it is null, until the end of the transaction if {@code isLocal}. */
     void setValue(String name, @Nullable String value, boolean isLocal) {
+        if (isTransactionMode(name)) {
+            setTransactionMode(name, value == null ? getValue(DEFAULT_PREFIX + name) : value);
+            return;
+        }
         if (valuesAfterCommit == null) {
             valuesAfterCommit = new HashMap<>(values);
             valuesAfterRollback = new HashMap<>(values);
@@ -109,7 +115,20 @@ public final class SessionSettings {
         }
     }
 
+    /** Takes the new transaction's modes from the session's defaults. */
+    void beginTransaction() {
+        transactionModes.put(ISOLATION, getValue(DEFAULT_PREFIX + ISOLATION));
+        transactionModes.put(READ_ONLY, getValue(DEFAULT_PREFIX + READ_ONLY));
+    }
+
+    /** Notes a query or a write, after which the transaction can only become read-only. */
+    void fixTransactionModes() {
+        areModesFixed = true;
+    }
+
     void endTransaction(boolean isCommitted) {
+        transactionModes.clear();
+        areModesFixed = false;
         Map<String, String> nextValues = isCommitted ? valuesAfterCommit : valuesAfterRollback;
         if (nextValues != null) {
             values = nextValues;
@@ -120,8 +139,7 @@ public final class SessionSettings {
     }
 
     boolean isReadOnly() {
-        String value = getValue(READ_ONLY);
-        return value.equalsIgnoreCase("on") || value.equalsIgnoreCase("true");
+        return isTrue(getValue(READ_ONLY));
     }
 
     /** Returns whether PostgreSQL would abort the transaction when a concurrent one changes what it has read. */
@@ -148,6 +166,24 @@ public final class SessionSettings {
         }
         return new ReadOptions(null, isStrict ? null : parseMillis(maxStaleness), seenTimestamp)
                 .withRequestedMinTimestamp(hasMinTimestamp ? Long.parseLong(minTimestamp) : 0);
+    }
+
+    private static boolean isTransactionMode(String name) {
+        return name.equals(ISOLATION) || name.equals(READ_ONLY);
+    }
+
+    private static boolean isTrue(String value) {
+        return value.equalsIgnoreCase("on") || value.equalsIgnoreCase("true");
+    }
+
+    private void setTransactionMode(String name, String value) {
+        boolean needsUnusedTransaction =
+                name.equals(ISOLATION) ? !value.equalsIgnoreCase(getValue(name)) : isReadOnly() && !isTrue(value);
+        if (areModesFixed && needsUnusedTransaction) {
+            throw LockstepException.format(
+                    ErrorCode.ACTIVE_TRANSACTION, "%s=\"%s\" must be set before any query", name, value);
+        }
+        storeValue(transactionModes, name, value);
     }
 
     private void storeValue(Map<String, String> target, String name, @Nullable String requestedValue) {

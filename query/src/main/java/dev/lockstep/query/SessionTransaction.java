@@ -1,75 +1,121 @@
 package dev.lockstep.query;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
-import dev.lockstep.dataflow.write.WriteFailure;
 import dev.lockstep.plan.catalog.Catalog;
-import dev.lockstep.plan.catalog.CatalogRelation;
+import dev.lockstep.plan.catalog.CatalogUser;
 import dev.lockstep.plan.catalog.CatalogView;
+import dev.lockstep.plan.catalog.Grant;
 import dev.lockstep.plan.logical.LogicalPlan;
 import dev.lockstep.plan.logical.LogicalPlans;
 import dev.lockstep.query.write.PendingWrites;
+import dev.lockstep.query.write.WriteContext;
 import dev.lockstep.sql.parser.ParsedStatement;
 import dev.lockstep.sql.statement.Statement;
 import dev.lockstep.sql.statement.Statement.ChangeCatalog;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The state of one transaction, implicit or in a block: its snapshot, its DDL and its writes. */
-final class SessionTransaction {
+final class SessionTransaction implements WriteContext {
     private final Backend backend;
     private final Waiter waiter;
+    private final SessionBinder binder;
     private final PendingWrites writes;
     private final SessionSettings settings;
+    private final Set<Grant> writeGrants = new HashSet<>();
+    private final List<HeldCursor> heldCursors = new ArrayList<>(0);
     private @Nullable PendingCatalog pendingCatalog;
     private @Nullable Snapshot snapshot;
+    private boolean isSnapshotStrict;
     private @Nullable Long nowTimestamp;
-    private @Nullable Catalog firstWriteCatalog;
+    private boolean hasWriteCatalog;
+
+    /** The newest timestamp at which a write has read rows. */
+    private long writeSnapshotTimestamp;
 
     /** {@code writes} is empty; sessions reuse its buffers between transactions. */
-    SessionTransaction(Backend backend, Waiter waiter, PendingWrites writes, SessionSettings settings) {
+    SessionTransaction(
+            Backend backend, Waiter waiter, SessionBinder binder, PendingWrites writes, SessionSettings settings) {
         this.backend = backend;
         this.waiter = waiter;
+        this.binder = binder;
         this.writes = writes;
         this.settings = settings;
     }
 
-    /** Returns {@code now()} for writes. The first write fixes it, to the snapshot's timestamp or else the clock. */
+    /** Returns {@code now()} for writes. Its first use fixes it, to the cluster's time as a strict read finds it. */
     long getNowTimestamp() {
         if (nowTimestamp == null) {
-            nowTimestamp = snapshot != null ? snapshot.timestamp() : System.currentTimeMillis();
+            nowTimestamp = (snapshot != null && isSnapshotStrict
+                            ? snapshot
+                            : waiter.await(backend.acquireSnapshot(ReadOptions.STRICT)))
+                    .timestamp();
         }
         return nowTimestamp;
     }
 
     /** Updates the cached catalog before the first write is bound, since another gateway may have recreated its table. */
     void refreshCatalog(ParsedStatement statement) {
-        if (firstWriteCatalog == null && pendingCatalog == null && statement.isWrite()) {
-            firstWriteCatalog = waiter.await(backend.fetchWriteCatalog());
+        if (!hasWriteCatalog && pendingCatalog == null && statement.isWrite()) {
+            waiter.await(backend.fetchWriteCatalog());
+            hasWriteCatalog = true;
         }
     }
 
+    /** Returns the writes, to which the caller adds the statement that was bound last. */
     PendingWrites openWrites() {
         checkWritable();
+        writeGrants.addAll(binder.getLastGrants());
         return writes;
     }
 
-    /** Returns the catalog with this transaction's DDL, or null if it has none. */
+    @Override
+    public void authorizeWriter(TransactionWriter writer) {
+        binder.authorizeWriter(writer);
+        writer.requireGrants(writeGrants);
+    }
+
+    @Override
+    public Snapshot acquireWriteSnapshot() {
+        Snapshot strict = waiter.await(backend.acquireSnapshot(ReadOptions.STRICT));
+        checkWriteGrants(strict.catalog());
+        writeSnapshotTimestamp = strict.timestamp();
+        return strict;
+    }
+
+    @Override
+    public @Nullable Snapshot findReadSnapshot() {
+        return snapshot == null || snapshot.isAsOf() ? null : snapshot;
+    }
+
+    @Override
+    public boolean isUncommitted(int relationId) {
+        return pendingCatalog != null && pendingCatalog.hasChanges() && pendingCatalog.isUncommitted(relationId);
+    }
+
+    /** Returns this transaction's DDL, or null if none has had an effect. */
     @Nullable
-    Catalog findPendingCatalog() {
-        return pendingCatalog == null ? null : pendingCatalog.getCatalog();
+    PendingCatalog findPendingCatalog() {
+        return pendingCatalog != null && pendingCatalog.hasChanges() ? pendingCatalog : null;
     }
 
     ChangeCatalog applyCatalogChange(Function<Catalog, ChangeCatalog> statement) {
         checkWritable();
         if (pendingCatalog == null) {
             pendingCatalog = new PendingCatalog(backend, waiter);
-            writes.holdChunks();
         }
         ChangeCatalog change = pendingCatalog.apply(statement);
+        if (pendingCatalog.hasChanges()) {
+            writes.holdChunks();
+        }
         for (int tableId : writes.getWrittenTableIds()) {
             if (pendingCatalog.getCatalog().findRelation(tableId) == null) {
                 throw new LockstepException(
@@ -83,7 +129,8 @@ final class SessionTransaction {
     /** Returns the snapshot that all reads of the transaction share; the first call's options choose it. */
     Snapshot acquireSnapshot(ReadOptions options) {
         if (snapshot == null) {
-            snapshot = waiter.await(backend.acquireSnapshot(options));
+            snapshot = waiter.await(backend.acquireSnapshot(options.withMinTimestamp(writeSnapshotTimestamp)));
+            isSnapshotStrict = options.asOfTimestamp() == null && options.maxStalenessMillis() == null;
         }
         Long asOfTimestamp = options.asOfTimestamp();
         if (asOfTimestamp != null && asOfTimestamp != snapshot.timestamp()) {
@@ -114,59 +161,68 @@ final class SessionTransaction {
 
     /** Refuses a query whose PostgreSQL answer would depend on this transaction's uncommitted changes. */
     void checkReadable(LogicalPlan plan, Catalog committedCatalog) {
-        if (pendingCatalog != null || !writes.getWrittenTableIds().isEmpty()) {
+        if (hasChanges()) {
             checkReadable(plan, committedCatalog, new HashSet<>());
         }
     }
 
+    /** Refuses a statement that takes a relation from the committed catalog, if only this transaction has it. */
+    void checkCommitted(int relationId) {
+        if (isUncommitted(relationId)) {
+            throw createUncommittedError(requireNonNull(pendingCatalog).getCatalog(), relationId);
+        }
+    }
+
+    /** Notes a query that reads rows at the snapshot. */
+    void addQuery() {
+        if (findReadSnapshot() != null) {
+            writes.addQuery();
+        }
+    }
+
+    void addHeldCursor(HeldCursor cursor) {
+        heldCursors.removeIf(HeldCursor::isClosed);
+        heldCursors.add(cursor);
+    }
+
+    boolean hasChanges() {
+        return findPendingCatalog() != null || !writes.getWrittenTableIds().isEmpty();
+    }
+
     /** Commits the DDL and the writes atomically. Returns the writes' timestamp, if there are any. */
-    OptionalLong commit(SessionBinder binder) {
+    OptionalLong commit() {
         boolean hasWrites = !writes.getWrittenTableIds().isEmpty();
         if (hasWrites && snapshot != null && settings.requiresConflictDetection()) {
             throw new LockstepException(
                     ErrorCode.FEATURE_NOT_SUPPORTED,
                     "a transaction that both reads and writes is supported only at isolation level READ COMMITTED, because the commit does not check what its queries have read");
         }
+        heldCursors.forEach(HeldCursor::checkQuery);
         if (pendingCatalog != null && pendingCatalog.hasChanges()) {
             writes.resolveStatements();
             if (hasWrites) {
-                return OptionalLong.of(pendingCatalog.commitWithWrites(writes, binder));
+                return OptionalLong.of(pendingCatalog.commitWithWrites(writes, this::checkWriteGrants));
             }
             pendingCatalog.commit();
         }
-        return hasWrites ? OptionalLong.of(commitWrites()) : OptionalLong.empty();
+        return hasWrites ? OptionalLong.of(writes.commit()) : OptionalLong.empty();
     }
 
-    /** Commits writes without DDL. A concurrently recreated table is a conflict, because a retry will find it. */
-    private long commitWrites() {
-        try {
-            return writes.commit();
-        } catch (LockstepException failure) {
-            if (failure.getCode() == ErrorCode.UNDEFINED_TABLE && firstWriteCatalog != null) {
-                checkNoTableIsRecreated(firstWriteCatalog, waiter.await(backend.fetchCatalog()));
-            }
-            throw failure;
-        }
-    }
-
-    private void checkNoTableIsRecreated(Catalog earlier, Catalog current) {
-        for (int tableId : writes.getWrittenTableIds()) {
-            CatalogRelation table = earlier.findRelation(tableId);
-            if (table != null && current.findRelation(tableId) == null && current.findRelation(table.name()) != null) {
-                throw WriteFailure.forCatalogConflict(table.name()).toException();
+    /** A write to a dropped table fails for that reason. */
+    private void checkWriteGrants(Catalog committed) {
+        CatalogUser user = binder.getUser(committed);
+        for (Grant grant : writeGrants) {
+            if (!isUncommitted(grant.relationId()) && committed.findRelation(grant.relationId()) != null) {
+                committed.checkGrant(user, grant);
             }
         }
     }
 
     private void checkReadable(LogicalPlan plan, Catalog committedCatalog, Set<Integer> visitedIds) {
         for (int relationId : LogicalPlans.getScannedRelationIds(plan)) {
-            boolean isNew = pendingCatalog != null && committedCatalog.findRelation(relationId) == null;
-            if (isNew || writes.getWrittenTableIds().contains(relationId)) {
-                Catalog catalog = pendingCatalog != null ? pendingCatalog.getCatalog() : committedCatalog;
-                throw LockstepException.format(
-                        ErrorCode.FEATURE_NOT_SUPPORTED,
-                        "reading a transaction's own uncommitted changes to \"%s\" is not supported; commit first",
-                        catalog.getRelation(relationId).name());
+            checkCommitted(relationId);
+            if (writes.getWrittenTableIds().contains(relationId)) {
+                throw createUncommittedError(committedCatalog, relationId);
             }
             if (visitedIds.add(relationId) && committedCatalog.findRelation(relationId) instanceof CatalogView view) {
                 checkReadable(view.plan(), committedCatalog, visitedIds);
@@ -178,5 +234,12 @@ final class SessionTransaction {
         if (settings.isReadOnly()) {
             throw new LockstepException(ErrorCode.READ_ONLY_TRANSACTION, "cannot write in a read-only transaction");
         }
+    }
+
+    private static LockstepException createUncommittedError(Catalog catalog, int relationId) {
+        return LockstepException.format(
+                ErrorCode.FEATURE_NOT_SUPPORTED,
+                "reading a transaction's own uncommitted changes to \"%s\" is not supported; commit first",
+                catalog.getRelation(relationId).name());
     }
 }

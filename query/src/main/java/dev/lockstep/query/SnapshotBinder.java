@@ -50,18 +50,21 @@ record SnapshotBinder(
      */
     Statement rebindQuery(Statement statement, ReadOptions options, boolean mayReplaceSnapshot) {
         Select query = findQuery(statement);
-        if (query == null || transaction.findPendingCatalog() != null) {
+        if (query == null) {
             return statement;
         }
-        if (!QueryRunner.needsSnapshot(query)) {
+        if (!needsSnapshot(query, binder)) {
             return options.maxStalenessMillis() == null ? rebindWithoutSnapshot(statement) : statement;
         }
         long boundVersion = binder.getLastCatalogVersion();
+        PendingCatalog pendingCatalog = transaction.findPendingCatalog();
         while (true) {
             Snapshot snapshot = transaction.acquireSnapshot(query, options);
             long version = snapshot.catalog().getVersion();
             Statement rebound = statement;
-            if (version < boundVersion) {
+            if (pendingCatalog != null) {
+                checkPendingQuery(query, pendingCatalog, snapshot);
+            } else if (version < boundVersion) {
                 rebound = tryBindAt(snapshot);
             } else if (version != binder.getLastCatalogVersion() || version != boundVersion) {
                 rebound = binder.bindAtSnapshot(snapshot, parsed, values);
@@ -91,15 +94,39 @@ record SnapshotBinder(
 
     /**
      * Binds against a fresh catalog a read that names relations but takes no snapshot: SUBSCRIBE, EXPLAIN, or a strict query
-     * of system catalogs or constant views.
+     * of system catalogs.
      */
     Statement rebindWithoutSnapshot(Statement statement) {
-        if (!binder.lastStatementNamesRelations() || transaction.findPendingCatalog() != null) {
+        if (!binder.lastStatementNamesRelations()) {
+            return statement;
+        }
+        if (transaction.findPendingCatalog() != null) {
+            if (findQuery(statement) == null) {
+                binder.getLastGrants().forEach(grant -> transaction.checkCommitted(grant.relationId()));
+            }
+            if (statement instanceof Statement.ExplainQuery explain) {
+                LogicalPlans.getScannedRelationIds(explain.plan()).forEach(transaction::checkCommitted);
+            }
             return statement;
         }
         return waiter.await(backend.fetchCatalog()).getVersion() == binder.getLastCatalogVersion()
                 ? statement
                 : bindStatement();
+    }
+
+    /** Returns whether the query that was bound last depends on its timestamp, if only by the definition of a view. */
+    static boolean needsSnapshot(Select query, SessionBinder binder) {
+        return QueryRunner.needsSnapshot(query) || !binder.getLastGrants().isEmpty();
+    }
+
+    /** Throws unless a query that is bound against a pending catalog has the same meaning at {@code snapshot}. */
+    private void checkPendingQuery(Select query, PendingCatalog pendingCatalog, Snapshot snapshot) {
+        binder.getLastAccessCheck().run();
+        binder.getLastGrants().forEach(grant -> pendingCatalog.checkUnchanged(grant.relationId(), snapshot.catalog()));
+        for (int relationId : LogicalPlans.getScannedRelationIds(query.plan())) {
+            transaction.checkCommitted(relationId);
+            pendingCatalog.checkUnchanged(relationId, snapshot.catalog());
+        }
     }
 
     private @Nullable Statement tryBindAt(Snapshot snapshot) {

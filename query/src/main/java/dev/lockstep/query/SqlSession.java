@@ -1,6 +1,7 @@
 package dev.lockstep.query;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElseGet;
 
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.ErrorCode;
@@ -8,6 +9,7 @@ import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.WorkBudget;
 import dev.lockstep.expression.Expression.Literal;
 import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.logical.LogicalPlans;
 import dev.lockstep.query.StatementResult.Command;
 import dev.lockstep.query.StatementResult.Rows;
 import dev.lockstep.query.StatementResult.Write;
@@ -52,13 +54,15 @@ public final class SqlSession {
     private final SessionBinder binder;
     private final PendingWrites writes;
     private final QueryMemory.Reservation pendingDdlMemory;
+    private Consumer<Boolean> endHandler = _ -> {};
     private @Nullable SessionTransaction transaction;
     private TransactionStatus status = TransactionStatus.IDLE;
     private long lastCommitTimestamp;
+    private int commitCount;
     private long lastReadTimestamp;
     private long seenTimestamp;
 
-    /** Whether a statement is parsed but not yet executed. Its timeout and a cancellation then last into the execution. */
+    /** Whether a statement is parsed but not yet executed. Its timeout then lasts into the execution. */
     private boolean isPreparing;
 
     /** Opens a session of the user who has {@code userName} in the cached catalog, for a caller that needs no credentials. */
@@ -80,7 +84,7 @@ public final class SqlSession {
         this.login = login;
         this.pendingDdlMemory = waiter.openHeapReservation();
         this.binder = new SessionBinder(backend, waiter, login, settings);
-        this.writes = new PendingWrites(backend, waiter, binder::authorizeWriter);
+        this.writes = new PendingWrites(backend, waiter, this::openTransaction);
     }
 
     public TransactionStatus getTransactionStatus() {
@@ -100,11 +104,16 @@ public final class SqlSession {
         return waiter;
     }
 
-    /** Restarts the timeout and forgets an earlier cancellation, before more rows of an open result are read. */
+    /** Restarts the timeout, before more rows of an open result are read. */
     public void restartStatementTimer() {
         if (!isPreparing) {
             waiter.beginStatement(settings.getStatementTimeoutMillis());
         }
+    }
+
+    /** Tells {@code handler} at the end of each transaction whether it has committed. */
+    public void setTransactionEndHandler(Consumer<Boolean> handler) {
+        endHandler = handler;
     }
 
     public SessionSettings getSettings() {
@@ -114,6 +123,11 @@ public final class SqlSession {
     /** Returns the timestamp of the last transaction with writes, or 0. */
     public long getLastCommitTimestamp() {
         return lastCommitTimestamp;
+    }
+
+    /** Returns the number of committed transactions that had writes or DDL. */
+    public int getCommitCount() {
+        return commitCount;
     }
 
     /** Returns the timestamp of the last read, or 0. */
@@ -158,6 +172,18 @@ public final class SqlSession {
     /** Runs the query of a cursor or of a COPY TO, as {@link StatementResult.Protocol} returned it. */
     public Rows executeSelect(Select select) {
         return runStatement(() -> runSelect(select, settings.getReadOptions(seenTimestamp)));
+    }
+
+    /**
+     * Like {@link #executeSelect}, for a cursor that outlives its transaction. If the cursor is still open at the commit, an
+     * error of the query fails the commit.
+     */
+    public Rows executeHeldSelect(Select select) {
+        Rows rows = executeSelect(select);
+        Snapshot snapshot = getSnapshotOrConstant();
+        HeldCursor cursor = new HeldCursor(rows.cursor(), () -> new QueryRunner(backend, waiter, snapshot).run(select));
+        openTransaction().addHeldCursor(cursor);
+        return new Rows(rows.tag(), rows.columns(), cursor);
     }
 
     /** Runs SELECT statements at one timestamp and returns it. {@code handler} reads each result, in order. */
@@ -258,12 +284,13 @@ public final class SqlSession {
     /** Records a failure that the session did not throw itself, such as one from a cursor or a COPY's input. */
     public void abort() {
         isPreparing = false;
+        waiter.clearCancellation();
         boolean isInBlock = status != TransactionStatus.IDLE;
         endTransaction(false);
         status = isInBlock ? TransactionStatus.FAILED : TransactionStatus.IDLE;
     }
 
-    /** Makes the running statement fail with QUERY_CANCELED. */
+    /** Makes the running statement, or else the next, fail with QUERY_CANCELED. */
     public void cancel() {
         waiter.cancel();
     }
@@ -304,6 +331,7 @@ public final class SqlSession {
         if (!(statement instanceof Statement.Insert
                 || statement instanceof Statement.Update
                 || statement instanceof Statement.Delete
+                || statement instanceof Statement.Truncate
                 || statement instanceof Statement.Commit)) {
             writes.resolveStatements();
         }
@@ -313,6 +341,11 @@ public final class SqlSession {
         } else if (!parsed.isWrite() && !(statement instanceof Statement.ChangeCatalog)) {
             statement = snapshotBinder.rebindWithoutSnapshot(statement);
         }
+        if (parsed.isWrite()
+                || statement instanceof Statement.ChangeCatalog
+                || SnapshotBinder.findQuery(statement) != null) {
+            settings.fixTransactionModes();
+        }
         return switch (statement) {
             case Select select -> runSelect(select, settings.getReadOptions(seenTimestamp));
             case Statement.Insert insert -> new Write(createTranslator().addInsert(insert));
@@ -320,14 +353,14 @@ public final class SqlSession {
             case Statement.Delete delete -> new Write(createTranslator().addDelete(delete));
             case Statement.Truncate truncate -> new Command(createTranslator().addTruncate(truncate));
             case Statement.CopyFrom copy ->
-                new StatementResult.CopyIn(copy, new CopyWriter(copy, current.openWrites(), current.getNowTimestamp()));
+                new StatementResult.CopyIn(copy, new CopyWriter(copy, current.openWrites(), current::getNowTimestamp));
             case Statement.ChangeCatalog _ -> {
                 pendingDdlMemory.addBytes(
                         DDL_BYTES_PER_CHARACTER * parsed.text().length() + WorkBudget.getCurrentRetainedBytes());
                 // The commit may bind the statement again, after the session has changed its zone.
                 var zone = settings.getTimeZone();
-                Statement.ChangeCatalog change = current.applyCatalogChange(
-                        catalog -> (Statement.ChangeCatalog) binder.bindAgainst(catalog, parsed, values, zone));
+                Statement.ChangeCatalog change =
+                        current.applyCatalogChange(catalog -> binder.bindChange(catalog, parsed, values, zone));
                 yield new Command(change.commandTag(), change.notices());
             }
             case Statement.ExplainQuery explain -> new Explainer(backend, waiter).explainQuery(explain);
@@ -383,11 +416,15 @@ public final class SqlSession {
     }
 
     private Rows runSelect(Select select, ReadOptions options) {
-        Snapshot snapshot = QueryRunner.needsSnapshot(select)
-                ? acquireSnapshot(select, options)
-                : new Snapshot(0, backend.getCachedCatalog());
+        if (SnapshotBinder.needsSnapshot(select, binder)) {
+            acquireSnapshot(select, options);
+        }
+        Snapshot snapshot = getSnapshotOrConstant();
         openTransaction().checkReadable(select.plan(), snapshot.catalog());
         Runnable accessCheck = binder.getLastAccessCheck();
+        if (!LogicalPlans.getScannedRelationIds(select.plan()).isEmpty()) {
+            openTransaction().addQuery();
+        }
         return new Rows(
                 "SELECT",
                 select.columns(),
@@ -403,6 +440,12 @@ public final class SqlSession {
         if (!confirmation.isDone()) {
             waiter.await(confirmation);
         }
+    }
+
+    /** Returns the transaction's snapshot, or one that suffices for a query which needs none. */
+    private Snapshot getSnapshotOrConstant() {
+        return requireNonNullElseGet(
+                openTransaction().findSnapshot(), () -> new Snapshot(0, backend.getCachedCatalog()));
     }
 
     private Snapshot acquireSnapshot(Select select, ReadOptions options) {
@@ -421,13 +464,13 @@ public final class SqlSession {
     }
 
     private WriteTranslator createTranslator() {
-        return new WriteTranslator(
-                openTransaction().openWrites(), openTransaction().getNowTimestamp());
+        return new WriteTranslator(openTransaction().openWrites(), openTransaction()::getNowTimestamp);
     }
 
     private SessionTransaction openTransaction() {
         if (transaction == null) {
-            transaction = new SessionTransaction(backend, waiter, writes, settings);
+            transaction = new SessionTransaction(backend, waiter, binder, writes, settings);
+            settings.beginTransaction();
         }
         return transaction;
     }
@@ -443,12 +486,14 @@ public final class SqlSession {
     }
 
     private Command commit() {
+        boolean hasChanges = openTransaction().hasChanges();
         try {
-            openTransaction().commit(binder).ifPresent(timestamp -> lastCommitTimestamp = timestamp);
+            openTransaction().commit().ifPresent(timestamp -> lastCommitTimestamp = timestamp);
         } finally {
             // To the client, a block ends at its failed statement and never reaches the COMMIT.
             status = writes.hasFailedStatement() ? status : TransactionStatus.IDLE;
         }
+        commitCount += hasChanges ? 1 : 0;
         observeTimestamp(lastCommitTimestamp);
         endTransaction(true);
         return new Command("COMMIT");
@@ -461,6 +506,7 @@ public final class SqlSession {
     }
 
     private void endTransaction(boolean isCommitted) {
+        endHandler.accept(isCommitted);
         transaction = null;
         writes.clear();
         pendingDdlMemory.close();

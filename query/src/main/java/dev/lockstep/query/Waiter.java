@@ -91,15 +91,19 @@ public final class Waiter {
         }
     }
 
-    /** Forgets an earlier cancellation. A timeoutMillis of 0 disables the timeout. */
-    public void beginStatement(long timeoutMillis) {
+    /** Forgets a cancellation that has taken effect, or that has arrived while nothing was running. */
+    public void clearCancellation() {
         isCanceled = false;
+    }
+
+    /** Restarts the timeout, which a timeoutMillis of 0 disables. */
+    public void beginStatement(long timeoutMillis) {
         startNanos = System.nanoTime();
         lastCheckNanos = startNanos;
         timeoutNanos = timeoutMillis == 0 ? Long.MAX_VALUE : TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
     }
 
-    /** Makes the current statement fail. Thread-safe. */
+    /** Makes the current statement fail, or else the next. Thread-safe. */
     void cancel() {
         isCanceled = true;
         CompletableFuture<?> future = awaited;

@@ -2,10 +2,12 @@ package dev.lockstep.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.reflect.Reflection;
 import dev.lockstep.dataflow.LocalEngine;
 import dev.lockstep.query.read.PointQueries;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -91,6 +93,28 @@ class PointQueriesTest {
         Scripts.runScript(session, "CREATE VIEW renamed AS SELECT small AS amount, id AS code FROM t");
         assertThat(runQuery(session.getUserName(), "SELECT amount FROM renamed WHERE code = 2"))
                 .contains(List.of("20"));
+    }
+
+    @Test
+    void leavesAnOrderedViewToASession() {
+        Scripts.runScript(session, "CREATE MATERIALIZED VIEW largest AS SELECT * FROM t ORDER BY small DESC LIMIT 3");
+        assertThat(runQuery(session.getUserName(), "SELECT * FROM largest WHERE name = 'b'"))
+                .isEmpty();
+    }
+
+    @Test
+    void leavesABackfillingViewToASession() {
+        Backend backfilling = Reflection.newProxy(
+                Backend.class,
+                (_, method, arguments) -> method.getName().equals("isCatalogActive")
+                        ? CompletableFuture.completedFuture(false)
+                        : method.invoke(backend, arguments));
+        String query = "SELECT * FROM names WHERE name = ''";
+        assertThat(runQuery(session.getUserName(), query)).isPresent();
+        assertThat(new PointQueries(backfilling)
+                        .runQuery(session.getUserName(), query, STRICT)
+                        .join())
+                .isEmpty();
     }
 
     @Test

@@ -2,6 +2,7 @@ package dev.lockstep.query;
 
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.Column;
+import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Values;
 import dev.lockstep.query.StatementResult.Rows;
@@ -19,6 +20,16 @@ final class Scripts {
         List<String> lines = new ArrayList<>();
         target.executeScript(script, rows -> formatRows(rows, lines));
         return lines;
+    }
+
+    /** Runs a script, and returns the SQLSTATE of its failure, or "ok". */
+    static String findOutcome(SqlSession target, String script) {
+        try {
+            runScript(target, script);
+            return "ok";
+        } catch (LockstepException failure) {
+            return failure.getCode().getSqlState();
+        }
     }
 
     /** Returns the statements that create a materialized view for each query, named v and a number from {@code firstIndex} on. */

@@ -53,6 +53,16 @@ final class SqlSessionTest {
     }
 
     @Test
+    void keepsACancellationThatArrivesBetweenTheStatementsOfAScript() {
+        for (String rest : List.of("", "; DELETE FROM accounts")) {
+            assertThatThrownBy(() -> session.executeScript(
+                            "UPDATE accounts SET balance = 0; SHOW timezone" + rest, _ -> session.cancel()))
+                    .hasFieldOrPropertyWithValue("code", ErrorCode.QUERY_CANCELED);
+            assertThat(run("SELECT * FROM total")).containsExactly("60.00");
+        }
+    }
+
+    @Test
     void refusesWritesAfterSetTransactionReadOnly() {
         assertThatThrownBy(() -> run("BEGIN; SET TRANSACTION READ ONLY; DELETE FROM accounts"))
                 .hasMessageContaining("read-only");

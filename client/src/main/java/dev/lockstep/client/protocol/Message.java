@@ -64,8 +64,12 @@ public sealed interface Message {
             long minTimestamp)
             implements Message {}
 
-    /** Client: runs a script of any statements. */
-    record Execute(long requestId, String sql) implements Message {}
+    /** Client: runs a script of any statements, whose reads do not go below {@code minTimestamp}. */
+    record Execute(long requestId, String sql, long minTimestamp) implements Message {
+        public Execute(long requestId, String sql) {
+            this(requestId, sql, 0);
+        }
+    }
 
     /** Gateway: a page of the result at {@code rows.index()}. */
     record ResultPage(long requestId, EncodedRows rows) implements Message {}

@@ -148,8 +148,11 @@ public final class MessageCodec {
         registerType(
                 15,
                 Execute.class,
-                (message, out) -> out.writeVarint(message.requestId()).writeString(message.sql()),
-                in -> new Execute(in.readVarint(), in.readString()));
+                (message, out) -> out.writeVarint(message.requestId())
+                        .writeString(message.sql())
+                        .writeVarint(message.minTimestamp()),
+                // An older client of this protocol version sends no minTimestamp.
+                in -> new Execute(in.readVarint(), in.readString(), in.hasRemaining() ? in.readVarint() : 0));
         registerType(
                 16,
                 ResultPage.class,

@@ -33,6 +33,7 @@ final class ChangeEvaluator {
     private final TableDefinition table;
     private final ValuePool pool;
     private final ChangeKind kind;
+    private final RowHasher hasher;
     private final @Nullable Evaluator predicate;
     private final boolean updatesOnConflict;
     private final BitSet readColumns = new BitSet();
@@ -52,6 +53,7 @@ final class ChangeEvaluator {
         this.table = table;
         this.pool = pool;
         kind = shape.getKind();
+        hasher = new RowHasher(shape, table, pool);
         ruleInput = new long[2 * table.columns().size()];
         predicate = kind.hasRule() ? createEvaluator(shape.getRule().predicate()) : null;
         if (kind.hasRule()) {
@@ -117,11 +119,16 @@ final class ChangeEvaluator {
         if (condition != Words.TRUE || !computeResults(transaction, statementIndex, row, changeWords)) {
             return false;
         }
+        RowDigests digests = transaction.findDigests();
+        if (digests != null && kind != ChangeKind.TRUNCATE) {
+            digests.addRow(statementIndex, row, hasher);
+        }
         row.beginWrite(transaction, statementIndex);
         row.isPresent = !kind.isDelete();
         for (int index = 0; index < results.length; index++) {
             Assignment assignment = assignments.get(index);
             if (assignment.isComputed
+                    && transaction.isNewStatement(statementIndex)
                     && Words.isHandle(results[index])
                     && results[index] != row.words[assignment.column]) {
                 transaction.addGrowth(pool.getByteCount(results[index]) + VALUE_OVERHEAD_BYTES);

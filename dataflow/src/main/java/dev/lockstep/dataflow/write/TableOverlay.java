@@ -5,6 +5,7 @@ import com.google.common.primitives.Ints;
 import dev.lockstep.change.ChangeKind;
 import dev.lockstep.change.ChangeList;
 import dev.lockstep.change.ChangeShape;
+import dev.lockstep.change.CommitConditions;
 import dev.lockstep.change.StatementChanges;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.HeapPoolMemory;
@@ -35,6 +36,7 @@ public final class TableOverlay {
     private final TableDefinition table;
     private final StoredRows storedRows;
     private final boolean keepsValues;
+    private final boolean isFirstVersion;
     private final ValuePool pool;
     private final OverlayStore store;
     private final KeyNormalizer keyNormalizer;
@@ -51,10 +53,17 @@ public final class TableOverlay {
 
     /** @param keepsValues whether any change will {@linkplain ChangeKind#readsRows read rows}; otherwise only keys are held */
     public TableOverlay(TableDefinition table, StoredRows storedRows, boolean keepsValues) {
-        this(table, storedRows, keepsValues, new HeapPoolMemory());
+        this(table, storedRows, keepsValues, new HeapPoolMemory(), false);
     }
 
-    TableOverlay(TableDefinition table, StoredRows storedRows, boolean keepsValues, PoolMemory memory) {
+    /** @param isFirstVersion whether to repeat the outcomes of {@link CommitConditions#FIRST_VERSION} */
+    TableOverlay(
+            TableDefinition table,
+            StoredRows storedRows,
+            boolean keepsValues,
+            PoolMemory memory,
+            boolean isFirstVersion) {
+        this.isFirstVersion = isFirstVersion;
         this.pool = new ValuePool(memory);
         this.table = table;
         this.storedRows = storedRows;
@@ -108,9 +117,7 @@ public final class TableOverlay {
             store.storeRow(entry, row);
             finishRow();
         }
-        List<Rule> scanningRules = rules.stream()
-                .takeWhile(rule -> rule.shape.getKind() != ChangeKind.TRUNCATE)
-                .toList();
+        List<Rule> scanningRules = listScanningRules();
         if (scanningRules.size() > finishedRuleCount) {
             try (RuleSelector selector = new RuleSelector(storedRows.estimateScanSize())) {
                 storedRows.scanRows(
@@ -120,6 +127,23 @@ public final class TableOverlay {
             }
         }
         finishedRuleCount = rules.size();
+    }
+
+    /**
+     * Returns the rules that see stored rows. The TRUNCATE of a discarded transaction hides the rows only from that
+     * transaction's own later rules, so it takes part in the scan if any rule follows.
+     */
+    private List<Rule> listScanningRules() {
+        int count = 0;
+        for (int index = 0; index < rules.size(); index++) {
+            Rule rule = rules.get(index);
+            if (rule.shape.getKind() != ChangeKind.TRUNCATE) {
+                count = index + 1;
+            } else if (isFirstVersion || !rule.transaction.isDiscarded()) {
+                break;
+            }
+        }
+        return rules.subList(0, count);
     }
 
     /**

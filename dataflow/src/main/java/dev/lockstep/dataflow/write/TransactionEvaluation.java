@@ -15,10 +15,31 @@ public final class TransactionEvaluation {
     private long growthBytes;
     private @Nullable WriteFailure failure;
     private boolean isDiscarded;
+    private @Nullable RowDigests digests;
+    private int firstNewStatementIndex;
 
     /** Scans stop evaluating the transaction once it has computed values of over {@code maxGrowthBytes}. */
     public TransactionEvaluation(long maxGrowthBytes) {
         this.maxGrowthBytes = maxGrowthBytes;
+    }
+
+    /** Notes that the statements before {@code index} are accounted for, though a scan applies them again. */
+    public void setFirstNewStatement(int index) {
+        firstNewStatementIndex = index;
+    }
+
+    boolean isNewStatement(int index) {
+        return index >= firstNewStatementIndex;
+    }
+
+    /** Makes the evaluation add the rows that it changes to {@code newDigests}. All shards must agree on whether it does. */
+    public void setDigests(RowDigests newDigests) {
+        digests = newDigests;
+    }
+
+    @Nullable
+    RowDigests findDigests() {
+        return digests;
     }
 
     public RowCountOffsets getOffsets() {
@@ -78,15 +99,19 @@ public final class TransactionEvaluation {
     }
 
     /** Returns whether every change has found its row and nothing else is to report. */
-    public boolean isEmpty() {
+    boolean isEmpty() {
         return failure == null
                 && growthBytes == 0
+                && (digests == null || digests.isEmpty())
                 && offsets.offsetsByStatement().isEmpty();
     }
 
     void writeVote(ByteWriter writer) {
         offsets.writeTo(writer);
         writer.writeVarint(growthBytes).writeNullable(failure, WriteFailure::writeTo);
+        if (digests != null) {
+            digests.writeVote(writer);
+        }
     }
 
     /** Adds the findings that another shard has written with {@link #writeVote}. */
@@ -96,6 +121,9 @@ public final class TransactionEvaluation {
         WriteFailure other = reader.readNullable(WriteFailure::readFrom);
         if (other != null) {
             recordFailure(other.statementIndex(), other.rowHash(), other::toException);
+        }
+        if (digests != null) {
+            digests.addVote(reader);
         }
     }
 }

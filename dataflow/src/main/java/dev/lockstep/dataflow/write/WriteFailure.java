@@ -18,6 +18,10 @@ public record WriteFailure(int statementIndex, long rowHash, ErrorCode code, Str
     /** The failure of a transaction whose row counts differ from those that its client has received. */
     public static final WriteFailure ROW_COUNT_CONFLICT = forConflict("the row count of a statement has changed");
 
+    /** The failure of a transaction that has run a query, and whose changed rows another transaction has changed too. */
+    public static final WriteFailure ROW_CONFLICT =
+            forConflict("a row that the transaction has changed was changed again");
+
     /** Returns the conflict of a transaction in which the id of a written table no longer means that table. */
     public static WriteFailure forCatalogConflict(String tableName) {
         return forConflict("a concurrent transaction has changed the catalog under table \"%s\"".formatted(tableName));

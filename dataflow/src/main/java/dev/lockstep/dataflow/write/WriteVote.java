@@ -66,16 +66,31 @@ public final class WriteVote {
             this.id = id;
             this.order = order;
             this.conditions = conditions;
-            evaluation = new TransactionEvaluation(conditions.maxGrowthBytes());
+            evaluation = createEvaluation();
+        }
+
+        TransactionEvaluation createEvaluation() {
+            TransactionEvaluation created = new TransactionEvaluation(conditions.maxGrowthBytes());
+            if (conditions.rowCheck() != null) {
+                created.setDigests(RowDigests.forCheck(conditions.rowCheck(), conditions.reportedStatementCount()));
+            }
+            return created;
         }
 
         @Nullable
         WriteFailure findFailure(long earlierGrowthBytes) {
             WriteFailure found = evaluation.findFailure(earlierGrowthBytes);
             RowCountOffsets offsets = evaluation.getOffsets().selectStatements(0, conditions.reportedStatementCount());
-            return found != null || offsets.equals(conditions.reportedOffsets())
-                    ? found
-                    : WriteFailure.ROW_COUNT_CONFLICT;
+            if (found != null) {
+                return found;
+            }
+            if (!offsets.equals(conditions.reportedOffsets())) {
+                return WriteFailure.ROW_COUNT_CONFLICT;
+            }
+            return conditions.rowCheck() == null
+                            || requireNonNull(evaluation.findDigests()).matchesCheck(conditions.rowCheck())
+                    ? null
+                    : WriteFailure.ROW_CONFLICT;
         }
     }
 
@@ -124,7 +139,8 @@ public final class WriteVote {
             outbox.broadcastSection(
                     shardIndex,
                     Section.WRITE_TRANSACTION,
-                    body -> conditions.writeTo(body.writeLong(id).writeVarint(order)));
+                    body -> conditions.writeTo(
+                            body.writeLong(id).writeVarint(order).writeVarint(conditions.formatVersion())));
         }
     }
 
@@ -134,8 +150,10 @@ public final class WriteVote {
         switch (section.channel()) {
             case Section.WRITE_CHANGES -> shares.addAll(StatementShare.readShares(body, tables::retainChanges));
             case Section.WRITE_TRANSACTION ->
-                transactions.add(
-                        new Transaction(body.readLong(), body.readVarintAsInt(), CommitConditions.readFrom(body)));
+                transactions.add(new Transaction(
+                        body.readLong(),
+                        body.readVarintAsInt(),
+                        CommitConditions.readFrom(body, body.readVarintAsInt())));
             default -> {
                 while (body.hasRemaining()) {
                     transactions.get(body.readVarintAsInt()).evaluation.addVote(body);
@@ -195,7 +213,7 @@ public final class WriteVote {
         ValuePool changePool = new ValuePool();
         for (int index = 0; index < transactions.size(); index++) {
             Transaction transaction = transactions.get(index);
-            TransactionEvaluation evaluation = new TransactionEvaluation(transaction.conditions.maxGrowthBytes());
+            TransactionEvaluation evaluation = transaction.createEvaluation();
             if (index >= decidedCount) {
                 transaction.evaluation = evaluation;
             } else if (transaction.failure != null) {
@@ -230,11 +248,14 @@ public final class WriteVote {
         Map<Integer, Boolean> readsRowsByTable = new HashMap<>();
         shares.forEach(share -> readsRowsByTable.merge(share.tableId(), share.readsRows(), Boolean::logicalOr));
         Map<Integer, TableOverlay> overlays = new TreeMap<>();
+        boolean isFirstVersion = transactions.stream()
+                .allMatch(transaction -> transaction.conditions.formatVersion() == CommitConditions.FIRST_VERSION);
         readsRowsByTable.forEach((tableId, readsRows) -> {
             BaseTable table = tables.getTable(tableId);
             overlays.put(
                     tableId,
-                    new TableOverlay(table.getDefinition(), new ShardRows(table, shardPool), readsRows, memory));
+                    new TableOverlay(
+                            table.getDefinition(), new ShardRows(table, shardPool), readsRows, memory, isFirstVersion));
         });
         return overlays;
     }

@@ -179,12 +179,13 @@ final class RequestSession {
     }
 
     private CompletableFuture<Message> startScript(Message.Execute execute) {
+        seenTimestamp.accumulate(execute.minTimestamp());
         List<Long> rowCounts = new ArrayList<>();
         return startSession(
                         execute.requestId(),
                         List.of(execute.sql()),
-                        (session, handler) ->
-                                ConnectionContext.executeScript(session, execute.sql(), handler, rowCounts))
+                        (session, handler) -> ConnectionContext.executeScript(
+                                session, execute.sql(), seenTimestamp, handler, rowCounts))
                 .thenApply(end -> ((Message.ResultEnd) end).withRowCounts(rowCounts));
     }
 

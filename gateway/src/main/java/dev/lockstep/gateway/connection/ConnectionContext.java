@@ -13,6 +13,7 @@ import io.netty.channel.Channel;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -54,14 +55,39 @@ public record ConnectionContext(Gateway gateway, Semaphore requestPermits, Atomi
         return waiter.runStatement(statement);
     }
 
-    /** Runs a script, adds its row counts to {@code rowCounts}, and returns the timestamp at which it committed or read. */
+    /**
+     * Runs a script in a new session, adds its row counts to {@code rowCounts}, and returns the timestamp at which it committed
+     * or read. A reply has no results beside its error, so a failure that follows a commit is OUTCOME_UNKNOWN.
+     *
+     * @param seenTimestamp the highest timestamp that the connection has seen, which the script obeys and raises
+     */
     public static long executeScript(
-            SqlSession session, String sql, Consumer<StatementResult.Rows> handler, List<Long> rowCounts) {
-        rowCounts.addAll(session.executeScript(sql, handler));
-        if (session.getTransactionStatus() != TransactionStatus.IDLE) {
-            throw new LockstepException(
-                    ErrorCode.INVALID_REQUEST,
-                    "the script ends inside a transaction block, which is rolled back; add COMMIT");
+            SqlSession session,
+            String sql,
+            LongAccumulator seenTimestamp,
+            Consumer<StatementResult.Rows> handler,
+            List<Long> rowCounts) {
+        session.observeTimestamp(seenTimestamp.get());
+        try {
+            rowCounts.addAll(session.executeScript(sql, handler));
+            if (session.getTransactionStatus() != TransactionStatus.IDLE) {
+                session.abort();
+                throw new LockstepException(
+                        ErrorCode.INVALID_REQUEST,
+                        "the script ends inside a transaction block, which is rolled back; add COMMIT");
+            }
+        } catch (RuntimeException | StackOverflowError cause) {
+            if (session.getCommitCount() == 0) {
+                throw cause;
+            }
+            seenTimestamp.accumulate(session.getLastCommitTimestamp());
+            LockstepException failure = describeFailure(cause);
+            throw LockstepException.format(
+                    ErrorCode.OUTCOME_UNKNOWN,
+                    "the script has committed transactionCount=%d and must not be repeated; it then failed with SQLSTATE %s: %s",
+                    session.getCommitCount(),
+                    failure.getCode().getSqlState(),
+                    failure.getMessage());
         }
         return Math.max(session.getLastCommitTimestamp(), session.getLastReadTimestamp());
     }

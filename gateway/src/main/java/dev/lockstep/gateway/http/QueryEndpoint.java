@@ -89,7 +89,8 @@ record QueryEndpoint(ConnectionContext context) {
                 exchange,
                 principal,
                 rowCounts,
-                (session, handler) -> ConnectionContext.executeScript(session, sql, handler, rowCounts));
+                (session, handler) ->
+                        ConnectionContext.executeScript(session, sql, exchange.seenTimestamp, handler, rowCounts));
     }
 
     private static ReadOptions getReadOptions(QueryRequest request, long seenTimestamp) {

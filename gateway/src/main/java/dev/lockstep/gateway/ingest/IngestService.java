@@ -46,7 +46,6 @@ public final class IngestService {
     private final Counter transactionCounter;
     private final Counter byteCounter;
     private final Timer submissionTimer;
-    private volatile long acknowledgedTimestamp;
     private volatile DroppedTables droppedTables = DroppedTables.EMPTY;
     private CompletableFuture<?> droppedTableLoad = completedFuture(null);
 
@@ -136,11 +135,6 @@ public final class IngestService {
         return (long) transactionCounter.count();
     }
 
-    /** Returns the newest timestamp at which this gateway has saved a transaction, or 0. Thread-safe. */
-    public long getAcknowledgedTimestamp() {
-        return acknowledgedTimestamp;
-    }
-
     long createStreamId() {
         return lastStreamId.incrementAndGet();
     }
@@ -186,8 +180,7 @@ public final class IngestService {
     private void completeSubmissions(List<Submission> batch, List<EntryOutcome> outcomes, long startNanos) {
         submissionTimer.record(environment.getClock().getNanos() - startNanos, TimeUnit.NANOSECONDS);
         for (int index = 0; index < batch.size(); index++) {
-            if (outcomes.get(index) instanceof EntryOutcome.Accepted accepted) {
-                acknowledgedTimestamp = Math.max(getAcknowledgedTimestamp(), accepted.timestamp());
+            if (outcomes.get(index) instanceof EntryOutcome.Accepted) {
                 transactionCounter.increment(batch.get(index).entry().getAppliedCount());
                 byteCounter.increment((double) batch.get(index).entry().getSizeBytes());
             }

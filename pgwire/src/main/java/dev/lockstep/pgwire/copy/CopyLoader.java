@@ -4,15 +4,14 @@ import dev.lockstep.core.Column;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.ValuePool;
-import dev.lockstep.core.Words;
 import dev.lockstep.expression.value.SqlTimeZone;
 import dev.lockstep.sql.statement.CopyOptions;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +20,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CopyLoader {
     private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
+    private static final int MAX_SAMPLE_RECORD_COUNT = 16;
+    private static final int MAX_SAMPLE_BYTES = 64 << 10;
+
+    /** A buffered record is also copied when its buffer grows, when it is sampled and when it is parsed. */
+    private static final int COPIES_PER_RECORD = 4;
 
     private final List<Column> columns;
     private final CopyOptions options;
@@ -29,23 +33,33 @@ public final class CopyLoader {
     private final Consumer<long[]> rowConsumer;
     private final RecordSplitter recordSplitter;
     private final long[] words;
-    private final boolean allowsEmptyRow;
+    private final LongConsumer memoryCheck;
 
     /** The first records, held until the layout is known. */
     private final List<byte[]> sampleRecords = new ArrayList<>();
 
     private final List<Long> sampleLineNumbers = new ArrayList<>();
-    private @Nullable FieldSplitter fields;
+    private long sampleBytes;
+    private @Nullable RowParser parser;
     private boolean hasSeenEndMarker;
+
+    /** The first line of a single column that is empty but not a valid row, or 0. */
+    private long emptyLineNumber;
+
     private long rowCount;
 
-    /** {@code poolSupplier} gives the pool for the next row, and {@code rowConsumer} must not keep the array. */
+    /**
+     * @param poolSupplier gives the pool for the next row
+     * @param rowConsumer must not keep the array
+     * @param memoryCheck gets the size of the loader's buffers, and may throw
+     */
     public CopyLoader(
             List<Column> columns,
             CopyOptions options,
             SqlTimeZone zone,
             Supplier<ValuePool> poolSupplier,
-            Consumer<long[]> rowConsumer) {
+            Consumer<long[]> rowConsumer,
+            LongConsumer memoryCheck) {
         this.columns = columns;
         this.options = options;
         this.zone = zone;
@@ -53,19 +67,19 @@ public final class CopyLoader {
         this.rowConsumer = rowConsumer;
         recordSplitter = new RecordSplitter(options, this::handleRecord);
         words = new long[columns.size()];
-        allowsEmptyRow = columns.stream()
-                .allMatch(column -> column.nullable() || column.type().isText());
+        this.memoryCheck = memoryCheck;
     }
 
     /** Parses the next bytes, and may modify them. */
     public void appendChunk(byte[] chunk) {
         recordSplitter.appendChunk(chunk);
+        memoryCheck.accept(COPIES_PER_RECORD * recordSplitter.getSizeBytes());
     }
 
     /** Ends the input and returns the number of rows. */
     public long finish() {
         recordSplitter.finish();
-        if (fields == null) {
+        if (parser == null) {
             loadSample();
         }
         return rowCount;
@@ -76,14 +90,15 @@ public final class CopyLoader {
     }
 
     private void handleRecord(byte[] bytes, int start, int end, long lineNumber) {
-        if (fields != null) {
-            loadRecord(fields, bytes, start, end, lineNumber);
+        if (parser != null) {
+            loadRecord(parser, bytes, start, end, lineNumber);
             return;
         }
         sampleRecords.add(
                 Arrays.copyOfRange(bytes, lineNumber == 1 ? skipByteOrderMark(bytes, start, end) : start, end));
         sampleLineNumbers.add(lineNumber);
-        if (sampleRecords.size() == CopyLayout.SAMPLE_RECORD_COUNT) {
+        sampleBytes += end - start;
+        if (sampleRecords.size() == MAX_SAMPLE_RECORD_COUNT || sampleBytes > MAX_SAMPLE_BYTES) {
             loadSample();
         }
     }
@@ -96,50 +111,31 @@ public final class CopyLoader {
         return Arrays.equals(bytes, start, markEnd, BYTE_ORDER_MARK, 0, BYTE_ORDER_MARK.length) ? markEnd : start;
     }
 
-    private boolean isBlank(byte[] bytes, int start, int end) {
-        int index = start;
-        while (index < end && bytes[index] == ' ' && options.delimiter() != ' ') {
-            index++;
-        }
-        return index == end;
-    }
-
     private void loadSample() {
-        CopyLayout layout = CopyLayout.detectLayout(sampleRecords, columns, options, this::isValidRow);
-        FieldSplitter splitter = new FieldSplitter(options, layout.delimiter(), layout.hasSpaceAfterDelimiter());
-        fields = splitter;
-        for (int index = layout.skippedRecordCount(); index < sampleRecords.size(); index++) {
+        List<byte[]> dataRecords = sampleRecords.stream()
+                .takeWhile(record -> !isEndMarker(record, 0, record.length))
+                .toList();
+        CopyLayout layout = new LayoutDetector(dataRecords, columns, options, zone).detectLayout();
+        RowParser created = new RowParser(columns, options, zone, layout);
+        parser = created;
+        for (int index = Math.min(layout.skippedRecordCount(), dataRecords.size());
+                index < sampleRecords.size();
+                index++) {
             byte[] record = sampleRecords.get(index);
-            loadRecord(splitter, record, 0, record.length, sampleLineNumbers.get(index));
+            loadRecord(created, record, 0, record.length, sampleLineNumbers.get(index));
         }
         sampleRecords.clear();
     }
 
-    private boolean isValidRow(FieldSplitter splitter) {
-        if (splitter.getFieldCount() < words.length || !splitter.areEmptyFrom(words.length)) {
-            return false;
-        }
-        ValuePool pool = new ValuePool();
-        try {
-            return IntStream.range(0, words.length)
-                    .allMatch(index ->
-                            splitter.parseField(index, columns.get(index).type(), zone, pool) != Words.NULL
-                                    || columns.get(index).nullable());
-        } catch (LockstepException _) {
-            return false;
-        }
-    }
-
-    private void loadRecord(FieldSplitter splitter, byte[] bytes, int start, int end, long lineNumber) {
+    private void loadRecord(RowParser rowParser, byte[] bytes, int start, int end, long lineNumber) {
         int columnIndex = words.length;
         try {
-            if (!splitRow(splitter, bytes, start, end)) {
+            if (!splitRow(rowParser, bytes, start, end, lineNumber)) {
                 return;
             }
             ValuePool pool = poolSupplier.get();
             for (columnIndex = 0; columnIndex < words.length; columnIndex++) {
-                words[columnIndex] = splitter.parseField(
-                        columnIndex, columns.get(columnIndex).type(), zone, pool);
+                words[columnIndex] = rowParser.parseField(columnIndex, pool);
             }
             rowConsumer.accept(words);
             rowCount++;
@@ -152,29 +148,30 @@ public final class CopyLoader {
         }
     }
 
-    /** Returns whether the record is a row. An empty record is one only if it is valid for the table. */
-    private boolean splitRow(FieldSplitter splitter, byte[] bytes, int start, int end) {
+    /** Returns whether the record is a row. */
+    private boolean splitRow(RowParser rowParser, byte[] bytes, int start, int end, long lineNumber) {
         if (isEndMarker(bytes, start, end)) {
             hasSeenEndMarker = true;
             return false;
         }
-        if (words.length > 1 && isBlank(bytes, start, end)) {
+        if (hasSeenEndMarker && start == end) {
             return false;
         }
-        splitter.splitRecord(bytes, start, end);
-        int fieldCount = splitter.getFieldCount();
-        if (splitter.areEmptyFrom(0) && (fieldCount != words.length || !allowsEmptyRow || hasSeenEndMarker)) {
+        if (!rowParser.splitRow(bytes, start, end)) {
+            if (words.length == 1 && emptyLineNumber == 0) {
+                emptyLineNumber = lineNumber;
+            }
             return false;
         }
         if (hasSeenEndMarker) {
             throw new LockstepException(ErrorCode.BAD_COPY_FORMAT, "data follows the end marker \\.");
         }
-        if (fieldCount < words.length || !splitter.areEmptyFrom(words.length)) {
+        if (emptyLineNumber != 0) {
             throw LockstepException.format(
                     ErrorCode.BAD_COPY_FORMAT,
-                    "expected %d fields but found %d; check the FORMAT, DELIMITER and HEADER options",
-                    words.length,
-                    fieldCount);
+                    "the row follows the empty line %d, which may be a missing value of column \"%s\"",
+                    emptyLineNumber,
+                    columns.getFirst().name());
         }
         return true;
     }

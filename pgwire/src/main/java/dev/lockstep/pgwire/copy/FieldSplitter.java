@@ -27,6 +27,9 @@ final class FieldSplitter {
     private int[] starts = new int[8];
     private int[] lengths = new int[8];
     private int fieldCount;
+    private boolean lacksSpace;
+    private boolean hasQuotedDelimiter;
+    private boolean hasEndMarker;
 
     private byte[] bytes = new byte[0];
     private int readIndex;
@@ -48,9 +51,13 @@ final class FieldSplitter {
     void splitRecord(byte[] record, int start, int end) {
         bytes = record;
         fieldCount = 0;
+        lacksSpace = false;
+        hasQuotedDelimiter = false;
+        hasEndMarker = false;
         for (readIndex = start; readIndex <= end; readIndex++) {
-            if (skipsSpace && readIndex > start && readIndex < end && bytes[readIndex] == ' ') {
-                readIndex++;
+            if (skipsSpace && readIndex > start && readIndex < end && bytes[readIndex] != delimiter) {
+                lacksSpace |= bytes[readIndex] != ' ';
+                readIndex += bytes[readIndex] == ' ' ? 1 : 0;
             }
             int fieldStart = readIndex;
             writeIndex = fieldStart;
@@ -74,6 +81,20 @@ final class FieldSplitter {
 
     int getFieldCount() {
         return fieldCount;
+    }
+
+    /** Returns whether a value directly follows its delimiter, although a space is part of the delimiter. */
+    boolean lacksSpace() {
+        return lacksSpace;
+    }
+
+    boolean hasQuotedDelimiter() {
+        return hasQuotedDelimiter;
+    }
+
+    /** Returns whether a field of the text format contains the end marker. */
+    boolean hasEndMarker() {
+        return hasEndMarker;
     }
 
     /** Returns whether the fields from {@code firstIndex} on are all empty. A NULL marker with characters is not. */
@@ -121,12 +142,14 @@ final class FieldSplitter {
             } else if (character == options.quote()) {
                 return;
             }
+            hasQuotedDelimiter |= character == delimiter;
             bytes[writeIndex++] = character;
         }
     }
 
     private int readEscape(int end) {
         byte character = bytes[readIndex];
+        hasEndMarker |= character == '.';
         if (Character.digit(character, 8) >= 0) {
             return readDigits(8, Math.min(end, readIndex + 3));
         }

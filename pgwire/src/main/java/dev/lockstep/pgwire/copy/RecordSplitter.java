@@ -4,8 +4,12 @@ import dev.lockstep.core.ByteWriter;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.sql.statement.CopyOptions;
+import org.jspecify.annotations.Nullable;
 
-/** Cuts a byte stream into records at line ends (LF, CRLF or CR) that are neither quoted nor escaped. */
+/**
+ * Cuts a byte stream into records at line ends that are neither quoted nor escaped. The first one (LF, CRLF or CR) fixes their
+ * style, because another among the rows may be part of a value.
+ */
 final class RecordSplitter {
     private static final int MAX_RECORD_BYTES = 16 << 20;
 
@@ -29,11 +33,30 @@ final class RecordSplitter {
     private boolean isEscaped;
     private boolean followsCarriageReturn;
 
+    /** Whether the last byte was a CR that ends the current record, alone or with an LF. */
+    private boolean isAtLineEnd;
+
+    private @Nullable LineEnd lineEnd;
+
+    /** The error for an empty line with another line end, which is harmless unless a row follows. */
+    private @Nullable LockstepException deferredError;
+
+    private enum LineEnd {
+        LF,
+        CRLF,
+        CR
+    }
+
     RecordSplitter(CopyOptions options, RecordHandler handler) {
         isCsv = options.format() == CopyOptions.Format.CSV;
         quote = isCsv ? options.quote() : '\\';
         escape = isCsv ? options.escape() : '\\';
         this.handler = handler;
+    }
+
+    /** Returns the size of the buffer for a record that spans chunks. */
+    long getSizeBytes() {
+        return pending.getArray().length;
     }
 
     void appendChunk(byte[] chunk) {
@@ -42,20 +65,29 @@ final class RecordSplitter {
             byte character = chunk[index];
             boolean completesLineEnd = followsCarriageReturn && character == '\n';
             followsCarriageReturn = character == '\r';
+            if (isAtLineEnd) {
+                isAtLineEnd = false;
+                endLine(chunk, start, Math.max(start, index - 1), completesLineEnd ? LineEnd.CRLF : LineEnd.CR);
+                start = completesLineEnd ? index + 1 : index;
+                if (completesLineEnd) {
+                    continue;
+                }
+            }
             if (character != '\n' && character != '\r') {
                 trackQuoting(character);
                 continue;
             }
             lineNumber += completesLineEnd ? 0 : 1;
-            if (!isQuoted && !isEscaped) {
-                if (!completesLineEnd || start < index || pending.getSize() > 0) {
-                    emitRecord(chunk, start, index);
-                }
+            if (!isQuoted && !isEscaped && character == '\n') {
+                endLine(chunk, start, index, LineEnd.LF);
                 start = index + 1;
             }
+            isAtLineEnd = !isQuoted && !isEscaped && character == '\r';
             isEscaped = false;
         }
-        if (pending.writeRaw(chunk, start, chunk.length - start).getSize() > MAX_RECORD_BYTES) {
+        if (pending.writeRaw(chunk, start, chunk.length - start - (isAtLineEnd && chunk.length > 0 ? 1 : 0))
+                        .getSize()
+                > MAX_RECORD_BYTES) {
             throw LockstepException.format(
                     ErrorCode.LIMIT_EXCEEDED,
                     "line %d: the row exceeds %d bytes, or a quote is not closed",
@@ -70,8 +102,10 @@ final class RecordSplitter {
             throw LockstepException.format(
                     ErrorCode.BAD_COPY_FORMAT, "line %d: unterminated CSV quoted field", recordLineNumber);
         }
-        if (pending.getSize() > 0) {
-            emitRecord(new byte[0], 0, 0);
+        if (isAtLineEnd) {
+            endLine(new byte[0], 0, 0, LineEnd.CR);
+        } else if (pending.getSize() > 0) {
+            endLine(new byte[0], 0, 0, null);
         }
     }
 
@@ -85,14 +119,35 @@ final class RecordSplitter {
         }
     }
 
-    private void emitRecord(byte[] chunk, int start, int end) {
+    /** {@code actualEnd} is null at the end of the input. */
+    private void endLine(byte[] chunk, int start, int end, @Nullable LineEnd actualEnd) {
         if (pending.getSize() == 0) {
-            handler.handleRecord(chunk, start, end, recordLineNumber);
+            emitRecord(chunk, start, end, actualEnd);
         } else {
             pending.writeRaw(chunk, start, end - start);
-            handler.handleRecord(pending.getArray(), 0, pending.getSize(), recordLineNumber);
+            emitRecord(pending.getArray(), 0, pending.getSize(), actualEnd);
             pending.clear();
         }
         recordLineNumber = lineNumber;
+    }
+
+    private void emitRecord(byte[] bytes, int start, int end, @Nullable LineEnd actualEnd) {
+        if (lineEnd == null) {
+            lineEnd = actualEnd;
+        }
+        if (actualEnd != null && actualEnd != lineEnd && deferredError == null) {
+            deferredError = LockstepException.format(
+                    ErrorCode.BAD_COPY_FORMAT,
+                    "line %d ends with %s, but the first line with %s; use one line end, and %s a CR or LF in a value",
+                    recordLineNumber,
+                    actualEnd,
+                    lineEnd,
+                    isCsv ? "quote" : "escape");
+        }
+        if (deferredError == null) {
+            handler.handleRecord(bytes, start, end, recordLineNumber);
+        } else if (end > start && !CopyLoader.isEndMarker(bytes, start, end)) {
+            throw deferredError;
+        }
     }
 }

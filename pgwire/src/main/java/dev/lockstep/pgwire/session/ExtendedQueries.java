@@ -16,6 +16,7 @@ import dev.lockstep.pgwire.feed.FeedRows;
 import dev.lockstep.pgwire.format.BinaryFormat;
 import dev.lockstep.pgwire.format.DataRowEncoder;
 import dev.lockstep.pgwire.format.FormatCodes;
+import dev.lockstep.pgwire.wire.CommandTag;
 import dev.lockstep.pgwire.wire.FrontendMessage;
 import dev.lockstep.pgwire.wire.MessageBuffer;
 import dev.lockstep.query.Backend;
@@ -28,7 +29,10 @@ import dev.lockstep.sql.statement.Statement;
 import dev.lockstep.sql.syntax.StatementSyntax;
 import dev.lockstep.sql.system.PostgresType;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +46,9 @@ final class ExtendedQueries {
     private final SessionObjects objects;
     private final ValuePool parameterPool = new ValuePool();
 
+    /** By statement name, the write whose outcome was open at its Parse. */
+    private final Map<String, CommandTag> writesBeforeParse = new HashMap<>();
+
     ExtendedQueries(SqlSession session, Backend backend, MessageBuffer output, SessionObjects objects) {
         this.session = session;
         this.backend = backend;
@@ -53,13 +60,27 @@ final class ExtendedQueries {
         String name = message.readString();
         String text = message.readString();
         List<PostgresType> declaredTypes = message.readList(() -> PostgresType.forOid(message.readInt()));
-        if (!name.isEmpty()) {
-            // A client assumes that the messages after a failed statement were skipped, and may then use the name
-            // again.
-            session.resolveWrites();
-        }
         objects.statements().addObject(name, () -> prepareStatement(text, declaredTypes));
+        CommandTag precedingWrite = output.findLastDeferredTag();
+        if (precedingWrite != null) {
+            writesBeforeParse.put(name, precedingWrite);
+        }
         output.writeEmptyMessage('1');
+    }
+
+    /** Removes the statements whose Parse followed a failed write, because the client takes those messages for skipped. */
+    void undoSkippedMessages() {
+        writesBeforeParse.forEach((name, write) -> {
+            if (write.findText() == null) {
+                objects.statements().removeObject(name);
+            }
+        });
+        forgetMessages();
+    }
+
+    /** Must follow whenever the outcomes of all writes have been determined. */
+    void forgetMessages() {
+        writesBeforeParse.clear();
     }
 
     void handleBind(FrontendMessage message) {
@@ -155,6 +176,9 @@ final class ExtendedQueries {
         for (int index = 0; index < values.size(); index++) {
             DataType type = types.get(index).getDataType();
             byte[] bytes = values.get(index).orElse(null);
+            if (bytes != null && types.get(index) == PostgresType.BPCHAR) {
+                bytes = stripPadding(bytes);
+            }
             long word = Words.NULL;
             if (bytes != null) {
                 word = formats.isBinary(index)
@@ -170,6 +194,15 @@ final class ExtendedQueries {
             literals.add(new Literal(Values.toObject(word, type, parameterPool), type));
         }
         return literals;
+    }
+
+    /** The trailing spaces of a bpchar are padding, which its conversion to text removes. */
+    private static byte[] stripPadding(byte[] bytes) {
+        int length = bytes.length;
+        while (length > 0 && bytes[length - 1] == ' ') {
+            length--;
+        }
+        return Arrays.copyOf(bytes, length);
     }
 
     private void describeRows(@Nullable PreparedStatement statement, FormatCodes formats) {

@@ -1,6 +1,8 @@
 package dev.lockstep.pgwire.session;
 
 import dev.lockstep.core.Column;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
 import dev.lockstep.expression.value.SqlTimeZone;
 import dev.lockstep.pgwire.format.DataRowEncoder;
 import dev.lockstep.pgwire.format.FormatCodes;
@@ -44,8 +46,15 @@ final class Portal implements AutoCloseable {
         this.sendsDescription = sendsDescription;
     }
 
+    boolean isStarted() {
+        return outcome != null;
+    }
+
     /** Sends up to {@code maxRowCount} rows. Returns the command tag, or nothing if the portal is suspended. */
     Optional<CommandTag> execute(long maxRowCount, StatementRunner runner, ClientChannel client) {
+        if (outcome instanceof Completed) {
+            throw new LockstepException(ErrorCode.PORTAL_COMPLETED, "the portal's statement has already run");
+        }
         if (outcome == null) {
             outcome = runner.startStatement(
                     execution.get(),

@@ -43,14 +43,21 @@ final class QueryLoop {
         objects = new SessionObjects(session.getWaiter());
         runner = new StatementRunner(session, feeds, client, objects);
         extendedQueries = new ExtendedQueries(session, backend, output, objects);
+        session.setTransactionEndHandler(objects::closeCursors);
     }
 
     /** Runs until the connection closes or a fatal error occurs, and throws either. */
     void serveMessages() {
         try {
             sendReadyForQuery();
+            boolean mayBeIdle = true;
             while (true) {
                 FrontendMessage message = client.readMessage();
+                if (mayBeIdle) {
+                    session.getWaiter().clearCancellation();
+                }
+                // After these messages a client awaits its results, so a later cancel request has missed its statement.
+                mayBeIdle = "QSH".indexOf(message.getType()) >= 0;
                 if (!isSkippingToSync || message.getType() == 'S') {
                     handleMessage(message);
                 }
@@ -66,8 +73,8 @@ final class QueryLoop {
 
     private void handleMessage(FrontendMessage message) {
         switch (message.getType()) {
-            case 'Q' -> runAndSync(() -> runSimpleQuery(message.readString()));
-            case 'S' -> runAndSync(session::sync);
+            case 'Q' -> handleQuery(message);
+            case 'S' -> handleSync();
             case 'P' -> isSkippingToSync = !tryRun(() -> extendedQueries.handleParse(message));
             case 'B' -> isSkippingToSync = !tryRun(() -> extendedQueries.handleBind(message));
             case 'D' -> isSkippingToSync = !tryRun(() -> extendedQueries.handleDescribe(message));
@@ -80,6 +87,22 @@ final class QueryLoop {
                 throw FrontendMessage.createViolation(
                         "unsupported message type=0x%02x".formatted((int) message.getType()));
         }
+    }
+
+    /** A failed write of the extended protocol skips a simple query too, and so does one whose failure only that query finds. */
+    private void handleQuery(FrontendMessage message) {
+        CommandTag precedingWrite = output.findLastDeferredTag();
+        boolean hasSucceeded = tryRunAndResolve(() -> runSimpleQuery(message.readString()));
+        isSkippingToSync = !hasSucceeded && precedingWrite != null && precedingWrite.findText() == null;
+        if (!isSkippingToSync) {
+            sendReadyForQuery();
+        }
+    }
+
+    private void handleSync() {
+        isSkippingToSync = false;
+        tryRunAndResolve(session::sync);
+        sendReadyForQuery();
     }
 
     private void runSimpleQuery(String text) {
@@ -118,6 +141,10 @@ final class QueryLoop {
             output.writeEmptyMessage('I');
             return;
         }
+        if (bound.portal().isStarted()) {
+            // Its rows may fill the buffer, which cannot be sent without the tags of earlier writes.
+            resolveTags();
+        }
         session.restartStatementTimer();
         executePortal(bound.portal(), maxRowCount > 0 ? maxRowCount : Long.MAX_VALUE)
                 .ifPresentOrElse(output::writeCommandComplete, () -> output.writeEmptyMessage('s'));
@@ -127,21 +154,20 @@ final class QueryLoop {
         boolean wasInBlock = !isIdle();
         Optional<CommandTag> tag = portal.execute(maxRowCount, runner, client);
         if (wasInBlock && isIdle()) {
-            objects.endTransaction();
+            objects.closePortals();
         }
         return tag;
     }
 
-    private void runAndSync(Runnable action) {
-        isSkippingToSync = false;
-        tryRun(() -> {
+    private boolean tryRunAndResolve(Runnable action) {
+        boolean hasSucceeded = tryRun(() -> {
             action.run();
             resolveTags();
         });
         if (isIdle()) {
-            objects.endTransaction();
+            objects.closePortals();
         }
-        sendReadyForQuery();
+        return hasSucceeded;
     }
 
     /** Returns whether {@code action} succeeded. A failure aborts the transaction and is reported at once. */
@@ -156,7 +182,8 @@ final class QueryLoop {
                 LOGGER.error("internal error in a statement of user={}", session.getUserName(), failure);
             }
             RuntimeException reported = session.abort(LockstepException.from(failure));
-            objects.endTransaction();
+            objects.closePortals();
+            extendedQueries.undoSkippedMessages();
             output.discardIncompleteMessage();
             output.writeError("ERROR", LockstepException.from(reported));
             client.flush();
@@ -173,6 +200,7 @@ final class QueryLoop {
         if (output.hasDeferredTags()) {
             session.resolveWrites();
         }
+        extendedQueries.forgetMessages();
     }
 
     private void sendReadyForQuery() {

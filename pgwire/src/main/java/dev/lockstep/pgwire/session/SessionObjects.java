@@ -25,7 +25,20 @@ record SessionObjects(Registry<Prepared> statements, Registry<BoundPortal> porta
         }
     }
 
-    record NamedCursor(ResultCursor cursor, boolean outlivesTransaction) implements Registry.Entry {
+    static final class NamedCursor implements Registry.Entry {
+        private final ResultCursor cursor;
+        private final boolean isHeld;
+        private boolean isCommitted;
+
+        NamedCursor(ResultCursor cursor, boolean isHeld) {
+            this.cursor = cursor;
+            this.isHeld = isHeld;
+        }
+
+        ResultCursor cursor() {
+            return cursor;
+        }
+
         /** The cursor reserves its own memory. */
         @Override
         public long sizeBytes() {
@@ -52,9 +65,16 @@ record SessionObjects(Registry<Prepared> statements, Registry<BoundPortal> porta
                         "cursor", MAX_CURSOR_COUNT, ErrorCode.INVALID_CURSOR, ErrorCode.DUPLICATE_CURSOR, waiter));
     }
 
-    void endTransaction() {
+    /** Closes the cursors of a transaction that has ended, except the held ones of one that has committed. */
+    void closeCursors(boolean isCommitted) {
+        cursors.removeMatching(cursor -> {
+            cursor.isCommitted |= isCommitted && cursor.isHeld;
+            return !cursor.isCommitted;
+        });
+    }
+
+    void closePortals() {
         portals.dropObjects(null);
-        cursors.removeMatching(cursor -> !cursor.outlivesTransaction());
     }
 
     void clear() {

@@ -25,7 +25,8 @@ final class SessionParameters {
             "TimeZone",
             "integer_datetimes",
             "standard_conforming_strings");
-    private static final Pattern OPTION = Pattern.compile("(?:-c *|--)([\\w.-]+)=(\\S*)");
+    private static final Pattern OPTION = Pattern.compile("(?:-c *|--)([\\w.-]+)=((?:\\\\.|[^\\s\\\\])*+)");
+    private static final Pattern ESCAPE = Pattern.compile("\\\\(.)");
 
     private final Map<String, String> reportedValues = new HashMap<>();
     private long reportedChangeCount = -1;
@@ -37,7 +38,10 @@ final class SessionParameters {
                 case "options" ->
                     OPTION.matcher(value)
                             .results()
-                            .forEach(option -> setValue(session, option.group(1).replace('-', '_'), option.group(2)));
+                            .forEach(option -> setValue(
+                                    session,
+                                    option.group(1).replace('-', '_'),
+                                    ESCAPE.matcher(option.group(2)).replaceAll("$1")));
 
                 default -> setValue(session, name, value);
             }

@@ -15,6 +15,7 @@ import dev.lockstep.pgwire.wire.MessageBuffer;
 import dev.lockstep.query.SqlSession;
 import dev.lockstep.query.StatementResult;
 import dev.lockstep.query.TransactionStatus;
+import dev.lockstep.query.budget.QueryMemory;
 import dev.lockstep.query.feed.FeedService;
 import dev.lockstep.query.write.PendingStatement;
 import dev.lockstep.sql.SqlErrors;
@@ -70,7 +71,8 @@ final class StatementRunner {
 
     private Portal.Outcome startProtocolStatement(Statement statement) {
         return switch (statement) {
-            case Statement.Subscribe _ -> new Portal.PendingRows("SUBSCRIBE", openCursor(statement), Long.MAX_VALUE);
+            case Statement.Subscribe _ ->
+                new Portal.PendingRows("SUBSCRIBE", openCursor(statement, false), Long.MAX_VALUE);
             case Statement.Fetch fetch ->
                 new Portal.PendingRows(
                         "FETCH", objects.cursors().getObject(fetch.cursorName()).cursor(), fetch.rowCount());
@@ -89,7 +91,8 @@ final class StatementRunner {
                 objects.cursors()
                         .addObject(
                                 declare.name(),
-                                () -> new SessionObjects.NamedCursor(openCursor(declare.source()), declare.withHold()));
+                                () -> new SessionObjects.NamedCursor(
+                                        openCursor(declare.source(), declare.withHold()), declare.withHold()));
                 yield "DECLARE CURSOR";
             }
             case Statement.CloseCursor close -> {
@@ -109,12 +112,13 @@ final class StatementRunner {
         };
     }
 
-    private ResultCursor openCursor(Statement source) {
+    private ResultCursor openCursor(Statement source, boolean isHeld) {
         if (source instanceof Statement.Subscribe subscribe) {
             return new ResultCursor(
                     FeedRows.forStatement(subscribe).columns(), new Subscription(subscribe, feeds, session, null));
         }
-        StatementResult.Rows rows = session.executeSelect((Statement.Select) source);
+        Statement.Select select = (Statement.Select) source;
+        StatementResult.Rows rows = isHeld ? session.executeHeldSelect(select) : session.executeSelect(select);
         return new ResultCursor(rows.columns(), rows.cursor());
     }
 
@@ -126,8 +130,19 @@ final class StatementRunner {
         checkTextual(statement.options());
         writeCopyResponse('G', columns.size());
         client.flush();
-        CopyLoader loader = new CopyLoader(
-                columns, statement.options(), getTimeZone(), copy.writer()::getPool, copy.writer()::appendRow);
+        try (QueryMemory.Reservation reservation = session.getWaiter().openHeapReservation()) {
+            readCopyData(new CopyLoader(
+                    columns,
+                    statement.options(),
+                    getTimeZone(),
+                    copy.writer()::getPool,
+                    copy.writer()::appendRow,
+                    reservation::resize));
+        }
+        return copy.writer().finishStatement();
+    }
+
+    private void readCopyData(CopyLoader loader) {
         while (true) {
             FrontendMessage message = client.readMessage();
             session.getWaiter().checkCanceled();
@@ -135,7 +150,7 @@ final class StatementRunner {
                 case 'd' -> loader.appendChunk(message.getBody());
                 case 'c' -> {
                     loader.finish();
-                    return copy.writer().finishStatement();
+                    return;
                 }
                 case 'f' ->
                     throw new LockstepException(
@@ -157,7 +172,7 @@ final class StatementRunner {
                     this::beginCopyOut,
                     new CopyRowEncoder(FeedRows.forStatement(subscribe).columns(), copy.options(), getTimeZone()));
         } else {
-            try (ResultCursor cursor = openCursor(copy.source())) {
+            try (ResultCursor cursor = openCursor(copy.source(), false)) {
                 CopyRowEncoder encoder = new CopyRowEncoder(cursor.getColumns(), copy.options(), getTimeZone());
                 beginCopyOut(encoder);
                 rowCount = cursor.sendRows(Long.MAX_VALUE, encoder, client);

@@ -1,11 +1,13 @@
 package dev.lockstep.pgwire.wire;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lockstep.core.AbortedException;
 import dev.lockstep.query.budget.QueryMemory;
+import dev.lockstep.transport.runtime.LingeringClose;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelFutureListener;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -40,6 +42,7 @@ public final class ClientChannel {
     private final BlockingQueue<FrontendMessage> messages = new LinkedBlockingQueue<>();
     private final AtomicLong queuedBytes = new AtomicLong();
     private final MessageBuffer output = new MessageBuffer();
+    private final CompletableFuture<Void> end = new CompletableFuture<>();
     private volatile boolean isAuthenticated;
 
     // Guarded by this.
@@ -50,6 +53,7 @@ public final class ClientChannel {
 
     ClientChannel(Channel channel) {
         this.channel = channel;
+        channel.closeFuture().addListener(_ -> end.complete(null));
         runOnClose(() -> messages.add(TERMINATE));
     }
 
@@ -72,9 +76,11 @@ public final class ClientChannel {
         return output;
     }
 
-    /** Sends the buffered messages, which must be complete. */
+    /** Sends the buffered messages, which must be complete and have all their tags. */
     public void flush() {
-        if (!channel.isActive()) {
+        CommandTag lastTag = output.findLastDeferredTag();
+        checkState(lastTag == null || lastTag.findText() != null, "the outcome of a write is open");
+        if (end.isDone()) {
             throw new ClosedException();
         }
         if (output.getBytes().getSize() > 0) {
@@ -99,13 +105,18 @@ public final class ClientChannel {
     public void close() {
         releaseReservation();
         if (channel.isOpen()) {
-            channel.writeAndFlush(output.takeBytes()).addListener(ChannelFutureListener.CLOSE);
+            channel.writeAndFlush(output.takeBytes()).addListener(_ -> LingeringClose.closeChannel(channel));
         }
     }
 
-    /** Runs {@code action} on an event loop once the connection has closed. */
+    /** Runs {@code action} once the connection has closed or failed. It must not block. */
     public void runOnClose(Runnable action) {
-        channel.closeFuture().addListener(_ -> action.run());
+        end.thenRun(action);
+    }
+
+    /** Ends the session after a fatal error, while the socket may stay open for its unread input. */
+    void markFailed() {
+        end.complete(null);
     }
 
     /** Lifts the limits on time and message size that apply during authentication. */

@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.transport.runtime.LingeringClose;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.ssl.SslContext;
@@ -64,7 +64,10 @@ public final class FrontendDecoder extends ByteToMessageDecoder {
             isClosing = true;
             MessageBuffer output = new MessageBuffer();
             output.writeError("FATAL", failure);
-            context.writeAndFlush(output.takeBytes()).addListener(ChannelFutureListener.CLOSE);
+            context.writeAndFlush(output.takeBytes()).addListener(_ -> LingeringClose.closeChannel(context.channel()));
+            if (client != null) {
+                client.markFailed();
+            }
         }
         if (isClosing) {
             input.skipBytes(input.readableBytes());

@@ -12,6 +12,7 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes backend messages: a type byte, a big-endian length that includes itself, and the body. */
 public final class MessageBuffer {
@@ -111,6 +112,14 @@ public final class MessageBuffer {
 
     public boolean hasDeferredTags() {
         return !deferredTags.isEmpty();
+    }
+
+    /**
+     * Returns the tag of the last write whose outcome is open, or null. If it has no text after a failure, the client takes
+     * the messages that followed it for skipped.
+     */
+    public @Nullable CommandTag findLastDeferredTag() {
+        return deferredTags.isEmpty() ? null : deferredTags.getLast().tag;
     }
 
     /** Inserts the deferred tags. The first without a text is of a failed statement, so all output from there on is dropped. */

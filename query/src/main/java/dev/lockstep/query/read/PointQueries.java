@@ -17,6 +17,7 @@ import dev.lockstep.expression.Expression.Literal;
 import dev.lockstep.expression.ScalarFunction;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogUser;
+import dev.lockstep.plan.catalog.CatalogView;
 import dev.lockstep.plan.logical.LogicalPlan;
 import dev.lockstep.query.Backend;
 import dev.lockstep.query.ReadOptions;
@@ -68,7 +69,7 @@ public final class PointQueries {
         this.backend = backend;
     }
 
-    /** Completes empty if the query needs a {@link SqlSession}: it has another form, many rows, or meets a new catalog. */
+    /** Completes empty if the query needs a {@link SqlSession}: it has another form, many rows, or meets a new catalog or a backfill. */
     public CompletableFuture<Optional<Result>> runQuery(String userName, String query, ReadOptions options) {
         int prefixLength = query.length() > MAX_QUERY_LENGTH ? 0 : query.indexOf('=') + 1;
         Matcher constant = CONSTANT_PATTERN.matcher(query).region(prefixLength, query.length());
@@ -98,6 +99,16 @@ public final class PointQueries {
         if (snapshot.catalog().getVersion() != template.key.catalogVersion) {
             return CompletableFuture.completedFuture(Optional.empty());
         }
+        if (!(snapshot.catalog().getRelation(template.relationId) instanceof CatalogView)) {
+            return scanRows(template, value, snapshot);
+        }
+        return backend.isCatalogActive(snapshot.catalog().getCreationVersion(template.relationId), snapshot.timestamp())
+                .thenCompose(isActive -> isActive
+                        ? scanRows(template, value, snapshot)
+                        : CompletableFuture.completedFuture(Optional.empty()));
+    }
+
+    private CompletableFuture<Optional<Result>> scanRows(Template template, Object value, Snapshot snapshot) {
         List<Expression> operands = template.equality.arguments();
         Expression filter = template.equality.withChildren(List.of(
                 operands.getFirst(), new Literal(value, operands.getLast().type())));
@@ -164,6 +175,7 @@ public final class PointQueries {
         ScanQuery scan = ScanQuery.match(select.plan());
         if (scan == null
                 || select.asOfTimestamp() != null
+                || !select.ordering().isEmpty()
                 || scan.limit() != LogicalPlan.TopK.UNLIMITED
                 || !(scan.filter() instanceof Call equality && isKeyEquality(equality, key, value))) {
             return Optional.empty();

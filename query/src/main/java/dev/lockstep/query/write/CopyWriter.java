@@ -5,6 +5,7 @@ import dev.lockstep.change.ChangeDraft.Role;
 import dev.lockstep.change.ChangeKind;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.sql.statement.Statement.CopyFrom;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 
 /** Adds the rows of a COPY FROM STDIN to the session's transaction. */
@@ -16,8 +17,8 @@ public final class CopyWriter {
     private final ValuePool defaultsPool = new ValuePool();
     private final long[] defaultWords;
 
-    /** {@code nowTimestamp} is the value of {@code now()} in column defaults. */
-    public CopyWriter(CopyFrom statement, PendingWrites writes, long nowTimestamp) {
+    /** {@code nowTimestamp} gives the value of {@code now()} in column defaults. */
+    public CopyWriter(CopyFrom statement, PendingWrites writes, LongSupplier nowTimestamp) {
         this.writes = writes;
         writes.beginStatement(statement.table().definition(), "COPY");
         draft = writes.openDraft();

@@ -38,6 +38,8 @@ final class OutcomePredictor implements AutoCloseable {
 
     private final Backend backend;
     private final Waiter waiter;
+    private final Supplier<WriteContext> context;
+    private final RowChecks rowChecks;
     private final QueryMemory.Reservation reservation;
     private final List<Chunk> chunks = new ArrayList<>();
     private final Map<Integer, TableState> tables = new LinkedHashMap<>();
@@ -46,6 +48,10 @@ final class OutcomePredictor implements AutoCloseable {
     private long maxChunkBytes = MAX_CHUNK_BYTES;
     private long chunkBytes;
     private long builtChangeCount;
+    private boolean comparesReads = true;
+
+    /** The snapshot of the running evaluation. */
+    private @Nullable Supplier<Snapshot> snapshots;
 
     /** An uploaded chunk, with the transaction's changes from {@code fromChange} up to {@code toChange}. */
     private record Chunk(ChangeSegment segment, long fromChange, long toChange) {}
@@ -76,7 +82,9 @@ final class OutcomePredictor implements AutoCloseable {
         }
     }
 
-    OutcomePredictor(Backend backend, Waiter waiter) {
+    OutcomePredictor(Backend backend, Waiter waiter, Supplier<WriteContext> context, RowChecks rowChecks) {
+        this.context = context;
+        this.rowChecks = rowChecks;
         this.backend = backend;
         this.waiter = waiter;
         reservation = waiter.openHeapReservation();
@@ -128,6 +136,11 @@ final class OutcomePredictor implements AutoCloseable {
         builtChangeCount += changeCount;
     }
 
+    /** Notes that no query will follow, so that it does not matter whether a row is newer than the transaction's queries. */
+    void stopComparingReads() {
+        comparesReads = false;
+    }
+
     /** Forgets all rows and findings, so that tables are evaluated again from the first statement. */
     void restartEvaluation() {
         tables.values().forEach(TableState::dropOverlay);
@@ -141,21 +154,29 @@ final class OutcomePredictor implements AutoCloseable {
      */
     boolean tryEvaluateTable(
             TableDefinition table,
-            Supplier<Snapshot> snapshots,
+            Supplier<Snapshot> newSnapshots,
             List<StatementChanges> openStatements,
             ValuePool openPool) {
+        snapshots = newSnapshots;
         TableState state = requireNonNull(tables.get(table.id()));
-        Supplier<Boolean> task = () -> tryEvaluateChanges(state, snapshots, openStatements, openPool);
+        Supplier<Boolean> task = () -> tryEvaluateChanges(state, openStatements, openPool);
         return state.hasUnboundedCost ? workLimit.runEvaluation(waiter, table, task) : task.get();
     }
 
-    private boolean tryEvaluateChanges(
-            TableState state, Supplier<Snapshot> snapshots, List<StatementChanges> openStatements, ValuePool openPool) {
+    private boolean tryEvaluateChanges(TableState state, List<StatementChanges> openStatements, ValuePool openPool) {
         TableDefinition table = state.definition;
         if (state.overlay == null && !state.isDiscarded) {
             state.overlay = new TableOverlay(
                     table,
-                    new SnapshotRows(backend, waiter, table, state.readsRows, snapshots, workLimit),
+                    new SnapshotRows(
+                            backend,
+                            waiter,
+                            table,
+                            state.readsRows,
+                            context.get(),
+                            () -> requireNonNull(snapshots).get(),
+                            workLimit,
+                            comparesReads && state.readsRows ? rowChecks : null),
                     state.readsRows);
         }
         for (int index = 0; index < chunks.size(); index++) {

@@ -15,6 +15,7 @@ import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.core.ValuePool;
+import dev.lockstep.dataflow.write.WriteFailure;
 import dev.lockstep.dataflow.write.WriteOutcome;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.query.Backend;
@@ -24,12 +25,11 @@ import dev.lockstep.query.Waiter;
 import dev.lockstep.query.budget.QueryMemory;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -47,10 +47,10 @@ public final class PendingWrites {
 
     private final Backend backend;
     private final Waiter waiter;
-    private final Consumer<TransactionWriter> authorizer;
+    private final Supplier<WriteContext> context;
     private final ChangeSegmentBuilder builder = new ChangeSegmentBuilder();
     private final Map<Integer, ChangeDraft> draftsByTableId = new HashMap<>();
-    private final Set<Integer> writtenTableIds = new HashSet<>();
+    private final Map<Integer, TableDefinition> writtenTables = new HashMap<>();
     private final List<ChangeSegment> heldChunks = new ArrayList<>();
 
     /** The number of the builder's changes of each statement, through the last one that has begun. */
@@ -64,11 +64,12 @@ public final class PendingWrites {
     private long heldBytes;
     private boolean isHoldingChunks;
     private boolean hasChunks;
+    private boolean hasQuery;
     private @Nullable TransactionWriter writer;
 
-    /** {@code authorizer} sets the session's user on each transaction's writer. */
-    public PendingWrites(Backend backend, Waiter waiter, Consumer<TransactionWriter> authorizer) {
-        this.authorizer = authorizer;
+    /** {@code context} gives the session's current transaction. */
+    public PendingWrites(Backend backend, Waiter waiter, Supplier<WriteContext> context) {
+        this.context = context;
         this.backend = backend;
         this.waiter = waiter;
         this.reservation = waiter.openHeapReservation();
@@ -76,7 +77,7 @@ public final class PendingWrites {
     }
 
     public Set<Integer> getWrittenTableIds() {
-        return writtenTableIds;
+        return writtenTables.keySet();
     }
 
     /** Keeps chunks in memory until the commit, because they may name tables that the backend does not know yet. */
@@ -87,6 +88,12 @@ public final class PendingWrites {
     /** Gives all complete statements their row counts, or throws the error of the first that fails. */
     public void resolveStatements() {
         outcomes.resolveStatements();
+    }
+
+    /** Notes a query of committed rows, which must follow {@link #resolveStatements}. It may throw a conflict. */
+    public void addQuery() {
+        hasQuery = true;
+        outcomes.addQuery();
     }
 
     /** Returns whether a statement has failed whose outcome was still open, rather than the commit itself. */
@@ -109,7 +116,11 @@ public final class PendingWrites {
 
     /** Commits the transaction, resolves its statements and returns its timestamp. */
     public long commit() {
-        return commitChunks(lastChunk -> waiter.awaitCommit(getWriter().commit(lastChunk)));
+        try {
+            return commitChunks(lastChunk -> waiter.awaitCommit(getWriter().commit(lastChunk)));
+        } catch (LockstepException failure) {
+            throw translateFailure(failure);
+        }
     }
 
     /** Like {@link #commit}, but {@code committer} saves the changes together with the DDL of {@code pendingCatalog}. */
@@ -146,11 +157,13 @@ public final class PendingWrites {
             // Building, unlike rolling back, also frees the pooled values.
             builder.buildChunk();
         }
-        if (statementCount > 0) {
+        // A statement that fails in its first row leaves values without a change.
+        builder.getPool().sweep();
+        if (statementCount > 0 || hasQuery) {
             outcomes.close();
             outcomes = createOutcomes();
         }
-        writtenTableIds.clear();
+        writtenTables.clear();
         heldChunks.clear();
         changeCounts.clear();
         statement = null;
@@ -160,6 +173,7 @@ public final class PendingWrites {
         reservation.close();
         isHoldingChunks = false;
         hasChunks = false;
+        hasQuery = false;
         writer = null;
     }
 
@@ -169,7 +183,7 @@ public final class PendingWrites {
 
     /** Starts a statement, to which all changes up to {@link #endStatement} belong. */
     void beginStatement(TableDefinition table, String command) {
-        writtenTableIds.add(table.id());
+        writtenTables.put(table.id(), table);
         statement = new PendingStatement(statementCount++, table, command);
         changeCounts.add(0);
     }
@@ -216,6 +230,7 @@ public final class PendingWrites {
         if (builder.isFull()) {
             uploadChunk();
         }
+        updateReservation();
     }
 
     private void uploadChunk() {
@@ -227,7 +242,11 @@ public final class PendingWrites {
         }
         outcomes.addChunk(chunk, changeCount);
         if (!isHoldingChunks) {
-            waiter.await(getWriter().appendChunk(chunk));
+            try {
+                waiter.await(getWriter().appendChunk(chunk));
+            } catch (LockstepException failure) {
+                throw translateFailure(failure);
+            }
             return;
         }
         heldChunks.add(chunk);
@@ -239,6 +258,19 @@ public final class PendingWrites {
                     "a transaction with DDL may write at most %d bytes; commit the DDL first",
                     MAX_HELD_BYTES);
         }
+    }
+
+    /** A concurrently recreated table is a conflict, because a retry will find it. */
+    private LockstepException translateFailure(LockstepException failure) {
+        if (failure.getCode() == ErrorCode.UNDEFINED_TABLE) {
+            Catalog current = waiter.await(backend.fetchCatalog());
+            for (TableDefinition table : writtenTables.values()) {
+                if (current.findRelation(table.id()) == null && current.findRelation(table.name()) != null) {
+                    return WriteFailure.forCatalogConflict(table.name()).toException();
+                }
+            }
+        }
+        return failure;
     }
 
     private void updateReservation() {
@@ -257,6 +289,7 @@ public final class PendingWrites {
         return new StatementOutcomes(
                 backend,
                 waiter,
+                context,
                 builder.getPool(),
                 () -> StatementChanges.splitChanges(
                         builder.getChanges(), statementCount - changeCounts.size(), changeCounts));
@@ -265,8 +298,8 @@ public final class PendingWrites {
     private TransactionWriter getWriter() {
         if (writer == null) {
             writer = backend.beginTransaction();
-            authorizer.accept(writer);
         }
+        context.get().authorizeWriter(writer);
         return writer;
     }
 }

@@ -2,6 +2,9 @@ package dev.lockstep.query.write;
 
 import dev.lockstep.change.RowRule;
 import dev.lockstep.core.Batch;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.Hashing;
+import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Words;
@@ -21,6 +24,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one table's committed rows from the workers. */
@@ -29,21 +33,28 @@ final class SnapshotRows implements StoredRows {
     private final Waiter waiter;
     private final TableDefinition table;
     private final boolean readsValues;
+    private final WriteContext context;
     private final Supplier<Snapshot> snapshots;
     private final WorkLimit workLimit;
+    private final @Nullable RowChecks rowChecks;
     private final ValuePool pool = new ValuePool();
 
     /**
-     * @param readsValues whether lookups need the columns outside the key
+     * @param readsValues whether the statements need the columns outside the key
      * @param snapshots chooses the snapshot of each lookup or scan
+     * @param rowChecks unless null, is told if the rows differ at the snapshot of the transaction's queries
      */
     SnapshotRows(
             Backend backend,
             Waiter waiter,
             TableDefinition table,
             boolean readsValues,
+            WriteContext context,
             Supplier<Snapshot> snapshots,
-            WorkLimit workLimit) {
+            WorkLimit workLimit,
+            @Nullable RowChecks rowChecks) {
+        this.context = context;
+        this.rowChecks = rowChecks;
         this.backend = backend;
         this.waiter = waiter;
         this.table = table;
@@ -54,9 +65,7 @@ final class SnapshotRows implements StoredRows {
 
     @Override
     public void lookUpRows(Batch keys, ValuePool keyPool, RowConsumer consumer) {
-        BitSet columns = new BitSet();
-        columns.set(0, readsValues ? table.columns().size() : 0);
-        readRows(Expressions.TRUE, ReadRequest.encodeKeys(keys, keyPool), columns, consumer);
+        readRows(Expressions.TRUE, ReadRequest.encodeKeys(keys, keyPool), consumer);
     }
 
     /**
@@ -64,24 +73,21 @@ final class SnapshotRows implements StoredRows {
      */
     @Override
     public void scanRows(List<RowRule> rules, int firstRuleIndex, RowConsumer consumer) {
-        BitSet columns = new BitSet();
         BitSet assignedColumns = new BitSet();
         List<Expression> predicates = new ArrayList<>();
         for (int index = 0; index < rules.size(); index++) {
             RowRule rule = rules.get(index);
             BitSet predicateColumns = Expressions.getReferencedColumns(rule.predicate());
-            columns.or(predicateColumns);
             if (index >= firstRuleIndex) {
                 boolean isLocal = predicateColumns.intersects(assignedColumns)
                         || !ExpressionCosts.hasBoundedCost(rule.predicate());
                 predicates.add(isLocal ? Expressions.TRUE : rule.predicate());
             }
             for (RowRule.Assignment assignment : rule.assignments()) {
-                columns.or(Expressions.getReferencedColumns(assignment.value()));
                 assignedColumns.set(assignment.columnIndex());
             }
         }
-        readRows(Expressions.or(predicates), null, columns, consumer);
+        readRows(Expressions.or(predicates), null, consumer);
     }
 
     @Override
@@ -89,18 +95,51 @@ final class SnapshotRows implements StoredRows {
         return 0;
     }
 
-    /** Passes on rows that have their key and {@code columns}, and NULL elsewhere. */
-    private void readRows(Expression filter, byte @Nullable [] keys, BitSet columns, RowConsumer consumer) {
-        Snapshot snapshot = snapshots.get();
-        if (!snapshot.catalog().hasTable(table)) {
-            // An unassigned id is that of a table which this transaction creates, and which has no committed rows.
-            if (table.id() < snapshot.catalog().getNextId()) {
-                throw WriteFailure.forCatalogConflict(table.name()).toException();
-            }
+    /** Passes on rows that have their key, and NULL elsewhere unless {@link #readsValues}. */
+    private void readRows(Expression filter, byte @Nullable [] keys, RowConsumer consumer) {
+        if (context.isUncommitted(table.id())) {
             return;
         }
-        table.primaryKey().forEach(columns::set);
-        List<Integer> columnList = columns.stream().boxed().toList();
+        Snapshot snapshot = snapshots.get();
+        if (!snapshot.catalog().hasTable(table)) {
+            throw WriteFailure.forCatalogConflict(table.name()).toException();
+        }
+        Snapshot readSnapshot = context.findReadSnapshot();
+        if (rowChecks == null || readSnapshot == null || readSnapshot.timestamp() >= snapshot.timestamp()) {
+            readRowsAt(snapshot, filter, keys, consumer);
+            return;
+        }
+        RowSetDigest digest = new RowSetDigest();
+        readRowsAt(
+                snapshot,
+                filter,
+                keys,
+                (rows, rowPool) -> digest.acceptRows(rows, rowPool) && consumer.acceptRows(rows, rowPool));
+        if (!hasDigestAt(readSnapshot, filter, keys, digest)) {
+            rowChecks.markRowNewerThanQueries();
+        }
+    }
+
+    /** Returns false also if the table did not exist at {@code snapshot}, or can no longer be read there. */
+    private boolean hasDigestAt(Snapshot snapshot, Expression filter, byte @Nullable [] keys, RowSetDigest expected) {
+        RowSetDigest digest = new RowSetDigest();
+        try {
+            readRowsAt(snapshot, filter, keys, digest);
+        } catch (LockstepException failure) {
+            if (failure.getCode().getCategory() != ErrorCode.Category.INPUT) {
+                throw failure;
+            }
+            waiter.checkCanceled();
+            return false;
+        }
+        return digest.sum == expected.sum;
+    }
+
+    private void readRowsAt(Snapshot snapshot, Expression filter, byte @Nullable [] keys, RowConsumer consumer) {
+        List<Integer> columnList = IntStream.range(0, table.columns().size())
+                .filter(column -> readsValues || table.primaryKey().contains(column))
+                .boxed()
+                .toList();
         ReadRequest request =
                 new ReadRequest(table.id(), snapshot.timestamp(), filter, columnList, ReadRequest.START, keys, true);
         try (QueryMeter meter = new QueryMeter(waiter)) {
@@ -124,6 +163,23 @@ final class SnapshotRows implements StoredRows {
             if (!consumer.acceptRows(new Batch(tableColumns, rows.getWeights(), rows.getRowCount()), pool)) {
                 return;
             }
+        }
+    }
+
+    /** A hash of rows that does not depend on their order. */
+    private static final class RowSetDigest implements RowConsumer {
+        long sum;
+
+        @Override
+        public boolean acceptRows(Batch rows, ValuePool pool) {
+            for (int row = 0; row < rows.getRowCount(); row++) {
+                long hash = Hashing.SEED;
+                for (long[] column : rows.getColumns()) {
+                    hash = Hashing.combine(hash, pool.hash(column[row]));
+                }
+                sum += hash * rows.getWeight(row);
+            }
+            return true;
         }
     }
 }

@@ -1,18 +1,20 @@
 package dev.lockstep.query.write;
 
+import com.google.common.base.Suppliers;
 import dev.lockstep.change.ChangeKind;
 import dev.lockstep.change.ChangeSegment;
 import dev.lockstep.change.CommitConditions;
+import dev.lockstep.change.CommitConditions.RowCheck;
 import dev.lockstep.change.RowCountOffsets;
 import dev.lockstep.change.StatementChanges;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.core.ValuePool;
+import dev.lockstep.dataflow.write.RowDigests;
 import dev.lockstep.dataflow.write.TransactionEvaluation;
 import dev.lockstep.dataflow.write.WriteFailure;
 import dev.lockstep.dataflow.write.WriteOutcome;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.query.Backend;
-import dev.lockstep.query.ReadOptions;
 import dev.lockstep.query.Snapshot;
 import dev.lockstep.query.Waiter;
 import java.util.ArrayList;
@@ -29,10 +31,11 @@ import org.jspecify.annotations.Nullable;
 /** The outcomes of one transaction's write statements: those that its client has received, and those that are open. */
 final class StatementOutcomes implements AutoCloseable {
     private final Backend backend;
-    private final Waiter waiter;
+    private final Supplier<WriteContext> context;
     private final ValuePool openPool;
     private final Supplier<List<StatementChanges>> openChanges;
     private final OutcomePredictor predictor;
+    private final RowChecks rowChecks = new RowChecks();
     private final List<PendingStatement> openStatements = new ArrayList<>();
     private final Set<TableDefinition> conditionalTables = new LinkedHashSet<>();
     private final RowCountOffsets reportedOffsets = new RowCountOffsets();
@@ -40,8 +43,6 @@ final class StatementOutcomes implements AutoCloseable {
     /** The reported inserts that were too large to be checked for duplicate keys before the commit. */
     private final BitSet uncheckedStatements = new BitSet();
 
-    private boolean isStrict;
-    private long strictTimestamp;
     private int reportedCount;
     private boolean isCheckedForCommit;
     private boolean isResolvable = true;
@@ -49,12 +50,16 @@ final class StatementOutcomes implements AutoCloseable {
 
     /** @param openChanges lists the changes that are not in a chunk yet, whose handles are in {@code openPool} */
     StatementOutcomes(
-            Backend backend, Waiter waiter, ValuePool openPool, Supplier<List<StatementChanges>> openChanges) {
+            Backend backend,
+            Waiter waiter,
+            Supplier<WriteContext> context,
+            ValuePool openPool,
+            Supplier<List<StatementChanges>> openChanges) {
         this.backend = backend;
-        this.waiter = waiter;
+        this.context = context;
         this.openPool = openPool;
         this.openChanges = openChanges;
-        predictor = new OutcomePredictor(backend, waiter);
+        predictor = new OutcomePredictor(backend, waiter, context, rowChecks);
     }
 
     /** Notes the kind of a statement's first change. */
@@ -110,40 +115,30 @@ final class StatementOutcomes implements AutoCloseable {
             return;
         }
         isResolvable = false;
-        if (isStrict || !tryPredictPlainUpdates()) {
-            if (!isStrict) {
-                isStrict = true;
-                predictor.restartEvaluation();
-            }
-            evaluateOpenStatements();
-        }
+        RowDigests digests = RowDigests.forPrediction(reportedCount);
+        predictor.getEvaluation().setDigests(digests);
+        predictor.getEvaluation().setFirstNewStatement(reportedCount);
+        evaluateOpenStatements();
+        rowChecks.addPrediction(digests);
         reportOutcomes(
                 predictor.getEvaluation().getOffsets(),
                 predictor.getEvaluation().findFailure(0));
         isResolvable = true;
     }
 
-    /**
-     * Returns true if the open statements only set or increment rows by key, and all succeed at this gateway's known timestamp.
-     * That saves the usual transaction a quorum read; any other outcome is reported only from a strict snapshot.
-     */
-    private boolean tryPredictPlainUpdates() {
-        if (openStatements.stream()
-                .anyMatch(statement -> statement.isConditional() && statement.kind != ChangeKind.UPDATE)) {
-            return false;
-        }
-        evaluateOpenStatements();
-        return predictor.getEvaluation().isEmpty();
+    /** Notes a query of committed rows. All statements must be resolved. */
+    void addQuery() {
+        rowChecks.addQuery(reportedCount);
     }
 
     private void evaluateOpenStatements() {
         Map<Integer, Boolean> isEvaluatedByTable = new HashMap<>();
+        Supplier<Snapshot> snapshots = createSnapshotSupplier();
         for (PendingStatement statement : openStatements) {
             if (statement.isConditional()
                     && !isEvaluatedByTable.computeIfAbsent(
                             statement.table.id(),
-                            _ -> predictor.tryEvaluateTable(
-                                    statement.table, this::chooseSnapshot, openChanges.get(), openPool))) {
+                            _ -> predictor.tryEvaluateTable(statement.table, snapshots, openChanges.get(), openPool))) {
                 if (statement.kind != ChangeKind.INSERT) {
                     throw OutcomePredictor.createLimitError(statement.table);
                 }
@@ -157,27 +152,42 @@ final class StatementOutcomes implements AutoCloseable {
         if (uncheckedStatements.isEmpty() && !dependsOnTablesOf(snapshot.catalog())) {
             return;
         }
-        evaluateAgain(conditionalTables, () -> snapshot);
+        predictor.restartEvaluation();
         TransactionEvaluation evaluation = predictor.getEvaluation();
+        RowCheck rowCheck = rowChecks.findCheck();
+        RowDigests digests = rowCheck == null ? null : RowDigests.forCheck(rowCheck, reportedCount);
+        if (digests != null) {
+            evaluation.setDigests(digests);
+        }
+        evaluateTables(conditionalTables, () -> snapshot);
         reportOutcomes(evaluation.getOffsets(), evaluation.findFailure(0));
         if (!evaluation.getOffsets().equals(reportedOffsets)) {
             throw WriteFailure.ROW_COUNT_CONFLICT.toException();
+        }
+        if (rowCheck != null && digests != null && !digests.matchesCheck(rowCheck)) {
+            throw WriteFailure.ROW_CONFLICT.toException();
         }
     }
 
     /** Checks the {@link WorkLimit} and the growth of costly statements, leaves the open statements to the workers, and returns the conditions under which they may commit. */
     CommitConditions beginCommit() {
         isResolvable = false;
-        if (!isCheckedForCommit) {
-            isStrict = true;
-            evaluateAgain(predictor.listTablesWithUnboundedCost(), this::chooseSnapshot);
-            WriteFailure failure = predictor.getEvaluation().findFailure(0);
-            if (failure != null && failure.statementIndex() == WriteFailure.COMMIT_INDEX) {
-                throw failure.toException();
-            }
+        predictor.stopComparingReads();
+        if (isCheckedForCommit) {
+            return new CommitConditions(reportedCount, reportedOffsets, Long.MAX_VALUE);
+        }
+        predictor.restartEvaluation();
+        evaluateTables(predictor.listTablesWithUnboundedCost(), createSnapshotSupplier());
+        WriteFailure failure = predictor.getEvaluation().findFailure(0);
+        if (failure != null && failure.statementIndex() == WriteFailure.COMMIT_INDEX) {
+            throw failure.toException();
         }
         return new CommitConditions(
-                reportedCount, reportedOffsets, isCheckedForCommit ? Long.MAX_VALUE : backend.getWriteHeadroomBytes());
+                CommitConditions.CURRENT_VERSION,
+                reportedCount,
+                reportedOffsets,
+                backend.getWriteHeadroomBytes(),
+                rowChecks.findCheck());
     }
 
     /** Resolves the open statements by the workers' outcome, and throws if they have aborted the transaction. */
@@ -190,8 +200,7 @@ final class StatementOutcomes implements AutoCloseable {
         predictor.close();
     }
 
-    private void evaluateAgain(Collection<TableDefinition> tables, Supplier<Snapshot> snapshots) {
-        predictor.restartEvaluation();
+    private void evaluateTables(Collection<TableDefinition> tables, Supplier<Snapshot> snapshots) {
         for (TableDefinition table : tables) {
             if (!predictor.tryEvaluateTable(table, snapshots, openChanges.get(), openPool)) {
                 throw OutcomePredictor.createLimitError(table);
@@ -218,12 +227,8 @@ final class StatementOutcomes implements AutoCloseable {
         openStatements.clear();
     }
 
-    /** Returns the newest known state, which if {@link #isStrict} includes every commit before the transaction. */
-    private Snapshot chooseSnapshot() {
-        if (isStrict && strictTimestamp == 0) {
-            strictTimestamp =
-                    waiter.await(backend.acquireSnapshot(ReadOptions.STRICT)).timestamp();
-        }
-        return new Snapshot(Math.max(strictTimestamp, backend.getKnownTimestamp()), backend.getCachedCatalog());
+    /** Returns the snapshot of one evaluation, which is acquired when its first row is read. */
+    private Supplier<Snapshot> createSnapshotSupplier() {
+        return Suppliers.memoize(context.get()::acquireWriteSnapshot);
     }
 }

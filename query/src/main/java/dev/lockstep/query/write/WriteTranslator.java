@@ -19,13 +19,14 @@ import dev.lockstep.sql.statement.Statement;
 import dev.lockstep.sql.statement.Statement.Assignment;
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.function.LongSupplier;
 
 /**
  * Turns INSERT, UPDATE, DELETE and TRUNCATE into changes.
  *
- * @param nowTimestamp the value of {@code now()}
+ * @param nowTimestamp gives the value of {@code now()}, and may block
  */
-public record WriteTranslator(PendingWrites writes, long nowTimestamp) {
+public record WriteTranslator(PendingWrites writes, LongSupplier nowTimestamp) {
     public PendingStatement addInsert(Statement.Insert insert) {
         TableDefinition table = insert.table().definition();
         Statement.ConflictAction action = insert.onConflict();
@@ -64,7 +65,7 @@ public record WriteTranslator(PendingWrites writes, long nowTimestamp) {
     public PendingStatement addDelete(Statement.Delete delete) {
         TableDefinition table = delete.table().definition();
         Statement.KeySelection selection = delete.selection();
-        Expression predicate = Expressions.bindNow(delete.predicate(), nowTimestamp);
+        Expression predicate = bindNow(delete.predicate(), nowTimestamp);
         writes.beginStatement(table, "DELETE");
         if (selection == null) {
             writes.addChange(ChangeShape.forDeleteWhere(table, predicate));
@@ -87,8 +88,8 @@ public record WriteTranslator(PendingWrites writes, long nowTimestamp) {
     }
 
     /** Evaluates an expression that has no column references, and throws its runtime error. */
-    static long evaluate(Expression expression, long nowTimestamp, ValuePool pool) {
-        long word = Evaluator.evaluateConstant(Expressions.bindNow(expression, nowTimestamp), pool);
+    static long evaluate(Expression expression, LongSupplier nowTimestamp, ValuePool pool) {
+        long word = Evaluator.evaluateConstant(bindNow(expression, nowTimestamp), pool);
         if (Words.isError(word)) {
             throw LockstepException.fromErrorWord(word);
         }
@@ -151,8 +152,14 @@ public record WriteTranslator(PendingWrites writes, long nowTimestamp) {
         return new RowRule(
                 assignments.stream()
                         .map(assignment -> new RowRule.Assignment(
-                                assignment.columnIndex(), Expressions.bindNow(assignment.value(), nowTimestamp)))
+                                assignment.columnIndex(), bindNow(assignment.value(), nowTimestamp)))
                         .toList(),
-                Expressions.bindNow(predicate, nowTimestamp));
+                bindNow(predicate, nowTimestamp));
+    }
+
+    private static Expression bindNow(Expression expression, LongSupplier nowTimestamp) {
+        return Expressions.containsNow(expression)
+                ? Expressions.bindNow(expression, nowTimestamp.getAsLong())
+                : expression;
     }
 }

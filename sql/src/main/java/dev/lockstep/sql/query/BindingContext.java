@@ -24,9 +24,12 @@ import dev.lockstep.sql.SqlLimits;
 import dev.lockstep.sql.decorrelation.Variables;
 import dev.lockstep.sql.system.SystemViews;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Supplier;
@@ -39,6 +42,7 @@ public final class BindingContext {
     private final Catalog catalog;
     private final List<Expression> parameters;
     private final Map<Integer, DataType> inferredParameterTypes = new HashMap<>();
+    private final Set<Parameter> finishedParameters = new HashSet<>();
     private final List<VariableDefinition> variables = new ArrayList<>();
     private final SortedSet<Integer> referencedRelationIds = new TreeSet<>();
     private final SqlTimeZone zone;
@@ -94,10 +98,13 @@ public final class BindingContext {
         if (expression instanceof Literal) {
             return expression;
         }
+        BitSet usedParameters = new BitSet();
         return Expressions.transform(SqlLimits.checkExpressionSize(expression), node -> {
             if (node instanceof Parameter parameter && !parameter.type().isText()) {
-                inferredParameterTypes.putIfAbsent(
-                        parameter.index(), DataType.of(parameter.type().kind()));
+                if (finishedParameters.add(parameter) && !usedParameters.get(parameter.index())) {
+                    inferParameterType(parameter);
+                }
+                usedParameters.set(parameter.index());
             }
             Expression zoned = defersZone && !SessionZones.isLocalConstant(node)
                     ? SessionZones.foldWithoutZone(node)
@@ -105,6 +112,28 @@ public final class BindingContext {
             UnsupportedArguments.checkPattern(zoned);
             return ScaledValue.simplifyOperands(zoned);
         });
+    }
+
+    /**
+     * In PostgreSQL the first use of a parameter fixes its type. That holds here within an expression, but expressions are
+     * finished in another order, so their first uses must agree. The wider of two integer types gives the same values.
+     */
+    private void inferParameterType(Parameter parameter) {
+        inferredParameterTypes.merge(
+                parameter.index(), DataType.of(parameter.type().kind()), (earlier, later) -> {
+                    if (earlier.isInteger() && later.isInteger()) {
+                        return earlier.equals(DataType.SMALLINT) || later.equals(DataType.BIGINT) ? later : earlier;
+                    }
+                    if (!earlier.equals(later)) {
+                        throw LockstepException.format(
+                                ErrorCode.AMBIGUOUS_PARAMETER,
+                                "inconsistent types deduced for parameter $%d: %s versus %s; use two parameters",
+                                parameter.index() + 1,
+                                earlier,
+                                later);
+                    }
+                    return earlier;
+                });
     }
 
     /** Returns a completely bound plan with each expression in its final form. */

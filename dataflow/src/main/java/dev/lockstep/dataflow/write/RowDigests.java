@@ -1,0 +1,69 @@
+package dev.lockstep.dataflow.write;
+
+import dev.lockstep.change.CommitConditions.RowCheck;
+import dev.lockstep.core.ByteReader;
+import dev.lockstep.core.ByteWriter;
+
+/**
+ * The two digests of a {@link RowCheck}. Each is the sum of one {@link RowHasher} hash for every row that a statement in its
+ * range has changed, so the digests of several shards add up.
+ */
+public final class RowDigests {
+    private final int lockedFromIndex;
+    private final int lockedToIndex;
+    private final int laterFromIndex;
+    private final int laterToIndex;
+    private long lockedDigest;
+    private long laterDigest;
+
+    private RowDigests(int lockedFromIndex, int lockedToIndex, int laterFromIndex, int laterToIndex) {
+        this.lockedFromIndex = lockedFromIndex;
+        this.lockedToIndex = lockedToIndex;
+        this.laterFromIndex = laterFromIndex;
+        this.laterToIndex = laterToIndex;
+    }
+
+    /** Computes both digests of the statements from {@code fromIndex} on, since a query may or may not follow them. */
+    public static RowDigests forPrediction(int fromIndex) {
+        return new RowDigests(fromIndex, Integer.MAX_VALUE, fromIndex, Integer.MAX_VALUE);
+    }
+
+    public static RowDigests forCheck(RowCheck check, int reportedStatementCount) {
+        return new RowDigests(0, check.lockedStatementCount(), check.lockedStatementCount(), reportedStatementCount);
+    }
+
+    public long getLockedDigest() {
+        return lockedDigest;
+    }
+
+    public long getLaterDigest() {
+        return laterDigest;
+    }
+
+    public boolean matchesCheck(RowCheck check) {
+        return lockedDigest == check.lockedDigest() && laterDigest == check.laterDigest();
+    }
+
+    /** Adds a row that the statement is about to change. */
+    void addRow(int statementIndex, OverlayRow row, RowHasher hasher) {
+        if (statementIndex >= lockedFromIndex && statementIndex < lockedToIndex) {
+            lockedDigest += hasher.hashWholeRow(statementIndex, row);
+        }
+        if (statementIndex >= laterFromIndex && statementIndex < laterToIndex) {
+            laterDigest += hasher.hashOverwrittenColumns(statementIndex, row);
+        }
+    }
+
+    boolean isEmpty() {
+        return lockedDigest == 0 && laterDigest == 0;
+    }
+
+    void writeVote(ByteWriter writer) {
+        writer.writeLong(lockedDigest).writeLong(laterDigest);
+    }
+
+    void addVote(ByteReader reader) {
+        lockedDigest += reader.readLong();
+        laterDigest += reader.readLong();
+    }
+}

@@ -1,0 +1,103 @@
+package dev.lockstep.dataflow.write;
+
+import dev.lockstep.change.ChangeShape;
+import dev.lockstep.change.RowRule;
+import dev.lockstep.core.DataType;
+import dev.lockstep.core.Hashing;
+import dev.lockstep.core.TableDefinition;
+import dev.lockstep.core.ValuePool;
+import dev.lockstep.core.Words;
+import dev.lockstep.expression.Expression;
+import dev.lockstep.expression.Expressions;
+import dev.lockstep.expression.ScalarFunction;
+import dev.lockstep.expression.value.FixedPoint;
+import java.util.BitSet;
+
+/**
+ * Hashes rows as the changes of one shape find them. The log holds sums of these hashes, so a replay needs the same function
+ * of the same columns.
+ */
+final class RowHasher {
+    private static final long ERROR_HASH = Hashing.SEED;
+
+    private final TableDefinition table;
+    private final ValuePool pool;
+    private final BitSet allColumns = new BitSet();
+
+    /** What identifies a row, and the columns whose concurrent change does not commute with the shape's. */
+    private final BitSet overwrittenColumns = new BitSet();
+
+    RowHasher(ChangeShape shape, TableDefinition table, ValuePool pool) {
+        this.table = table;
+        this.pool = pool;
+        int width = table.columns().size();
+        allColumns.set(0, width);
+        BitSet incrementedColumns = new BitSet();
+        if (shape.getKind().hasRule()) {
+            for (RowRule.Assignment assignment : shape.getRule().assignments()) {
+                if (isIncrement(assignment, width)) {
+                    incrementedColumns.set(assignment.columnIndex());
+                } else {
+                    overwrittenColumns.set(assignment.columnIndex());
+                    overwrittenColumns.or(
+                            Expressions.getReferencedColumns(assignment.value()).get(0, width));
+                }
+            }
+        } else {
+            for (int column : shape.getSetColumns()) {
+                overwrittenColumns.set(column);
+            }
+        }
+        table.primaryKey().forEach(overwrittenColumns::set);
+        if (shape.getKind().isDelete() || !table.hasPrimaryKey()) {
+            allColumns.stream()
+                    .filter(column -> !incrementedColumns.get(column))
+                    .forEach(overwrittenColumns::set);
+        }
+    }
+
+    long hashWholeRow(int statementIndex, OverlayRow row) {
+        return hashColumns(statementIndex, row, allColumns);
+    }
+
+    long hashOverwrittenColumns(int statementIndex, OverlayRow row) {
+        return hashColumns(statementIndex, row, overwrittenColumns);
+    }
+
+    /** A lookup finds an overflowed cell's exact sum, and a scan its error, so both count as an error. */
+    private long hashColumns(int statementIndex, OverlayRow row, BitSet columns) {
+        long hash = Hashing.combine(Hashing.SEED, statementIndex);
+        for (int column = columns.nextSetBit(0); column >= 0; column = columns.nextSetBit(column + 1)) {
+            long word = row.words[column];
+            DataType type = table.columns().get(column).type();
+            if (type.isFixedPoint() && !Words.isNullOrError(word)) {
+                word = FixedPoint.checkRange(word, type, pool);
+            }
+            hash = Hashing.combine(hash, Words.isError(word) ? ERROR_HASH : pool.hash(word));
+        }
+        return hash;
+    }
+
+    /** Returns whether the assignment adds or subtracts an amount that does not depend on the stored row. */
+    private static boolean isIncrement(RowRule.Assignment assignment, int width) {
+        if (!(stripCasts(assignment.value()) instanceof Expression.Call call)
+                || (call.function() != ScalarFunction.ADD && call.function() != ScalarFunction.SUBTRACT)) {
+            return false;
+        }
+        Expression first = call.arguments().getFirst();
+        Expression last = call.arguments().getLast();
+        int column = assignment.columnIndex();
+        return isColumnWithAmount(first, last, column, width)
+                || (call.function() == ScalarFunction.ADD && isColumnWithAmount(last, first, column, width));
+    }
+
+    private static boolean isColumnWithAmount(Expression operand, Expression amount, int column, int width) {
+        return stripCasts(operand) instanceof Expression.ColumnReference reference
+                && reference.index() == column
+                && Expressions.getReferencedColumns(amount).get(0, width).isEmpty();
+    }
+
+    private static Expression stripCasts(Expression expression) {
+        return expression instanceof Expression.Cast cast ? stripCasts(cast.operand()) : expression;
+    }
+}

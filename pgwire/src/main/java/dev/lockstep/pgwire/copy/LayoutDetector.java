@@ -1,0 +1,176 @@
+package dev.lockstep.pgwire.copy;
+
+import dev.lockstep.core.Column;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.expression.value.SqlTimeZone;
+import dev.lockstep.sql.statement.CopyOptions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/**
+ * Chooses the {@link CopyLayout} of a file from its first {@code records}. It is the one that the options declare unless
+ * PostgreSQL would refuse those records. No other layout skips a line that may be data, or splits what may be one value.
+ */
+record LayoutDetector(List<byte[]> records, List<Column> columns, CopyOptions options, SqlTimeZone zone) {
+    private static final String COMMON_DELIMITERS = ",;\t|";
+
+    CopyLayout detectLayout() {
+        CopyLayout declared = new CopyLayout(options.delimiter(), false, options.header() ? 1 : 0, 0);
+        if (!options.header()) {
+            return fitsRows(declared) ? declared : createLayout(detectDelimiter(0), false, 0);
+        }
+        List<String> names = normalizeNames(columns.stream().map(Column::name).toList());
+        RowParser declaredParser = createParser(declared);
+        boolean isValidAsDeclared = true;
+        for (int index = 0; index < records.size(); index++) {
+            isValidAsDeclared &= index == 0 || declaredParser.isValidRow(records.get(index));
+            if (index > 0 && isValidAsDeclared) {
+                continue;
+            }
+            for (char delimiter : (options.delimiter() + COMMON_DELIMITERS).toCharArray()) {
+                List<String> fields = normalizeNames(splitRecord(index, delimiter));
+                if (fields.equals(names)) {
+                    return index == 0 && fitsRows(declared) ? declared : followHeader(index, delimiter);
+                }
+                checkColumnOrder(fields, names);
+            }
+        }
+        return isValidAsDeclared ? declared : followUnknownHeader();
+    }
+
+    /** Returns the layout of a file that has the column names at {@code headerIndex}, divided by {@code delimiter}. */
+    private CopyLayout followHeader(int headerIndex, char delimiter) {
+        checkTitle(headerIndex, delimiter);
+        checkTitle(headerIndex, options.delimiter());
+        boolean fitsDeclaredDelimiter = columns.size() > 1
+                && listRowIndexes(headerIndex + 1)
+                        .anyMatch(
+                                index -> splitRecord(index, options.delimiter()).size() == columns.size());
+        char chosen = fitsDeclaredDelimiter ? options.delimiter() : delimiter;
+        CopyLayout plain = createLayout(chosen, false, headerIndex + 1);
+        List<String> header = splitRecord(headerIndex, chosen);
+        boolean hasSpaces = header.size() > 1 && header.stream().skip(1).allMatch(field -> field.startsWith(" "));
+        CopyLayout spaced = createLayout(chosen, true, headerIndex + 1);
+        return hasSpaces && fitsRows(spaced) ? spaced : plain;
+    }
+
+    /** Returns the layout of a file whose header has other names than the columns, and may follow empty lines. */
+    private CopyLayout followUnknownHeader() {
+        int headerIndex = 0;
+        while (columns.size() > 1 && headerIndex < records.size() && records.get(headerIndex).length == 0) {
+            headerIndex++;
+        }
+        CopyLayout layout = createLayout(detectDelimiter(headerIndex), false, headerIndex + 1);
+        if (headerIndex > 0 && headerIndex < records.size()) {
+            RowParser parser = createParser(layout);
+            if (parser.isValidRow(records.get(headerIndex)) || parser.hasValue(records.get(headerIndex), false)) {
+                throw LockstepException.format(
+                        ErrorCode.BAD_COPY_FORMAT,
+                        "the first line is empty, and row %d, %s, may be the header or data; remove the empty lines",
+                        headerIndex + 1,
+                        splitRecord(headerIndex, layout.delimiter()));
+            }
+        }
+        return layout;
+    }
+
+    /**
+     * Throws unless the records before the column names are a title. Its first line, which HEADER skips in any case, may have
+     * texts in half of the columns, and each other line has one field that is no value of its column.
+     */
+    private void checkTitle(int headerIndex, char delimiter) {
+        RowParser parser = createParser(new CopyLayout(delimiter, false, 0, 0));
+        for (int index = 0; index < headerIndex; index++) {
+            long valueCount = splitRecord(index, delimiter).stream()
+                    .filter(field -> !field.isBlank())
+                    .count();
+            byte[] record = records.get(index);
+            if (valueCount > (index == 0 ? Math.max(1, columns.size() / 2) : 1)
+                    || parser.hasValue(record, index > 0)
+                    || (valueCount > 1 && parser.isValidRow(record))) {
+                throw LockstepException.format(
+                        ErrorCode.BAD_COPY_FORMAT,
+                        "row %d has the column names, but row %d may be a header or data rather than a title; keep only one header, in the first line",
+                        headerIndex + 1,
+                        index + 1);
+            }
+        }
+    }
+
+    /**
+     * Selects another delimiter only if it alone gives every record the right number of fields. It is never the comma, which
+     * is common within numbers and names.
+     */
+    private char detectDelimiter(int fromIndex) {
+        int[] matching = (options.delimiter() + COMMON_DELIMITERS)
+                .chars()
+                .distinct()
+                .filter(delimiter -> listRowIndexes(fromIndex)
+                        .allMatch(index -> splitRecord(index, (char) delimiter).size() == columns.size()))
+                .toArray();
+        return columns.size() > 1 && matching.length == 1 && matching[0] != ','
+                ? (char) matching[0]
+                : options.delimiter();
+    }
+
+    /** A file has extra columns if all its lines have them. With commas, which may be within values, that must include a header. */
+    private CopyLayout createLayout(char delimiter, boolean hasSpaceAfterDelimiter, int skippedRecordCount) {
+        int[] fieldCounts = listRowIndexes(Math.max(0, skippedRecordCount - 1))
+                .map(index -> splitRecord(index, delimiter).size())
+                .distinct()
+                .toArray();
+        boolean isPadded =
+                fieldCounts.length == 1 && fieldCounts[0] > columns.size() && (options.header() || delimiter != ',');
+        return new CopyLayout(delimiter, hasSpaceAfterDelimiter, skippedRecordCount, isPadded ? fieldCounts[0] : 0);
+    }
+
+    /** Returns whether each record after the skipped ones is a valid row or is empty. */
+    private boolean fitsRows(CopyLayout layout) {
+        RowParser parser = createParser(layout);
+        return records.stream()
+                .skip(layout.skippedRecordCount())
+                .allMatch(record -> parser.isValidRow(record) || parser.isEmptyRecord(record));
+    }
+
+    /** Returns the indexes of the records from {@code fromIndex} on that are not blank. */
+    private IntStream listRowIndexes(int fromIndex) {
+        return IntStream.range(fromIndex, records.size()).filter(index -> {
+            byte[] record = records.get(index);
+            return IntStream.range(0, record.length).anyMatch(at -> record[at] != ' ');
+        });
+    }
+
+    private List<String> splitRecord(int index, char delimiter) {
+        return new FieldSplitter(options, delimiter).splitToStrings(records.get(index));
+    }
+
+    private RowParser createParser(CopyLayout layout) {
+        return new RowParser(columns, options, zone, layout);
+    }
+
+    /** COPY assigns fields by position, which would silently swap the values of a reordered file. */
+    private static void checkColumnOrder(List<String> fields, List<String> names) {
+        if (fields.size() == names.size() && Set.copyOf(fields).equals(Set.copyOf(names))) {
+            throw LockstepException.format(
+                    ErrorCode.BAD_COPY_FORMAT,
+                    "the header has the columns %s in the order %s; list them in that order after the table name",
+                    names,
+                    fields);
+        }
+    }
+
+    /** Ignores letter case, surrounding space, the spelling of word separators and trailing empty fields. */
+    private static List<String> normalizeNames(List<String> names) {
+        List<String> normalized = new ArrayList<>();
+        names.forEach(
+                name -> normalized.add(name.strip().toLowerCase(Locale.ROOT).replaceAll("[ -]", "_")));
+        while (!normalized.isEmpty() && normalized.getLast().isEmpty()) {
+            normalized.removeLast();
+        }
+        return normalized;
+    }
+}

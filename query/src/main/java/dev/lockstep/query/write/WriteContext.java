@@ -1,0 +1,21 @@
+package dev.lockstep.query.write;
+
+import dev.lockstep.query.Snapshot;
+import dev.lockstep.query.TransactionWriter;
+import org.jspecify.annotations.Nullable;
+
+/** What the writes of an open transaction need to know about the rest of it. */
+public interface WriteContext {
+    /** Makes the commit of {@code writer} depend on the user and the grants of the writes so far. */
+    void authorizeWriter(TransactionWriter writer);
+
+    /** Returns a strict snapshot, or throws if the user may no longer run the writes so far. */
+    Snapshot acquireWriteSnapshot();
+
+    /** Returns the snapshot of the transaction's queries, unless there is none or the client has chosen it by AS OF. */
+    @Nullable
+    Snapshot findReadSnapshot();
+
+    /** Returns whether the transaction's own DDL has assigned the id, which a concurrent transaction may also use. */
+    boolean isUncommitted(int relationId);
+}

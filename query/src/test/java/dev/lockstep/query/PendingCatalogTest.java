@@ -1,0 +1,136 @@
+package dev.lockstep.query;
+
+import static dev.lockstep.query.Scripts.findOutcome;
+import static dev.lockstep.query.Scripts.runScript;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.lockstep.sql.parser.SqlParser;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The statements of an open block, while other sessions commit DDL. */
+final class PendingCatalogTest {
+    private static final String RELOAD =
+            "DROP TABLE rates CASCADE; CREATE TABLE rates (id integer PRIMARY KEY, rate integer)";
+
+    @AutoClose
+    private final EmbeddedBackend backend = new EmbeddedBackend(2);
+
+    private final SqlSession block = backend.openSession();
+    private final SqlSession other = backend.openSession();
+
+    @BeforeEach
+    void createSchema() {
+        runScript(other, """
+                CREATE TABLE rates (id integer PRIMARY KEY, rate integer);
+                INSERT INTO rates VALUES (1, 10);
+                CREATE VIEW visible AS SELECT * FROM rates;
+                CREATE VIEW parameters AS SELECT 1 AS factor;
+                CREATE VIEW scratch AS SELECT 1;
+                CREATE USER clerk;
+                GRANT READ, WRITE ON rates TO clerk;
+                GRANT READ ON visible TO clerk;
+                GRANT ADMIN ON scratch TO clerk""");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT * FROM draft",
+                "SUBSCRIBE draft",
+                "COPY (SUBSCRIBE draft) TO STDOUT",
+                "DECLARE feed CURSOR FOR SUBSCRIBE draft",
+                "EXPLAIN MATERIALIZED VIEW draft",
+                "EXPLAIN SELECT * FROM draft"
+            })
+    void refusesToReadARelationWhoseIdAnotherSessionHasTaken(String statement) {
+        runScript(block, "BEGIN; CREATE MATERIALIZED VIEW draft AS SELECT id FROM rates");
+        runScript(other, "CREATE MATERIALIZED VIEW secret AS SELECT rate FROM rates");
+
+        assertThatThrownBy(() -> block.execute(SqlParser.parse(statement).getFirst(), List.of()))
+                .hasMessageContaining("own uncommitted changes to \"draft\"");
+    }
+
+    @Test
+    void writesANewTableAsEmptyWhateverAnotherSessionHasCommittedUnderItsId() {
+        runScript(block, "BEGIN; " + RELOAD);
+        runScript(other, RELOAD + "; INSERT INTO rates VALUES (1, 11), (2, 12)");
+
+        assertThat(block.executeScript("INSERT INTO rates VALUES (1, 20); DELETE FROM rates WHERE id = 2", _ -> {}))
+                .containsExactly(1L, 0L);
+        assertThat(findOutcome(block, "COMMIT")).isEqualTo("40001");
+    }
+
+    @Test
+    void checksTheRowsOfATableThatItsDefinitionAdoptsAtTheCommit() {
+        String creation = "CREATE TABLE IF NOT EXISTS limits (id integer PRIMARY KEY); INSERT INTO limits VALUES (1)";
+        runScript(block, "BEGIN; " + creation);
+        runScript(other, creation);
+
+        assertThat(findOutcome(block, "COMMIT")).isEqualTo("40001");
+    }
+
+    @Test
+    void assignsNoIdOfATableThatWasWrittenAfterDdlWithoutEffect() {
+        runScript(block, "BEGIN; DROP TABLE IF EXISTS missing");
+        runScript(other, "CREATE TABLE first (id integer PRIMARY KEY)");
+
+        runScript(block, "INSERT INTO first VALUES (1); CREATE TABLE second (id integer PRIMARY KEY); COMMIT");
+
+        assertThat(runScript(other, "SELECT count(*) FROM first; SELECT count(*) FROM second"))
+                .containsExactly("1", "0");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            DROP TABLE IF EXISTS missing | REVOKE READ ON rates FROM clerk | UPDATE rates SET rate = 0 WHERE rate > 5 | 42501
+            DROP VIEW scratch            | REVOKE READ ON rates FROM clerk | UPDATE rates SET rate = 0 WHERE rate > 5 | 42501
+            DROP VIEW scratch            | DROP USER clerk                 | DELETE FROM rates                        | 42501
+            DROP TABLE IF EXISTS missing | DROP VIEW visible               | SELECT * FROM visible                    | 42P01
+            DROP VIEW scratch            | DROP VIEW visible               | SELECT * FROM visible                    | 40001
+            DROP VIEW scratch; UPDATE rates SET rate = rate + 1 | REVOKE READ ON rates FROM clerk | COMMIT            | 42501
+            UPDATE rates SET rate = 1 / rate | REVOKE READ ON rates FROM clerk | UPDATE rates SET rate = 0            | 42501
+            DROP VIEW scratch            | CREATE TABLE unrelated (id int) | SELECT * FROM visible; COMMIT            | ok
+            """)
+    void authorizesEachStatementByTheNewestCatalog(
+            String start, String concurrentScript, String script, String expectedOutcome) {
+        SqlSession clerk = new SqlSession(backend, "clerk");
+        runScript(clerk, "BEGIN; " + start);
+        runScript(other, concurrentScript);
+
+        assertThat(findOutcome(clerk, script)).isEqualTo(expectedOutcome);
+    }
+
+    @Test
+    void readsOneDefinitionOfAViewOfConstants() {
+        runScript(block, "BEGIN; SELECT * FROM parameters");
+        runScript(other, "CREATE OR REPLACE VIEW parameters AS SELECT 2 AS factor");
+
+        assertThat(runScript(block, "SELECT factor FROM parameters; SELECT factor FROM parameters, rates; COMMIT"))
+                .containsExactly("1", "1");
+        assertThat(runScript(block, "SELECT factor FROM parameters")).containsExactly("2");
+    }
+
+    @Test
+    void refusesASecondDefinitionOfAViewAfterOwnDdl() {
+        runScript(block, "BEGIN; SELECT factor FROM parameters, rates");
+        runScript(other, "CREATE OR REPLACE VIEW parameters AS SELECT 2 AS factor");
+
+        assertThat(findOutcome(block, "DROP VIEW scratch; SELECT factor FROM parameters, rates"))
+                .isEqualTo("40001");
+    }
+
+    @Test
+    void reportsARecreatedTableAsAConflictAfterDdlWithoutEffect() {
+        runScript(block, "BEGIN; CREATE TABLE IF NOT EXISTS rates (id integer); INSERT INTO rates VALUES (2, 20)");
+        runScript(other, RELOAD);
+
+        assertThat(findOutcome(block, "COMMIT")).isEqualTo("40001");
+    }
+}
