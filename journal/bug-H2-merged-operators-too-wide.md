@@ -12,7 +12,7 @@ exceeded `max_stored_columns`.
 Refusing a wide plan instead would have left some `DROP` statements without a valid plan. A view that is too wide by itself is
 still refused by the workers.
 
-For the same reason, a chain with a call of unbounded cost (`ExpressionCosts`) is merged with no other, neither in a tree nor in a
+For the same reason, a chain with a call of unbounded cost (`ChainCosts`) is merged with no other, neither in a tree nor in a
 family. Otherwise a `CREATE` that failed at a work limit suspended the healthy views of the merged operator, which was one case of
 R2.
 

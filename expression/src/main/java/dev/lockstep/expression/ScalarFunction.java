@@ -140,7 +140,9 @@ public enum ScalarFunction {
     INVERT_MONTH_SHIFT,
     INVERT_TRUNCATION,
     INVERT_TO_LOCAL,
-    INVERT_TO_UTC;
+    INVERT_TO_UTC,
+    /** Whether the operand is an error. Unlike any function of SQL, it does not pass that error on. */
+    IS_ERROR;
 
     private static final Map<String, ScalarFunction> BY_SQL_NAME = indexBySqlName();
 

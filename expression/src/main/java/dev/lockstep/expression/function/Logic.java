@@ -34,6 +34,10 @@ public final class Logic {
         return Words.isError(operand) ? operand : Words.fromBoolean(operand == Words.NULL);
     }
 
+    public static long isError(long operand) {
+        return Words.fromBoolean(Words.isError(operand));
+    }
+
     public static long isNotDistinct(long left, long right) {
         return Words.isError(left) || Words.isError(right) ? propagate(left, right) : Words.fromBoolean(left == right);
     }

@@ -22,6 +22,7 @@ public final class Lowering {
         return switch (call.function()) {
             case NOT -> invokeLogic("not", call);
             case IS_NULL -> invokeLogic("isNull", call).asNonStrict();
+            case IS_ERROR -> invokeLogic("isError", call).asNonStrict();
             case EQUAL -> invokeLogic("isEqual", call);
             case NOT_EQUAL -> invokeLogic("isNotEqual", call);
             case IS_NOT_DISTINCT_FROM -> invokeLogic("isNotDistinct", call).asNonStrict();

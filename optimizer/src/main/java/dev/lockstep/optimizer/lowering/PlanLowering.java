@@ -7,7 +7,7 @@ import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.Literal;
 import dev.lockstep.expression.ScalarFunction;
 import dev.lockstep.optimizer.prejoin.DimensionPrejoin;
-import dev.lockstep.optimizer.relation.ExpressionCosts;
+import dev.lockstep.optimizer.relation.ChainCosts;
 import dev.lockstep.optimizer.relation.Relation;
 import dev.lockstep.optimizer.relation.RelationNode;
 import dev.lockstep.optimizer.relation.Relations;
@@ -90,7 +90,7 @@ public final class PlanLowering {
                 || !target.chain().steps().isEmpty();
         return rules.contains(Rule.SHARE_CHAINS)
                 && needsState
-                && ExpressionCosts.isBounded(target)
+                && ChainCosts.isBounded(target)
                 && ChainTree.isShareable(target.chain());
     }
 

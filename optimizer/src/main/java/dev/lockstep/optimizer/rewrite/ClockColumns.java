@@ -1,5 +1,8 @@
 package dev.lockstep.optimizer.rewrite;
 
+import dev.lockstep.optimizer.relation.ErrorChecks;
+import dev.lockstep.plan.physical.Operator;
+import java.util.stream.Stream;
 import dev.lockstep.core.DataType;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.Call;
@@ -124,17 +127,31 @@ final class ClockColumns {
         Call comparison = new Call(function, operands.arguments(), DataType.BOOLEAN);
         if (!comparisons.contains(comparison)) {
             comparisons.add(comparison);
-            plan = new LogicalPlan.UnionAll(List.of(
-                    selectRows(comparison, Expressions.TRUE),
-                    selectRows(
-                            new Call(function.negateComparison(), operands.arguments(), DataType.BOOLEAN),
-                            Expressions.FALSE),
-                    selectRows(
-                            ConstantFolder.fold(Expressions.isNull(Expressions.bindNow(comparison, 0))),
-                            new Literal(null, DataType.BOOLEAN))));
+            plan = appendResult(comparison);
         }
         return new ColumnReference(
                 plan.getColumnCount() - comparisons.size() + comparisons.indexOf(comparison), DataType.BOOLEAN);
+    }
+
+    /** A row whose comparison fails gets that error as its result, so that a CASE, AND or OR can still hide it. */
+    private LogicalPlan appendResult(Call comparison) {
+        Expression opposite = new Call(comparison.function().negateComparison(), comparison.arguments(), DataType.BOOLEAN);
+        Expression isNull = ConstantFolder.fold(Expressions.isNull(Expressions.bindNow(comparison, 0)));
+        Expression check = Expressions.and(Stream.concat(
+                        TemporalPredicates.solve(comparison).stream().map(Operator.TemporalFilter::bound), Stream.of(isNull))
+                .filter(Expressions::isFallible)
+                .map(ErrorChecks::createCheck)
+                .toList());
+        Expression fails = ConstantFolder.foldNode(Scalars.createPredicate(ScalarFunction.IS_ERROR, check));
+        Expression succeeds = ConstantFolder.foldNode(Expressions.not(fails));
+        List<LogicalPlan> branches = new ArrayList<>(List.of(
+                selectRows(Expressions.and(succeeds, comparison), Expressions.TRUE),
+                selectRows(Expressions.and(succeeds, opposite), Expressions.FALSE),
+                selectRows(Expressions.and(succeeds, isNull), new Literal(null, DataType.BOOLEAN))));
+        if (!fails.equals(Expressions.FALSE)) {
+            branches.add(selectRows(fails, check));
+        }
+        return new LogicalPlan.UnionAll(branches);
     }
 
     private LogicalPlan selectRows(Expression predicate, Expression result) {

@@ -1,5 +1,6 @@
 package dev.lockstep.optimizer.rewrite;
 
+import java.util.function.Predicate;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.Call;
 import dev.lockstep.expression.Expression.ColumnReference;
@@ -45,13 +46,13 @@ final class Conjuncts {
                 : Scalars.concatenate(common, List.of(Expressions.or(remainders)));
     }
 
-    /** Adds {@code b = 5} for each {@code a = 5} and {@code a = b}, so that a join of two key lookups reads two rows. */
-    static void propagateConstants(List<Expression> conjuncts) {
+    /** Adds {@code b = 5} for each {@code a = 5} and {@code a = b} with {@code isTarget(b)}, so that a join of two key lookups reads two rows. */
+    static void propagateConstants(List<Expression> conjuncts, Predicate<ColumnReference> isTarget) {
         for (int index = 0; index < conjuncts.size(); index++) {
             ConstantEquality known = ConstantEquality.match(conjuncts.get(index));
             if (known != null) {
-                for (Expression column : findEqualColumns(known.column(), conjuncts)) {
-                    if (!ConstantEquality.listFixedColumns(conjuncts).contains(column)) {
+                for (ColumnReference column : findEqualColumns(known.column(), conjuncts)) {
+                    if (isTarget.test(column) && !ConstantEquality.listFixedColumns(conjuncts).contains(column)) {
                         conjuncts.add(Scalars.mapColumns(conjuncts.get(index), _ -> column));
                     }
                 }
@@ -59,7 +60,7 @@ final class Conjuncts {
         }
     }
 
-    private static List<Expression> findEqualColumns(ColumnReference column, List<Expression> conjuncts) {
+    private static List<ColumnReference> findEqualColumns(ColumnReference column, List<Expression> conjuncts) {
         return conjuncts.stream()
                 .filter(conjunct -> conjunct instanceof Call call
                         && call.function() == ScalarFunction.EQUAL
@@ -67,6 +68,7 @@ final class Conjuncts {
                 .flatMap(conjunct -> conjunct.getChildren().stream())
                 .filter(operand ->
                         operand instanceof ColumnReference && operand.type().equals(column.type()))
+                .map(ColumnReference.class::cast)
                 .toList();
     }
 }

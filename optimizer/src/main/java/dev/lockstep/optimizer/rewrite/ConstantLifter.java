@@ -4,7 +4,7 @@ import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.ColumnReference;
 import dev.lockstep.optimizer.relation.ConstantEquality;
 import dev.lockstep.optimizer.relation.ErrorChecks;
-import dev.lockstep.optimizer.relation.ExpressionCosts;
+import dev.lockstep.optimizer.relation.ChainCosts;
 import dev.lockstep.optimizer.relation.JoinChain;
 import dev.lockstep.optimizer.relation.Relation;
 import dev.lockstep.optimizer.relation.RelationNode;
@@ -67,7 +67,7 @@ final class ConstantLifter {
 
     /** Without its equality, a join that multiplies rows could be arbitrarily larger than all the views together. */
     private static boolean isLiftable(RelationNode.Chained node) {
-        return ExpressionCosts.isBounded(node)
+        return ChainCosts.isBounded(node)
                 && node.chain().steps().stream().allMatch(step -> step.preservesUniqueness() && step.isPlainEquijoin());
     }
 

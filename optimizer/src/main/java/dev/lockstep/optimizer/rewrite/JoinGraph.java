@@ -1,5 +1,7 @@
 package dev.lockstep.optimizer.rewrite;
 
+import dev.lockstep.expression.evaluation.ConstantFolder;
+import dev.lockstep.expression.Expression.Literal;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.ColumnReference;
 import dev.lockstep.expression.Expressions;
@@ -37,6 +39,37 @@ final class JoinGraph {
     /** Returns the mutable conjuncts that filter the joined rows. */
     List<Expression> getPredicates() {
         return predicates;
+    }
+
+    /**
+     * Makes each LEFT join whose condition can fail an inner join if a predicate rejects its padded rows. That predicate then
+     * also guards the condition.
+     */
+    void reduceOuterJoins() {
+        for (int index = leaves.size() - 1; index >= 0; index--) {
+            Leaf leaf = leaves.get(index);
+            if (leaf.kind() == JoinKind.LEFT
+                    && leaf.condition().stream().anyMatch(Expressions::isFallible)
+                    && rejectsPaddedRows(index)) {
+                predicates.addAll(leaf.condition());
+                leaves.set(index, new Leaf(leaf.plan(), JoinKind.INNER, new ArrayList<>()));
+            }
+        }
+    }
+
+    private boolean rejectsPaddedRows(int source) {
+        return predicates.stream()
+                .filter(predicate -> Scalars.getSources(predicate).get(source))
+                .map(predicate -> ConstantFolder.fold(Scalars.mapColumns(
+                        predicate, column -> Scalars.getSource(column) == source ? new Literal(null, column.type()) : column)))
+                .anyMatch(result -> result instanceof Literal && !result.equals(Expressions.TRUE));
+    }
+
+    /** Returns whether the leaf that has {@code column} evaluates an expression that can fail. */
+    boolean isInFallibleLeaf(ColumnReference column) {
+        return LogicalPlans.listNodes(leaves.get(Scalars.getSource(column)).plan()).stream()
+                .flatMap(node -> LogicalPlans.getExpressions(node).stream())
+                .anyMatch(Expressions::isFallible);
     }
 
     /** Turns an expression over the plan's output into one over the leaves. */

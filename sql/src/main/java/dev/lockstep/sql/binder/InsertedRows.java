@@ -42,7 +42,8 @@ final class InsertedRows {
         this.namesColumns = namesColumns;
     }
 
-    List<List<Expression>> bind(QuerySyntax source) {
+    /** @param isOrdered whether the order of the rows decides the outcome, as it does with ON CONFLICT */
+    List<List<Expression>> bind(QuerySyntax source, boolean isOrdered) {
         if (source instanceof ValuesSyntax values) {
 
             return values.rows().stream().map(this::bindValuesRow).toList();
@@ -50,7 +51,7 @@ final class InsertedRows {
         BoundQuery query = QueryBinder.bind(source, context);
         checkValueCount(query.names().size());
         List<List<Expression>> rows = new ArrayList<>();
-        for (List<Expression> row : evaluateRows(query.plan())) {
+        for (List<Expression> row : ConstantRowSorter.sortRows(evaluateRows(query.plan()), isOrdered ? query.ordering() : List.of())) {
             rows.add(fillRow(
                     query.names().size(),
                     (position, column) -> binder.assignToColumn(

@@ -58,7 +58,7 @@ final class WriteBinder {
                                 table,
                                 resolveColumns(table, insert.columnNames()),
                                 !insert.columnNames().isEmpty())
-                        .bind(insert.source());
+                        .bind(insert.source(), insert.conflict() != null);
         return new Statement.Insert(
                 table,
                 rows,

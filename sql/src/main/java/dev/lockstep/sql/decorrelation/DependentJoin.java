@@ -41,8 +41,8 @@ public final class DependentJoin {
         this.outer = outer;
         this.domainSource = domainSource;
         this.positions = positions;
-        this.subplan = subplan;
-        this.correlation = new Correlation(subplan, positions::containsKey);
+        this.subplan = KeyFilterPushdown.rewrite(subplan);
+        this.correlation = new Correlation(this.subplan, positions::containsKey);
         List<Integer> indexes = correlation.getVariables().stream()
                 .map(variable -> requireNonNull(positions.get(variable)))
                 .toList();

@@ -119,7 +119,7 @@ record Selection(LogicalPlan input, List<Expression> conjuncts, List<Expression>
         return new Call(isOriented ? call.function() : call.function().swapOperands(), operands, DataType.BOOLEAN);
     }
 
-    private static Expression substituteInputColumns(Expression expression, List<? extends Expression> columns) {
+    static Expression substituteInputColumns(Expression expression, List<? extends Expression> columns) {
         return SqlLimits.checkExpressionSize(Variables.replaceReferences(
                 expression, reference -> Variables.isVariable(reference) ? reference : columns.get(reference.index())));
     }

@@ -56,9 +56,11 @@ final class Aggregates {
     private final PrimitiveFactory primitives;
 
     Aggregates(
-            FunctionCall call, List<Expression> arguments, @Nullable Expression filter, PrimitiveFactory primitives) {
+            FunctionCall call, List<Expression> arguments, @Nullable Expression filter, Scope scope, PrimitiveFactory primitives) {
         this.call = call;
-        this.arguments = arguments;
+        this.arguments = filter == null
+                ? arguments
+                : arguments.stream().map(argument -> SubqueryGuard.guardResult(List.of(), filter, argument, scope)).toList();
         this.filter = filter;
         this.primitives = primitives;
     }
@@ -97,7 +99,7 @@ final class Aggregates {
             case "string_agg" ->
                 primitives.create(
                         AggregateFunction.STRING_AGG,
-                        List.of(applyFilter(coerceArgument(0, DataType.TEXT)), coerceArgument(1, DataType.TEXT)),
+                        List.of(applyFilter(coerceArgument(0, DataType.TEXT)), guardOperand(coerceArgument(1, DataType.TEXT), filter)),
                         DataType.TEXT);
             default -> computeDispersion(countedValue);
         };
@@ -184,6 +186,11 @@ final class Aggregates {
                 call.name().startsWith("stddev")
                         ? Calls.bind(isFloatingPoint ? ScalarFunction.SQRT : ScalarFunction.SQRT_AT_SCALE, variance)
                         : variance);
+    }
+
+    /** Keeps a delimiter or sort key of {@code string_agg} from failing for a row that {@code filter} rejects. */
+    static Expression guardOperand(Expression operand, @Nullable Expression filter) {
+        return filter == null || operand instanceof Literal ? operand : Plans.restrict(filter, operand);
     }
 
     /** Every aggregate skips NULL, so FILTER replaces the value of a rejected row by NULL. */

@@ -67,7 +67,8 @@ final class ExpressionBinder {
     }
 
     Expression bind(ExpressionSyntax syntax) {
-        return scope.context().bindNested(() -> bindNode(syntax));
+        Spellings spellings = scope.level().findSpellings();
+        return scope.context().bindNested(() -> spellings == null ? bindNode(syntax) : spellings.recordBinding(syntax, () -> bindNode(syntax)));
     }
 
     private Expression bindNode(ExpressionSyntax syntax) {

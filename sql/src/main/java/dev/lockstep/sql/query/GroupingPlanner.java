@@ -118,6 +118,22 @@ final class GroupingPlanner {
             throw SqlErrors.createUnsupported(
                     "an expression over a grouping set key that is a predicate or cast of other keys");
         }
+        Spellings spellings = scope.level().findSpellings();
+        if (spellings != null
+                && !key.getChildren().isEmpty()
+                && key.getChildren().stream().allMatch(this::isComputableFromKeys)
+                && !sets.stream().allMatch(set -> set.contains(key))
+                && laterExpressions.stream().anyMatch(later -> Expressions.containsNode(later, key::equals))
+                && spellings.isAmbiguous(key)) {
+            throw SqlErrors.createUnsupported(
+                    "an expression that repeats a grouping set key in a different form, if other keys determine that key,");
+        }
+    }
+
+    private boolean isComputableFromKeys(Expression expression) {
+        return keys.contains(expression)
+                || (!(expression instanceof ColumnReference)
+                        && expression.getChildren().stream().allMatch(this::isComputableFromKeys));
     }
 
     /** A column whose table's primary key is in every grouping set has one value per group, so it joins the keys. */

@@ -28,6 +28,7 @@ final class QueryLevel {
     private final Map<WindowOrder, Map<WindowCall, ColumnReference>> windows = new LinkedHashMap<>();
     private final Map<String, WindowSyntax> namedWindows = new HashMap<>();
     private @Nullable Map<Object, ColumnReference> sharedVariables;
+    private @Nullable Spellings spellings;
     private Clause clause;
     private List<SortKey> inputOrdering = List.of();
 
@@ -59,6 +60,16 @@ final class QueryLevel {
 
     void setInputOrdering(List<SortKey> ordering) {
         inputOrdering = ordering;
+    }
+
+    /** From now on, records how expressions are written, which several grouping sets need. */
+    void recordSpellings() {
+        spellings = new Spellings();
+    }
+
+    @Nullable
+    Spellings findSpellings() {
+        return spellings;
     }
 
     /** From now on, gives equal subqueries the same variable, so that they match as keys of GROUP BY or DISTINCT. */

@@ -1,5 +1,6 @@
 package dev.lockstep.sql.query;
 
+import dev.lockstep.sql.query.VariableDefinition.Guarded;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
@@ -158,7 +159,7 @@ final class RowSource {
         VariableDefinition definition = context.getDefinition(variable);
         return definition.level() == level
                 && !hasVariable(variable)
-                && (definition instanceof SubqueryValue || definition instanceof Existence);
+                && (definition instanceof SubqueryValue || definition instanceof Existence || definition instanceof Guarded);
     }
 
     private void filterRows(List<Expression> conjuncts) {
@@ -204,6 +205,24 @@ final class RowSource {
         return true;
     }
 
+    /** Returns the plan with one more column, which holds the value of a {@link SubqueryValue} or an {@link Existence}. */
+    private LogicalPlan joinSubquery(VariableDefinition definition) {
+        return definition instanceof SubqueryValue subquery
+                ? prepareJoin(subquery.plan()).join(subquery.joinKind())
+                : prepareJoin(((Existence) definition).plan()).markExistence();
+    }
+
+    /** Joins the subquery with the rows that satisfy the guard, and pads the others. */
+    private LogicalPlan joinGuarded(Guarded guarded) {
+        VariableDefinition subquery = context.getDefinition(guarded.subquery());
+        subquery.getDependencies().forEach(this::provideVariable);
+        Expression guard = new Expression.Coalesce(List.of(lower(guarded.guard()), Expressions.FALSE), DataType.BOOLEAN);
+        RowSource reached = new RowSource(context, level, new Filter(plan, guard), positions, isGrouped);
+        LogicalPlan padded = Plans.appendColumns(
+                new Filter(plan, Expressions.not(guard)), List.of(new Literal(null, guarded.subquery().type())));
+        return new LogicalPlan.UnionAll(List.of(reached.joinSubquery(subquery), padded));
+    }
+
     private void provideVariable(ColumnReference variable) {
         VariableDefinition definition = context.getDefinition(variable);
         if (definition.level() != level || hasVariable(variable)) {
@@ -214,9 +233,8 @@ final class RowSource {
                 Expression value = lower(alias.value());
                 extend(Plans.appendColumns(plan, List.of(value)), List.of(variable));
             }
-            case SubqueryValue subquery ->
-                extend(prepareJoin(subquery.plan()).join(subquery.joinKind()), List.of(variable));
-            case Existence existence -> extend(prepareJoin(existence.plan()).markExistence(), List.of(variable));
+            case SubqueryValue _, Existence _ -> extend(joinSubquery(definition), List.of(variable));
+            case Guarded guarded -> extend(joinGuarded(guarded), List.of(variable));
             case InputColumn column -> {
                 if (isGrouped) {
                     throw LockstepException.format(

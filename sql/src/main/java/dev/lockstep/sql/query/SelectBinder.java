@@ -52,6 +52,9 @@ final class SelectBinder {
                 || !select.distinctKeys().isEmpty()) {
             level.shareVariables();
         }
+        if (select.grouping() != null && select.grouping().sets().size() > 1) {
+            level.recordSpellings();
+        }
         level.setClause(Clause.HAVING);
         List<Expression> having = select.having() == null ? List.of() : List.of(scope.bindCondition(select.having()));
         level.setClause(Clause.SELECT_LIST);
@@ -69,6 +72,7 @@ final class SelectBinder {
         List<SortKey> ordering =
                 sortItems.isEmpty() && !isGrouped && !select.distinct() ? level.getInputOrdering() : writtenOrdering;
         List<Expression> columns = listColumns(selectList, ordering, distinctKeys);
+        List<SortKey> tieBreakers = isGrouped || distinctKeys.isEmpty() ? List.of() : level.getInputOrdering();
 
         if (isGrouped) {
             level.setClause(Clause.GROUP_BY);
@@ -81,7 +85,7 @@ final class SelectBinder {
             having.forEach(rows::filter);
         }
         addWindows(isGrouped ? List.of() : level.getInputOrdering());
-        return projectColumns(selectList, columns, ordering, distinctKeys);
+        return projectColumns(selectList, columns, ordering, distinctKeys, tieBreakers);
     }
 
     /** Returns the output values, followed by the other values that sorting and DISTINCT ON need. */
@@ -129,8 +133,10 @@ final class SelectBinder {
         });
     }
 
+    /** {@code tieBreakers} choose among the rows of a DISTINCT ON that {@code ordering} does not separate. */
     private BoundQuery projectColumns(
-            SelectList selectList, List<Expression> columns, List<SortKey> ordering, List<Expression> distinctKeys) {
+            SelectList selectList, List<Expression> resultColumns, List<SortKey> ordering, List<Expression> distinctKeys, List<SortKey> tieBreakers) {
+        List<Expression> columns = Plans.concatenate(resultColumns, tieBreakers.stream().map(SortKey::expression).toList());
         List<Expression> lowered = rows.lowerAll(columns);
         LogicalPlan plan = Plans.project(rows.getPlan(), lowered);
         List<Expression> references = Plans.getColumns(plan);
@@ -141,10 +147,10 @@ final class SelectBinder {
             checkDistinctKeysLead(distinctKeys, ordering);
             List<Expression> partitionKeys =
                     distinctKeys.stream().map(findReference).toList();
-            List<SortKey> partitionOrdering = outputOrdering.stream()
+            List<SortKey> partitionOrdering = Stream.concat(outputOrdering.stream(), tieBreakers.stream().map(key -> key.mapExpression(findReference)))
                     .filter(key -> !partitionKeys.contains(key.expression()))
                     .toList();
-            plan = new TopK(plan, Plans.normalizeKeys(partitionKeys), partitionOrdering, 0, 1);
+            plan = Plans.keepLeadingColumns(new TopK(plan, Plans.normalizeKeys(partitionKeys), partitionOrdering, 0, 1), resultColumns.size());
         } else if (select.distinct()) {
             plan = Plans.distinct(plan);
         }

@@ -1,5 +1,7 @@
 package dev.lockstep.sql.query;
 
+import java.util.stream.Stream;
+import dev.lockstep.sql.query.VariableDefinition.Guarded;
 import dev.lockstep.core.DataType;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.Case;
@@ -19,8 +21,8 @@ import java.util.Map;
 import java.util.function.Supplier;
 
 /**
- * Keeps the guard of a CASE effective for the subqueries in its branches. A subquery is joined with every row, also
- * with those that do not reach its branch, so for these rows it gets NULL in place of each value of the outer query.
+ * Keeps the guard of a CASE or FILTER effective for the subqueries below it. A subquery is joined with every row, also
+ * with those that do not reach its branch, so one that can fail is replaced by a {@link Guarded} variable.
  */
 final class SubqueryGuard {
     private final Scope scope;
@@ -56,48 +58,29 @@ final class SubqueryGuard {
             return reference;
         }
         return switch (scope.context().getDefinition(reference)) {
-            case SubqueryValue subquery
-            when canFail(subquery.plan()) ->
-                scope.context()
-                        .createVariable(
-                                new SubqueryValue(scope.level(), subquery.joinKind(), maskVariables(subquery.plan())),
-                                reference.type());
-            case Existence existence
-            when canFail(existence.plan()) ->
-                scope.context()
-                        .createVariable(
-                                new Existence(scope.level(), maskVariables(existence.plan())), reference.type());
+            case SubqueryValue subquery when canFail(subquery.plan()) -> createGuarded(guard.get(), reference);
+            case Existence existence when canFail(existence.plan()) -> createGuarded(guard.get(), reference);
+            case Guarded inner ->
+                createGuarded(
+                        Plans.restrict(guard.get(), Variables.replaceReferences(inner.guard(), this::guardVariable)),
+                        inner.subquery());
             default -> reference;
         };
     }
 
-    /** Returns whether an expression of {@code plan} may fail on a value of the outer query. */
+    private Expression createGuarded(Expression condition, ColumnReference subquery) {
+        return scope.context().createVariable(new Guarded(scope.level(), condition, subquery), subquery.type());
+    }
+
+    /** Returns whether {@code plan} may raise an error for some values of the outer query. A final projection only yields one. */
     private boolean canFail(LogicalPlan plan) {
-        return LogicalPlans.listNodes(plan).stream()
-                .flatMap(node -> LogicalPlans.getExpressions(node).stream())
-                .anyMatch(expression -> Variables.collect(List.of(expression)).stream()
-                        .filter(this::isOwnVariable)
-                        .anyMatch(variable -> Expressions.isFallible(expression)
-                                || (scope.context().getDefinition(variable) instanceof Alias alias
-                                        && Expressions.isFallible(alias.value()))));
-    }
-
-    private LogicalPlan maskVariables(LogicalPlan plan) {
-        Map<ColumnReference, Expression> masked = new HashMap<>();
-        return LogicalPlans.transform(
-                plan,
-                node -> LogicalPlans.mapExpressions(
-                        node,
-                        expression -> Variables.replaceReferences(
-                                expression,
-                                reference -> isOwnVariable(reference)
-                                        ? masked.computeIfAbsent(reference, this::createMaskedAlias)
-                                        : reference)));
-    }
-
-    private Expression createMaskedAlias(ColumnReference variable) {
-        return scope.context()
-                .createVariable(new Alias(scope.level(), Plans.restrict(guard.get(), variable)), variable.type());
+        List<ColumnReference> variables = Variables.collect(plan).stream().filter(this::isOwnVariable).toList();
+        Stream<Expression> aliasedValues = variables.stream()
+                .map(scope.context()::getDefinition)
+                .flatMap(definition -> definition instanceof Alias alias ? Stream.of(alias.value()) : Stream.empty());
+        Stream<Expression> expressions = LogicalPlans.listNodes(plan instanceof LogicalPlan.Project project ? project.input() : plan).stream()
+                .flatMap(node -> LogicalPlans.getExpressions(node).stream());
+        return !variables.isEmpty() && Stream.concat(aliasedValues, expressions).anyMatch(Expressions::isFallible);
     }
 
     private boolean isOwnVariable(ColumnReference reference) {

@@ -35,18 +35,22 @@ sealed interface VariableDefinition {
     /** Whether {@code plan} has a row. */
     record Existence(QueryLevel level, LogicalPlan plan) implements VariableDefinition {}
 
+    /** The value of {@code subquery}, which is evaluated only for the rows that satisfy {@code guard}; NULL for the others. */
+    record Guarded(QueryLevel level, Expression guard, ColumnReference subquery) implements VariableDefinition {}
+
     /** Returns the variables that must be available before this one can be computed on demand. */
     default Set<ColumnReference> getDependencies() {
         return switch (this) {
             case Alias alias -> Variables.collect(List.of(alias.value()));
             case SubqueryValue subquery -> Variables.collect(subquery.plan());
             case Existence existence -> Variables.collect(existence.plan());
+            case Guarded guarded -> Variables.collect(List.of(guarded.guard(), guarded.subquery()));
             case InputColumn _, GroupResult _, WindowResult _ -> Set.of();
         };
     }
 
     /** Returns whether the variable is computed when an expression first needs it. */
     default boolean isComputedOnDemand() {
-        return this instanceof Alias || this instanceof SubqueryValue || this instanceof Existence;
+        return this instanceof Alias || this instanceof SubqueryValue || this instanceof Existence || this instanceof Guarded;
     }
 }

@@ -15,7 +15,7 @@ import java.util.stream.Stream;
  * Recognizes the expressions whose work or result can be far larger than their operands. An operator that meets a limit suspends
  * all its views, so a chain with such an expression is merged with no other.
  */
-public final class ExpressionCosts {
+public final class ChainCosts {
     private static final ImmutableSet<ScalarFunction> UNBOUNDED_FUNCTIONS = Sets.immutableEnumSet(
             ScalarFunction.REGEXP_LIKE,
             ScalarFunction.REGEXP_ILIKE,
@@ -26,13 +26,13 @@ public final class ExpressionCosts {
             ScalarFunction.LPAD,
             ScalarFunction.RPAD);
 
-    private ExpressionCosts() {}
+    private ChainCosts() {}
 
     /** Returns whether no expression of {@code node} itself has an unbounded cost. */
     public static boolean isBounded(RelationNode.Chained node) {
         return Stream.of(node.listOutputExpressions(), node.chain().listFilterExpressions())
                 .flatMap(List::stream)
-                .noneMatch(expression -> Expressions.containsNode(expression, ExpressionCosts::isUnboundedCall));
+                .noneMatch(expression -> Expressions.containsNode(expression, ChainCosts::isUnboundedCall));
     }
 
     private static boolean isUnboundedCall(Expression expression) {
