@@ -11,3 +11,6 @@
 **Cost.** One timestamp with expensive linear work delays all views for as long as it takes. A replacement waits for the old view's timestamp to end.
 
 **Tests.** `SuspendedViewTest.keepsViewWithExpensiveLinearWorkInOneLargeTransaction` and `PlanChangeTest.replacesViewDuringItsSlowTimestamp`.
+
+A `CREATE` that failed at a work limit also suspended the views whose aggregate it would have shared; see
+[the planner's bounds on merging](bug-H2-merged-operators-too-wide.md).

@@ -20,3 +20,12 @@ REFUSE SELECT ceiling(amount + 1), count(*) FROM t GROUP BY GROUPING SETS ((amou
 REFUSE SELECT count(*) FROM t GROUP BY ROLLUP (branch, branch % 2) HAVING mod(branch, 2) = 1
 
 DELETE FROM t WHERE id IN (2, 6);
+
+CREATE TABLE fees (amount numeric(18,2), cap integer);
+INSERT INTO fees VALUES (10.40, NULL), (0.25, NULL);
+
+-- The scale of a NULL operand must not round the sum.
+SELECT sum(least(amount, cap)), avg(least(amount, cap)), sum(greatest(amount, cap, NULL)) FROM fees;
+SELECT amount, sum(least(amount, cap)) OVER (ORDER BY amount) FROM fees;
+
+INSERT INTO fees VALUES (7.5, 3);

@@ -1,7 +1,6 @@
 package dev.lockstep.cli;
 
 import static dev.lockstep.cli.Database.waitUntil;
-import static dev.lockstep.cli.LockstepCommand.runProgram;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -18,7 +17,6 @@ import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.sql.DriverManager;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -45,7 +43,6 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(600)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 final class ReleasedDataIT {
-    private static final Path ARCHIVE_DIRECTORY = Path.of("src/test/released");
     private static final Pattern VIEW_DEFINITION =
             Pattern.compile("CREATE MATERIALIZED VIEW (\\w+) .*?AS (SELECT .*);");
     private static final HttpClient HTTP = HttpClient.newHttpClient();
@@ -60,14 +57,8 @@ final class ReleasedDataIT {
     @BeforeAll
     static void startServers(@TempDir Path temporaryDirectory) throws Exception {
         directory = temporaryDirectory;
-        // The archive fixes the ports, so concurrent builds on one machine take turns.
-        portLock = FileChannel.open(
-                Path.of(System.getProperty("java.io.tmpdir"), "lockstep-released-data.lock"),
-                StandardOpenOption.CREATE,
-                StandardOpenOption.WRITE);
-        portLock.lock();
-        runProgram(List.of(
-                "tar", "-xf", ARCHIVE_DIRECTORY.resolve("0.1.0.tar.xz").toString(), "-C", directory.toString()));
+        portLock = ReleasedArchives.lockPorts();
+        ReleasedArchives.extractArchive("0.1.0.tar.xz", directory);
         postgres = PostgresServer.startFromCopy(directory.resolve("postgres"), 9432);
         broker = new KafkaBroker(directory.resolve("kafka"), 9433, 9434);
         cluster = new RunningCluster(directory.resolve("cluster"));
@@ -199,8 +190,8 @@ final class ReleasedDataIT {
     }
 
     private static List<MatchResult> listViews() throws IOException {
-        String definitions = Files.readString(ARCHIVE_DIRECTORY.resolve("checkpointed.sql"))
-                + Files.readString(ARCHIVE_DIRECTORY.resolve("log-tail.sql"))
+        String definitions = Files.readString(ReleasedArchives.DIRECTORY.resolve("checkpointed.sql"))
+                + Files.readString(ReleasedArchives.DIRECTORY.resolve("log-tail.sql"))
                 + Files.readString(LockstepCommand.PROJECT_DIRECTORY.resolve("examples/treasury/views.sql"));
         return VIEW_DEFINITION.matcher(definitions).results().toList();
     }

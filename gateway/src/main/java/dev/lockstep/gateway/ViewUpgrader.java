@@ -50,7 +50,8 @@ final class ViewUpgrader {
         mayHaveOldBindings = mayHaveOldBindings && ViewRebuilds.hasOldBindings(catalog);
         Set<Integer> viewIds = new TreeSet<>();
         backend.getFailedViews().forEach((viewId, cause) -> {
-            if (cause.isOutdated()
+            // An earlier release may have suspended a view for the way in which it had planned it.
+            if ((cause.isOutdated() || mayHaveOldBindings)
                     && catalog.findRelation(viewId) != null
                     && catalog.getCreationVersion(viewId) <= cause.catalogVersion()) {
                 viewIds.add(viewId);
@@ -66,7 +67,7 @@ final class ViewUpgrader {
             environment.whenComplete(
                     attempt,
                     _ -> {},
-                    failure -> LOGGER.info("Rebuilding viewIds={} will be retried: {}", viewIds, failure.getMessage()));
+                    failure -> LOGGER.info("Rebuilding viewIds={} will be retried: {}", viewIds, failure.toString()));
         }
     }
 }

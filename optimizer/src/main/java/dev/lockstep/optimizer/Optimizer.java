@@ -18,6 +18,7 @@ import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.ViewGroup;
 import dev.lockstep.plan.logical.LogicalPlan;
 import dev.lockstep.plan.logical.LogicalPlans;
+import dev.lockstep.plan.physical.PhysicalPlan;
 import dev.lockstep.plan.physical.PhysicalPlanBuilder;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -34,6 +35,8 @@ public final class Optimizer {
     /** An ad hoc query has no other views to share with, and its inputs are scans instead of tables. */
     private static final ImmutableSet<Rule> QUERY_RULES =
             Sets.immutableEnumSet(Rule.AGGREGATE_EAGERLY, Rule.FACTOR_PRODUCTS);
+
+    private static final int CHECKED_GROUP_ID = -1;
 
     private Optimizer() {}
 
@@ -56,8 +59,18 @@ public final class Optimizer {
                 replacedViewIds.addAll(group.viewIds());
                 planViews(catalog, group, rules, builder);
             }
-            return catalog.withPhysicalPlan(
-                    catalog.getPhysicalPlan().replaceSinks(replacedViewIds, builder.build()), grouping.getGroups());
+            PhysicalPlan plan = catalog.getPhysicalPlan().replaceSinks(replacedViewIds, builder.build());
+            return OutdatedPlans.rebuildViews(catalog, replacedViewIds, plan)
+                    .withPhysicalPlan(plan, grouping.getGroups());
+        });
+    }
+
+    /** Throws what {@link #attachPlan} would throw if {@code viewId} were the only materialized view of its group. */
+    public static void checkView(Catalog catalog, int viewId) {
+        ViewGroup group = new ViewGroup(CHECKED_GROUP_ID, List.of(viewId), List.of());
+        refuseDeepRecursion(() -> {
+            planViews(catalog, group, EnumSet.allOf(Rule.class), new PhysicalPlanBuilder());
+            return group;
         });
     }
 

@@ -18,28 +18,25 @@ import dev.lockstep.sql.statement.Statement.ChangeCatalog;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.stream.Collectors;
 
 /** The catalog changes that rebuild materialized views. A view with a new creation version is backfilled again. */
 public final class ViewRebuilds {
-    private static final String TEMPORARY_NAME = "lockstep view upgrade";
-
     private ViewRebuilds() {}
 
     /** Returns whether an earlier release has bound one of the views. */
     public static boolean hasOldBindings(Catalog catalog) {
-        return catalog.getViews().stream().anyMatch(view -> view.bindingRevision() < CatalogView.BINDING_REVISION);
+        return catalog.getViews().stream().anyMatch(CatalogView::hasOldBinding);
     }
 
-    /** Returns the next version, in which {@code viewIds} are rebuilt, and so is each view that this release binds differently. */
+    /** Returns the next version, in which {@code viewIds} are rebuilt, and so is each view that this release binds or plans with other results. */
     public static Catalog upgradeViews(Catalog base, Set<Integer> viewIds) {
         Catalog.Builder next = base.buildNextVersion();
         Set<Integer> redefinedIds = new TreeSet<>();
         for (CatalogView view : base.getViews()) {
             CatalogView bound = view;
             boolean hasRedefinedInput = view.dependencyIds().stream().anyMatch(redefinedIds::contains);
-            if (view.bindingRevision() < CatalogView.BINDING_REVISION) {
-                bound = view.withBinding(bindAgain(next.build(), view));
+            if (view.hasOldBinding()) {
+                bound = ViewRebinder.rebindView(next.build(), view);
                 next.putRelation(bound);
             }
             if (hasRedefinedInput || !bound.plan().equals(view.plan())) {
@@ -96,31 +93,12 @@ public final class ViewRebuilds {
         }
     }
 
-    /** A query that this release refuses keeps its plan. */
-    private static CatalogView bindAgain(Catalog catalog, CatalogView view) {
-        String columns =
-                view.columns().stream().map(column -> quoteName(column.name())).collect(Collectors.joining(", "));
-        try {
-            ChangeCatalog change = bindChange(
-                    catalog,
-                    "CREATE %s %s (%s) AS %s"
-                            .formatted(
-                                    view.materialized() ? "MATERIALIZED VIEW" : "VIEW",
-                                    quoteName(TEMPORARY_NAME),
-                                    columns,
-                                    view.queryText()));
-            return (CatalogView) requireNonNull(change.catalog()).getRelation(TEMPORARY_NAME);
-        } catch (LockstepException _) {
-            return view;
-        }
-    }
-
     private static ChangeCatalog bindChange(Catalog catalog, String sql) {
         return (ChangeCatalog)
                 Binder.bind(catalog, SqlParser.parse(sql).getFirst(), List.of()).statement();
     }
 
-    private static String quoteName(String name) {
+    static String quoteName(String name) {
         return '"' + name.replace("\"", "\"\"") + '"';
     }
 }

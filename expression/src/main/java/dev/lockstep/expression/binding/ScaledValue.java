@@ -147,11 +147,13 @@ public record ScaledValue(Expression value, ImmutableSortedSet<Integer> scales, 
                                 parts,
                                 values -> new Call(
                                         function, values, values.getFirst().type()),
-                                values -> List.of(Expressions.or(Calls.bind(
-                                        function == ScalarFunction.GREATEST
-                                                ? ScalarFunction.GREATER_OR_EQUAL
-                                                : ScalarFunction.LESS_OR_EQUAL,
-                                        values), Expressions.isNull(values.getLast())))));
+                                values -> List.of(Expressions.or(
+                                        Calls.bind(
+                                                function == ScalarFunction.GREATEST
+                                                        ? ScalarFunction.GREATER_OR_EQUAL
+                                                        : ScalarFunction.LESS_OR_EQUAL,
+                                                values),
+                                        Expressions.isNull(values.getLast())))));
             case NEGATE, ABS ->
                 split(call.arguments().getFirst(), columns)
                         .map(part -> new ScaledValue(Calls.bind(function, part.value), part.scales, part.scale));

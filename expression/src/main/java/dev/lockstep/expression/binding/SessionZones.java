@@ -114,7 +114,7 @@ public final class SessionZones {
                 && interval.days() == 0;
     }
 
-    private static boolean isInstant(Expression expression) {
+    public static boolean isInstant(Expression expression) {
         return expression.type().kind() == TypeKind.TIMESTAMPTZ;
     }
 

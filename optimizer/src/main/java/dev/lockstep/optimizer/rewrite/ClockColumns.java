@@ -1,8 +1,5 @@
 package dev.lockstep.optimizer.rewrite;
 
-import dev.lockstep.optimizer.relation.ErrorChecks;
-import dev.lockstep.plan.physical.Operator;
-import java.util.stream.Stream;
 import dev.lockstep.core.DataType;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.Call;
@@ -11,14 +8,17 @@ import dev.lockstep.expression.Expression.Literal;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.expression.ScalarFunction;
 import dev.lockstep.expression.evaluation.ConstantFolder;
+import dev.lockstep.optimizer.relation.ErrorChecks;
 import dev.lockstep.optimizer.relation.Scalars;
 import dev.lockstep.plan.logical.JoinKind;
 import dev.lockstep.plan.logical.LogicalPlan;
 import dev.lockstep.plan.logical.LogicalPlans;
+import dev.lockstep.plan.physical.Operator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Turns each comparison with {@code now()} that is not a conjunct of a filter, such as one under OR or CASE, into a
@@ -135,10 +135,12 @@ final class ClockColumns {
 
     /** A row whose comparison fails gets that error as its result, so that a CASE, AND or OR can still hide it. */
     private LogicalPlan appendResult(Call comparison) {
-        Expression opposite = new Call(comparison.function().negateComparison(), comparison.arguments(), DataType.BOOLEAN);
+        Expression opposite =
+                new Call(comparison.function().negateComparison(), comparison.arguments(), DataType.BOOLEAN);
         Expression isNull = ConstantFolder.fold(Expressions.isNull(Expressions.bindNow(comparison, 0)));
         Expression check = Expressions.and(Stream.concat(
-                        TemporalPredicates.solve(comparison).stream().map(Operator.TemporalFilter::bound), Stream.of(isNull))
+                        TemporalPredicates.solve(comparison).stream().map(Operator.TemporalFilter::bound),
+                        Stream.of(isNull))
                 .filter(Expressions::isFallible)
                 .map(ErrorChecks::createCheck)
                 .toList());

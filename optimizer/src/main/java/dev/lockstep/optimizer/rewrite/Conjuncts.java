@@ -1,6 +1,5 @@
 package dev.lockstep.optimizer.rewrite;
 
-import java.util.function.Predicate;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.Call;
 import dev.lockstep.expression.Expression.ColumnReference;
@@ -11,6 +10,7 @@ import dev.lockstep.optimizer.relation.ConstantEquality;
 import dev.lockstep.optimizer.relation.Scalars;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** Splits predicates into conjuncts, and derives conjuncts that they imply. */
 final class Conjuncts {
@@ -52,7 +52,8 @@ final class Conjuncts {
             ConstantEquality known = ConstantEquality.match(conjuncts.get(index));
             if (known != null) {
                 for (ColumnReference column : findEqualColumns(known.column(), conjuncts)) {
-                    if (isTarget.test(column) && !ConstantEquality.listFixedColumns(conjuncts).contains(column)) {
+                    if (isTarget.test(column)
+                            && !ConstantEquality.listFixedColumns(conjuncts).contains(column)) {
                         conjuncts.add(Scalars.mapColumns(conjuncts.get(index), _ -> column));
                     }
                 }

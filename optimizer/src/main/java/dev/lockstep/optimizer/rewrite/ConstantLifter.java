@@ -2,9 +2,9 @@ package dev.lockstep.optimizer.rewrite;
 
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.ColumnReference;
+import dev.lockstep.optimizer.relation.ChainCosts;
 import dev.lockstep.optimizer.relation.ConstantEquality;
 import dev.lockstep.optimizer.relation.ErrorChecks;
-import dev.lockstep.optimizer.relation.ChainCosts;
 import dev.lockstep.optimizer.relation.JoinChain;
 import dev.lockstep.optimizer.relation.Relation;
 import dev.lockstep.optimizer.relation.RelationNode;

@@ -1,10 +1,10 @@
 package dev.lockstep.optimizer.rewrite;
 
-import dev.lockstep.expression.evaluation.ConstantFolder;
-import dev.lockstep.expression.Expression.Literal;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.ColumnReference;
+import dev.lockstep.expression.Expression.Literal;
 import dev.lockstep.expression.Expressions;
+import dev.lockstep.expression.evaluation.ConstantFolder;
 import dev.lockstep.optimizer.relation.Scalars;
 import dev.lockstep.plan.logical.JoinKind;
 import dev.lockstep.plan.logical.LogicalPlan;
@@ -61,7 +61,8 @@ final class JoinGraph {
         return predicates.stream()
                 .filter(predicate -> Scalars.getSources(predicate).get(source))
                 .map(predicate -> ConstantFolder.fold(Scalars.mapColumns(
-                        predicate, column -> Scalars.getSource(column) == source ? new Literal(null, column.type()) : column)))
+                        predicate,
+                        column -> Scalars.getSource(column) == source ? new Literal(null, column.type()) : column)))
                 .anyMatch(result -> result instanceof Literal && !result.equals(Expressions.TRUE));
     }
 

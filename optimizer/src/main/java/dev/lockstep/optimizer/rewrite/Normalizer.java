@@ -74,7 +74,8 @@ public final class Normalizer {
         predicates.forEach(predicate -> graph.getPredicates().addAll(Conjuncts.split(graph.inline(predicate))));
         graph.reduceOuterJoins();
         // In a view, a further equality costs sharing, and pays only where it can keep a row from failing.
-        Conjuncts.propagateConstants(graph.getPredicates(), column -> storedRelations.filtersScans() || graph.isInFallibleLeaf(column));
+        Conjuncts.propagateConstants(
+                graph.getPredicates(), column -> storedRelations.filtersScans() || graph.isInFallibleLeaf(column));
         List<PlannedLeaf> leaves =
                 planLeaves(graph, Scalars.mapAll(Scalars.concatenate(outputs, summands), graph::inline), rowLimit);
         UnaryOperator<Expression> prune = expression -> Scalars.mapColumns(expression, column -> {

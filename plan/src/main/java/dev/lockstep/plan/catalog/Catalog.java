@@ -97,6 +97,12 @@ public final class Catalog {
                 .toList();
     }
 
+    /** Returns the relation as it was when the plan was set. */
+    public @Nullable CatalogRelation findPlannedRelation(int id) {
+        RelationEntry entry = plannedRelations.get(id);
+        return entry == null ? null : entry.relation();
+    }
+
     /** Returns the relations of {@code base} that this catalog lacks. */
     public List<CatalogRelation> listDroppedRelations(Catalog base) {
         return relations.listChangesSince(base.relations).stream()
@@ -279,6 +285,13 @@ public final class Catalog {
     /** Returns this same version with the plan of its views, which were planned in {@code groups}. */
     public Catalog withPhysicalPlan(PhysicalPlan plan, ViewGroups groups) {
         return copyToBuilder().setPhysicalPlan(plan, groups).build();
+    }
+
+    /** Returns this same version, in which {@code viewIds} count as created. It needs a new plan. */
+    public Catalog withRebuiltViews(List<Integer> viewIds) {
+        Builder builder = copyToBuilder();
+        viewIds.forEach(builder::resetCreationVersion);
+        return builder.build();
     }
 
     /** Returns the same content as an earlier version, so that several changes commit as one. */

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param dependencyIds the relations that the query names directly, plain views included
  * @param historyRetention how long feed cursors of a materialized view stay valid
  * @param bindingRevision the {@link #BINDING_REVISION} of the release that bound {@code plan}
- * @param zone that of the creating session; null if unknown, as for a view that was stored before catalog format 4
+ * @param zone that of the creating session; null if the plan does not depend on it, or if it was stored before catalog format 4
  */
 public record CatalogView(
         int id,
@@ -36,8 +36,8 @@ public record CatalogView(
         int bindingRevision,
         @Nullable SqlTimeZone zone)
         implements CatalogRelation {
-    /** Grows with each release in which the binder gives a query another plan. */
-    public static final int BINDING_REVISION = 2;
+    /** Grows with each release in which the binder or the optimizer corrects the plan of a query. */
+    public static final int BINDING_REVISION = 3;
 
     public static final Duration DEFAULT_HISTORY_RETENTION = Duration.ofMinutes(10);
 
@@ -66,6 +66,26 @@ public record CatalogView(
                 null);
     }
 
+    public boolean hasOldBinding() {
+        return bindingRevision < BINDING_REVISION;
+    }
+
+    /** Returns this view with a plan that yields the same columns, as bound by this release. */
+    public CatalogView withPlan(LogicalPlan newPlan) {
+        return new CatalogView(
+                id,
+                name,
+                columns,
+                materialized,
+                newPlan,
+                ordering,
+                queryText,
+                dependencyIds,
+                historyRetention,
+                BINDING_REVISION,
+                zone);
+    }
+
     /** Returns this view with the columns and the plan of {@code bound}, as bound by this release. */
     public CatalogView withBinding(CatalogView bound) {
         return new CatalogView(
@@ -79,7 +99,7 @@ public record CatalogView(
                 dependencyIds,
                 historyRetention,
                 BINDING_REVISION,
-                zone);
+                bound.zone);
     }
 
     public CatalogView withHistoryRetention(Duration retention) {

@@ -23,7 +23,11 @@ final class ConstantRowSorter {
         return ordering.stream()
                 .map(key -> compareByKey(rows, key, pool))
                 .reduce(Comparator::thenComparing)
-                .map(comparator -> IntStream.range(0, rows.size()).boxed().sorted(comparator).map(rows::get).toList())
+                .map(comparator -> IntStream.range(0, rows.size())
+                        .boxed()
+                        .sorted(comparator)
+                        .map(rows::get)
+                        .toList())
                 .orElse(rows);
     }
 
@@ -47,6 +51,7 @@ final class ConstantRowSorter {
     private static long evaluateKey(Expression key, ValuePool pool) {
         return Expressions.containsNode(key, Parameter.class::isInstance)
                 ? Words.NULL
-                : Evaluator.evaluateConstant(BindingContext.requireLiteral(key, "ORDER BY of an INSERT with ON CONFLICT"), pool);
+                : Evaluator.evaluateConstant(
+                        BindingContext.requireLiteral(key, "ORDER BY of an INSERT with ON CONFLICT"), pool);
     }
 }

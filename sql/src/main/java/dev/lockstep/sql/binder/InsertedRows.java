@@ -51,7 +51,8 @@ final class InsertedRows {
         BoundQuery query = QueryBinder.bind(source, context);
         checkValueCount(query.names().size());
         List<List<Expression>> rows = new ArrayList<>();
-        for (List<Expression> row : ConstantRowSorter.sortRows(evaluateRows(query.plan()), isOrdered ? query.ordering() : List.of())) {
+        for (List<Expression> row :
+                ConstantRowSorter.sortRows(evaluateRows(query.plan()), isOrdered ? query.ordering() : List.of())) {
             rows.add(fillRow(
                     query.names().size(),
                     (position, column) -> binder.assignToColumn(

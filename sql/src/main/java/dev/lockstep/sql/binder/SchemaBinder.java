@@ -142,7 +142,7 @@ final class SchemaBinder {
                 List.copyOf(context.getReferencedRelationIds()),
                 Objects.requireNonNullElse(historyRetention, CatalogView.DEFAULT_HISTORY_RETENTION),
                 CatalogView.BINDING_REVISION,
-                context.getZone());
+                context.findUsedZone());
     }
 
     /** The replacement gets a new id, so that it still follows the relations that it reads, and inherits the grants. */

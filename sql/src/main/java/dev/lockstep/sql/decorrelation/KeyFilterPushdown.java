@@ -24,7 +24,8 @@ final class KeyFilterPushdown {
     private static LogicalPlan pushConjuncts(Filter filter) {
         LogicalPlan input = filter.input();
         for (Expression conjunct : Expressions.splitConjuncts(filter.predicate())) {
-            LogicalPlan guarded = Variables.collect(List.of(conjunct)).isEmpty() ? null : guardFilter(input, conjunct, false);
+            LogicalPlan guarded =
+                    Variables.collect(List.of(conjunct)).isEmpty() ? null : guardFilter(input, conjunct, false);
             input = guarded == null ? input : guarded;
         }
         return LogicalPlans.replaceInputs(filter, List.of(input));
@@ -40,7 +41,10 @@ final class KeyFilterPushdown {
             when isBelowGrouping && Expressions.isFallible(filter.predicate()) -> new Filter(filter.input(), conjunct);
             case Filter filter -> guardFilter(filter.input(), conjunct, isBelowGrouping);
             case Project project ->
-                guardFilter(project.input(), Selection.substituteInputColumns(conjunct, project.expressions()), isBelowGrouping);
+                guardFilter(
+                        project.input(),
+                        Selection.substituteInputColumns(conjunct, project.expressions()),
+                        isBelowGrouping);
             case Aggregate aggregate
             when readsOnlyKeys(conjunct, aggregate) ->
                 guardFilter(aggregate.input(), Selection.substituteInputColumns(conjunct, aggregate.groupKeys()), true);

@@ -70,7 +70,12 @@ final class Lexer {
         }
         String word = Ascii.toLowerCase(text.substring(start, position));
         if (peek(0) == '\'' && (word.equals("e") || word.equals("n"))) {
-            return createToken(Kind.STRING, readString(word.equals("e")), start);
+            String value = readString(word.equals("e"));
+            // The type of such a constant is char(n), whose trailing spaces count in some contexts only.
+            if (word.equals("n") && value.endsWith(" ")) {
+                throw SqlErrors.createUnsupported("an N'...' constant that ends in a space");
+            }
+            return createToken(Kind.STRING, value, start);
         }
         if (peek(0) == '\'' && (word.equals("b") || word.equals("x"))) {
             throw SqlErrors.createUnsupported("a bit string constant");

@@ -1,5 +1,7 @@
 package dev.lockstep.sql.parser;
 
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
 import dev.lockstep.sql.syntax.ExpressionSyntax;
 import dev.lockstep.sql.syntax.ExpressionSyntax.AllColumns;
 import dev.lockstep.sql.syntax.ExpressionSyntax.ColumnName;
@@ -97,13 +99,32 @@ final class QueryParser {
         if (ordering.isEmpty() && offset == null && limit == null) {
             return body;
         }
-        if (ordering.isEmpty()
-                && body instanceof OrderedQuery inner
-                && inner.limit() == null
-                && inner.offset() == null) {
-            return new OrderedQuery(inner.body(), inner.ordering(), offset, limit, withTies);
+        return mergeClauses(body, new OrderedQuery(body, ordering, offset, limit, withTies));
+    }
+
+    /** As in PostgreSQL, the clauses of {@code outer} belong to {@code body} itself, also if that is in parentheses. */
+    private static QuerySyntax mergeClauses(QuerySyntax body, OrderedQuery outer) {
+        if (body instanceof WithQuery with) {
+            return new WithQuery(with.tables(), mergeClauses(with.body(), outer));
         }
-        return new OrderedQuery(body, ordering, offset, limit, withTies);
+        OrderedQuery inner =
+                body instanceof OrderedQuery ordered ? ordered : new OrderedQuery(body, List.of(), null, null, false);
+        checkSingleClause(
+                "ORDER BY", !inner.ordering().isEmpty() && !outer.ordering().isEmpty());
+        checkSingleClause("OFFSET", inner.offset() != null && outer.offset() != null);
+        checkSingleClause("LIMIT", inner.limit() != null && outer.limit() != null);
+        return new OrderedQuery(
+                inner.body(),
+                outer.ordering().isEmpty() ? inner.ordering() : outer.ordering(),
+                outer.offset() == null ? inner.offset() : outer.offset(),
+                outer.limit() == null ? inner.limit() : outer.limit(),
+                inner.withTies() || outer.withTies());
+    }
+
+    private static void checkSingleClause(String clauseName, boolean isRepeated) {
+        if (isRepeated) {
+            throw LockstepException.format(ErrorCode.SYNTAX_ERROR, "multiple %s clauses not allowed", clauseName);
+        }
     }
 
     private @Nullable ExpressionSyntax parseOffset() {

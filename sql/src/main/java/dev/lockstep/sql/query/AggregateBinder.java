@@ -45,9 +45,12 @@ final class AggregateBinder {
         }
         QueryLevel owner = findOwner(Plans.concatenate(
                 arguments, filter == null ? sortExpressions : Plans.concatenate(sortExpressions, List.of(filter))));
-        List<SortKey> concatenationOrdering =
-                (ordering.isEmpty() && !call.distinct() ? owner.getInputOrdering() : ordering).stream()
-                .map(key -> key.mapExpression(value -> Aggregates.guardOperand(value, filter))).toList();
+        List<SortKey> concatenationOrdering = (ordering.isEmpty() && !call.distinct()
+                        ? owner.getInputOrdering()
+                        : ordering)
+                .stream()
+                        .map(key -> key.mapExpression(value -> Aggregates.guardOperand(value, filter)))
+                        .toList();
         return new Aggregates(call, arguments, filter, scope, (function, primitiveArguments, type) -> {
                     boolean distinct =
                             call.distinct() && function != AggregateFunction.MIN && function != AggregateFunction.MAX;

@@ -56,11 +56,17 @@ final class Aggregates {
     private final PrimitiveFactory primitives;
 
     Aggregates(
-            FunctionCall call, List<Expression> arguments, @Nullable Expression filter, Scope scope, PrimitiveFactory primitives) {
+            FunctionCall call,
+            List<Expression> arguments,
+            @Nullable Expression filter,
+            Scope scope,
+            PrimitiveFactory primitives) {
         this.call = call;
         this.arguments = filter == null
                 ? arguments
-                : arguments.stream().map(argument -> SubqueryGuard.guardResult(List.of(), filter, argument, scope)).toList();
+                : arguments.stream()
+                        .map(argument -> SubqueryGuard.guardResult(List.of(), filter, argument, scope))
+                        .toList();
         this.filter = filter;
         this.primitives = primitives;
     }
@@ -99,7 +105,9 @@ final class Aggregates {
             case "string_agg" ->
                 primitives.create(
                         AggregateFunction.STRING_AGG,
-                        List.of(applyFilter(coerceArgument(0, DataType.TEXT)), guardOperand(coerceArgument(1, DataType.TEXT), filter)),
+                        List.of(
+                                applyFilter(coerceArgument(0, DataType.TEXT)),
+                                guardOperand(coerceArgument(1, DataType.TEXT), filter)),
                         DataType.TEXT);
             default -> computeDispersion(countedValue);
         };

@@ -1,6 +1,7 @@
 package dev.lockstep.sql.query;
 
 import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.expression.Expression;
@@ -15,13 +16,14 @@ final class ArrayText {
     private static final Pattern ELEMENT = Pattern.compile(
             "\\s*+(?:\"(?<quoted>(?:[^\"\\\\]|\\\\.)*+)\"\\s*+|(?<plain>[^\"\\\\{},]++))(?<separator>[,}])",
             Pattern.DOTALL);
+    private static final CharMatcher WHITESPACE = CharMatcher.whitespace().and(CharMatcher.ascii());
     private static final Pattern ESCAPE = Pattern.compile("\\\\(.)", Pattern.DOTALL);
 
     private ArrayText() {}
 
     /** Returns the elements as constants whose type the context decides. */
     static List<Expression> parseElements(String arrayText) {
-        String text = arrayText.strip();
+        String text = WHITESPACE.trimFrom(arrayText);
         List<Expression> elements = new ArrayList<>();
         if (text.matches("\\{\\s*}")) {
             return elements;
@@ -49,6 +51,7 @@ final class ArrayText {
         if (plain == null) {
             return ESCAPE.matcher(matcher.group("quoted")).replaceAll("$1");
         }
-        return Ascii.equalsIgnoreCase(plain.strip(), "null") ? null : plain.strip();
+        String element = WHITESPACE.trimFrom(plain);
+        return Ascii.equalsIgnoreCase(element, "null") ? null : element;
     }
 }

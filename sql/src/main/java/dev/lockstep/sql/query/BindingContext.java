@@ -46,6 +46,7 @@ public final class BindingContext {
     private final List<VariableDefinition> variables = new ArrayList<>();
     private final SortedSet<Integer> referencedRelationIds = new TreeSet<>();
     private final SqlTimeZone zone;
+    private boolean usesZone;
     private boolean defersZone;
     private boolean readsSystemView;
     private int levelCount;
@@ -64,7 +65,13 @@ public final class BindingContext {
     }
 
     public SqlTimeZone getZone() {
+        usesZone = true;
         return zone;
+    }
+
+    /** Returns the session's zone, or null if nothing that was bound so far depends on it. */
+    public @Nullable SqlTimeZone findUsedZone() {
+        return usesZone ? zone : null;
     }
 
     /**
@@ -108,7 +115,7 @@ public final class BindingContext {
             }
             Expression zoned = defersZone && !SessionZones.isLocalConstant(node)
                     ? SessionZones.foldWithoutZone(node)
-                    : SessionZones.applyZone(node, zone);
+                    : SessionZones.applyZone(node, SessionZones.needsZone(node) ? getZone() : zone);
             UnsupportedArguments.checkPattern(zoned);
             return ScaledValue.simplifyOperands(zoned);
         });

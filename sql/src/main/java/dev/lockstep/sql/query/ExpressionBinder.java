@@ -68,7 +68,9 @@ final class ExpressionBinder {
 
     Expression bind(ExpressionSyntax syntax) {
         Spellings spellings = scope.level().findSpellings();
-        return scope.context().bindNested(() -> spellings == null ? bindNode(syntax) : spellings.recordBinding(syntax, () -> bindNode(syntax)));
+        return scope.context()
+                .bindNested(() ->
+                        spellings == null ? bindNode(syntax) : spellings.recordBinding(syntax, () -> bindNode(syntax)));
     }
 
     private Expression bindNode(ExpressionSyntax syntax) {

@@ -1,12 +1,11 @@
 package dev.lockstep.sql.query;
 
-import java.math.BigDecimal;
-import dev.lockstep.expression.Expression.When;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.Literal;
+import dev.lockstep.expression.Expression.When;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.expression.ScalarFunction;
 import dev.lockstep.expression.binding.Calls;
@@ -20,6 +19,7 @@ import dev.lockstep.sql.decorrelation.Variables;
 import dev.lockstep.sql.syntax.ExpressionSyntax.FrameBound;
 import dev.lockstep.sql.syntax.ExpressionSyntax.FrameBoundKind;
 import dev.lockstep.sql.syntax.ExpressionSyntax.FrameSyntax;
+import java.math.BigDecimal;
 import java.util.Iterator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -52,7 +52,9 @@ final class FrameBinder {
             throw new LockstepException(ErrorCode.WINDOWING_ERROR, "GROUPS mode requires an ORDER BY clause");
         }
         WindowFrame bound = new WindowFrame(
-                syntax.unit(), bindBound(syntax.start(), syntax.unit(), true), bindBound(syntax.end(), syntax.unit(), false));
+                syntax.unit(),
+                bindBound(syntax.start(), syntax.unit(), true),
+                bindBound(syntax.end(), syntax.unit(), false));
         List<Expression> sortValues = Stream.of(bound.start(), bound.end())
                 .flatMap(end ->
                         end instanceof WindowFrame.SortValue(Expression value) ? Stream.of(value) : Stream.empty())
@@ -102,15 +104,15 @@ final class FrameBinder {
             throw createInvalidOffset();
         }
         boolean adds = precedes == key.descending();
-        if (scope.context().finish(offset) instanceof Literal(Double distance, DataType _) && (distance.isNaN() || distance >= MIN_OVERFLOWING_OFFSET)) {
+        if (scope.context().finish(offset) instanceof Literal(Double distance, DataType _)
+                && (distance.isNaN() || distance >= MIN_OVERFLOWING_OFFSET)) {
             return shiftWithSaturation(key.expression(), distance, adds, isStart == key.descending());
         }
         // In numeric arithmetic a bound beyond the range of bigint does not overflow.
         Expression shift = offsetType.isInteger()
                 ? Coercions.coerce(offset, DataType.numericWithScale(0), CoercionContext.EXPLICIT)
                 : offset;
-        return Calls.bind(
-                adds ? ScalarFunction.ADD : ScalarFunction.SUBTRACT, key.expression(), shift);
+        return Calls.bind(adds ? ScalarFunction.ADD : ScalarFunction.SUBTRACT, key.expression(), shift);
     }
 
     /** As in PostgreSQL, a bound that overflows is infinite, and infinity minus infinity admits every number. */

@@ -1,6 +1,5 @@
 package dev.lockstep.sql.query;
 
-import dev.lockstep.sql.query.VariableDefinition.Guarded;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
@@ -19,6 +18,7 @@ import dev.lockstep.sql.decorrelation.Plans;
 import dev.lockstep.sql.decorrelation.Variables;
 import dev.lockstep.sql.query.VariableDefinition.Alias;
 import dev.lockstep.sql.query.VariableDefinition.Existence;
+import dev.lockstep.sql.query.VariableDefinition.Guarded;
 import dev.lockstep.sql.query.VariableDefinition.InputColumn;
 import dev.lockstep.sql.query.VariableDefinition.SubqueryValue;
 import java.util.ArrayList;
@@ -159,7 +159,9 @@ final class RowSource {
         VariableDefinition definition = context.getDefinition(variable);
         return definition.level() == level
                 && !hasVariable(variable)
-                && (definition instanceof SubqueryValue || definition instanceof Existence || definition instanceof Guarded);
+                && (definition instanceof SubqueryValue
+                        || definition instanceof Existence
+                        || definition instanceof Guarded);
     }
 
     private void filterRows(List<Expression> conjuncts) {
@@ -216,10 +218,12 @@ final class RowSource {
     private LogicalPlan joinGuarded(Guarded guarded) {
         VariableDefinition subquery = context.getDefinition(guarded.subquery());
         subquery.getDependencies().forEach(this::provideVariable);
-        Expression guard = new Expression.Coalesce(List.of(lower(guarded.guard()), Expressions.FALSE), DataType.BOOLEAN);
+        Expression guard =
+                new Expression.Coalesce(List.of(lower(guarded.guard()), Expressions.FALSE), DataType.BOOLEAN);
         RowSource reached = new RowSource(context, level, new Filter(plan, guard), positions, isGrouped);
         LogicalPlan padded = Plans.appendColumns(
-                new Filter(plan, Expressions.not(guard)), List.of(new Literal(null, guarded.subquery().type())));
+                new Filter(plan, Expressions.not(guard)),
+                List.of(new Literal(null, guarded.subquery().type())));
         return new LogicalPlan.UnionAll(List.of(reached.joinSubquery(subquery), padded));
     }
 

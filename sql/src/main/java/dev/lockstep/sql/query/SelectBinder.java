@@ -135,8 +135,13 @@ final class SelectBinder {
 
     /** {@code tieBreakers} choose among the rows of a DISTINCT ON that {@code ordering} does not separate. */
     private BoundQuery projectColumns(
-            SelectList selectList, List<Expression> resultColumns, List<SortKey> ordering, List<Expression> distinctKeys, List<SortKey> tieBreakers) {
-        List<Expression> columns = Plans.concatenate(resultColumns, tieBreakers.stream().map(SortKey::expression).toList());
+            SelectList selectList,
+            List<Expression> resultColumns,
+            List<SortKey> ordering,
+            List<Expression> distinctKeys,
+            List<SortKey> tieBreakers) {
+        List<Expression> columns = Plans.concatenate(
+                resultColumns, tieBreakers.stream().map(SortKey::expression).toList());
         List<Expression> lowered = rows.lowerAll(columns);
         LogicalPlan plan = Plans.project(rows.getPlan(), lowered);
         List<Expression> references = Plans.getColumns(plan);
@@ -147,10 +152,12 @@ final class SelectBinder {
             checkDistinctKeysLead(distinctKeys, ordering);
             List<Expression> partitionKeys =
                     distinctKeys.stream().map(findReference).toList();
-            List<SortKey> partitionOrdering = Stream.concat(outputOrdering.stream(), tieBreakers.stream().map(key -> key.mapExpression(findReference)))
+            List<SortKey> partitionOrdering = Stream.concat(
+                            outputOrdering.stream(), tieBreakers.stream().map(key -> key.mapExpression(findReference)))
                     .filter(key -> !partitionKeys.contains(key.expression()))
                     .toList();
-            plan = Plans.keepLeadingColumns(new TopK(plan, Plans.normalizeKeys(partitionKeys), partitionOrdering, 0, 1), resultColumns.size());
+            plan = Plans.keepLeadingColumns(
+                    new TopK(plan, Plans.normalizeKeys(partitionKeys), partitionOrdering, 0, 1), resultColumns.size());
         } else if (select.distinct()) {
             plan = Plans.distinct(plan);
         }

@@ -63,7 +63,9 @@ final class SeriesBinder {
             return Plans.project(
                     days, List.of(new Expression.Cast(Plans.getColumns(days).getFirst(), DataType.TIMESTAMPTZ)));
         }
-        return createRows(operands, scope.context().getZone());
+        boolean hasInstants =
+                operands.stream().anyMatch(operand -> Expressions.containsNode(operand, SessionZones::isInstant));
+        return createRows(operands, hasInstants ? scope.context().getZone() : SqlTimeZone.UTC);
     }
 
     private static LogicalPlan createRows(List<Expression> arguments, SqlTimeZone zone) {

@@ -37,10 +37,16 @@ final class Spellings {
 
     /** Returns whether {@code key} was written in several ways, or is part of an expression in which it was not written. */
     boolean isAmbiguous(Expression key) {
-        List<Entry> written = entries.stream().filter(entry -> entry.bound.equals(key)).toList();
-        return written.stream().map(entry -> tokens.subList(entry.from, entry.to)).distinct().count() > 1
+        List<Entry> written =
+                entries.stream().filter(entry -> entry.bound.equals(key)).toList();
+        return written.stream()
+                                .map(entry -> tokens.subList(entry.from, entry.to))
+                                .distinct()
+                                .count()
+                        > 1
                 || entries.stream()
                         .filter(entry -> Expressions.containsNode(entry.bound, key::equals))
-                        .anyMatch(entry -> written.stream().noneMatch(part -> entry.from <= part.from && part.to <= entry.to));
+                        .anyMatch(entry ->
+                                written.stream().noneMatch(part -> entry.from <= part.from && part.to <= entry.to));
     }
 }

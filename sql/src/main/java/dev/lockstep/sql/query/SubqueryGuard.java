@@ -1,7 +1,5 @@
 package dev.lockstep.sql.query;
 
-import java.util.stream.Stream;
-import dev.lockstep.sql.query.VariableDefinition.Guarded;
 import dev.lockstep.core.DataType;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.Case;
@@ -14,11 +12,11 @@ import dev.lockstep.sql.decorrelation.Plans;
 import dev.lockstep.sql.decorrelation.Variables;
 import dev.lockstep.sql.query.VariableDefinition.Alias;
 import dev.lockstep.sql.query.VariableDefinition.Existence;
+import dev.lockstep.sql.query.VariableDefinition.Guarded;
 import dev.lockstep.sql.query.VariableDefinition.SubqueryValue;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Keeps the guard of a CASE or FILTER effective for the subqueries below it. A subquery is joined with every row, also
@@ -74,12 +72,14 @@ final class SubqueryGuard {
 
     /** Returns whether {@code plan} may raise an error for some values of the outer query. A final projection only yields one. */
     private boolean canFail(LogicalPlan plan) {
-        List<ColumnReference> variables = Variables.collect(plan).stream().filter(this::isOwnVariable).toList();
+        List<ColumnReference> variables =
+                Variables.collect(plan).stream().filter(this::isOwnVariable).toList();
         Stream<Expression> aliasedValues = variables.stream()
                 .map(scope.context()::getDefinition)
                 .flatMap(definition -> definition instanceof Alias alias ? Stream.of(alias.value()) : Stream.empty());
-        Stream<Expression> expressions = LogicalPlans.listNodes(plan instanceof LogicalPlan.Project project ? project.input() : plan).stream()
-                .flatMap(node -> LogicalPlans.getExpressions(node).stream());
+        Stream<Expression> expressions =
+                LogicalPlans.listNodes(plan instanceof LogicalPlan.Project project ? project.input() : plan).stream()
+                        .flatMap(node -> LogicalPlans.getExpressions(node).stream());
         return !variables.isEmpty() && Stream.concat(aliasedValues, expressions).anyMatch(Expressions::isFallible);
     }
 

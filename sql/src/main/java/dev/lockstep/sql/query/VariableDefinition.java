@@ -51,6 +51,9 @@ sealed interface VariableDefinition {
 
     /** Returns whether the variable is computed when an expression first needs it. */
     default boolean isComputedOnDemand() {
-        return this instanceof Alias || this instanceof SubqueryValue || this instanceof Existence || this instanceof Guarded;
+        return this instanceof Alias
+                || this instanceof SubqueryValue
+                || this instanceof Existence
+                || this instanceof Guarded;
     }
 }

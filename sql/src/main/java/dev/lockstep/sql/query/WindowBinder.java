@@ -90,7 +90,8 @@ final class WindowBinder {
             return new Aggregates(
                             call,
                             Aggregates.bindArguments(call, scope),
-                            filter, scope,
+                            filter,
+                            scope,
                             (function, arguments, type) ->
                                     createCall(WindowFunction.valueOf(function.name()), arguments, frame, type))
                     .expand();

@@ -20,9 +20,9 @@ class CatalogFormatTest {
     private static final String DEFINITIONS = """
             CREATE USER u;
             CREATE TABLE t (at timestamp) WITH (retention = '1 hour', retention_column = at);
-            CREATE VIEW v AS SELECT at FROM t""";
+            CREATE VIEW v AS SELECT at FROM t WHERE at < timestamptz '2026-01-01'""";
 
-    /** {@link #DEFINITIONS} in catalog format 3. */
+    /** {@link #DEFINITIONS}, without the WHERE, in catalog format 3. */
     private static final String FORMAT_3 =
             "A3gBY89ITUxJLdJnBgL2ksSknFR9QzVmRsYSRqbEEk5GRkYGRkYgxcDI8B8GgLyGu7cZmdhKi4EaSzmA"
                     + "qksZgICtLDO1XN9Ij5mJsQyhmwFqgECwq4+rc4hCYomCW5C/rwLQggPnVZiYAU93HvFfE4Ix";

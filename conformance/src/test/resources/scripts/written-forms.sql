@@ -1,0 +1,21 @@
+CREATE TABLE t (id integer PRIMARY KEY, name text);
+INSERT INTO t SELECT id, CASE id WHEN 1 THEN 'Sato' WHEN 2 THEN 'Sato' || chr(12288) END FROM generate_series(1, 9) id;
+
+-- Only ASCII white space surrounds an array's elements; the second name ends in U+3000.
+SELECT id FROM t WHERE name = ANY ('{Sato　}');
+SELECT id FROM t WHERE name = ANY (' { Sato , x } ');
+SELECT id FROM t WHERE name = N'Sato';
+-- Clauses after parentheses belong to the query within them.
+(SELECT id FROM t ORDER BY id LIMIT 3) OFFSET 2;
+(SELECT id FROM t LIMIT 2) ORDER BY id DESC;
+((SELECT id FROM t OFFSET 1) LIMIT 2) ORDER BY id DESC;
+(WITH s AS (SELECT id FROM t) SELECT id FROM s LIMIT 2) ORDER BY id DESC;
+(SELECT id FROM t ORDER BY id / 3) FETCH FIRST 1 ROW WITH TIES;
+
+REJECT (SELECT id FROM t ORDER BY id LIMIT 3) ORDER BY id DESC
+REJECT (SELECT id FROM t LIMIT 3) LIMIT 2
+REJECT (SELECT id FROM t OFFSET 3) OFFSET 2
+
+REFUSE SELECT id FROM t WHERE name = N'Sato '
+
+DELETE FROM t WHERE id = 9;

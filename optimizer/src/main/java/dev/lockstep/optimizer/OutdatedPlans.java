@@ -1,0 +1,51 @@
+package dev.lockstep.optimizer;
+
+import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.catalog.CatalogView;
+import dev.lockstep.plan.logical.LogicalPlan;
+import dev.lockstep.plan.logical.LogicalPlans;
+import dev.lockstep.plan.physical.Operator;
+import dev.lockstep.plan.physical.PhysicalNode;
+import dev.lockstep.plan.physical.PhysicalPlan;
+import java.util.List;
+
+/**
+ * A view's plan is replaced without a delta, because both plans have the same rows. That does not hold for some plans of binding
+ * revisions 1 and 2, whose families could have wrong routes, and which could plan a top-k or window twice. The first change that
+ * replaces such a plan, be it the upgrade or a user's statement, therefore rebuilds the view. Their other plans differ only in errors,
+ * which the workers detect.
+ */
+final class OutdatedPlans {
+    private OutdatedPlans() {}
+
+    /** Returns {@code catalog} with a new creation version for each of {@code viewIds} that may have other rows under {@code plan}. */
+    static Catalog rebuildViews(Catalog catalog, List<Integer> viewIds, PhysicalPlan plan) {
+        return catalog.withRebuiltViews(viewIds.stream()
+                .filter(viewId -> needsRebuild(catalog, viewId, plan))
+                .toList());
+    }
+
+    private static boolean needsRebuild(Catalog catalog, int viewId, PhysicalPlan plan) {
+        if (!(catalog.findPlannedRelation(viewId) instanceof CatalogView planned) || !planned.hasOldBinding()) {
+            return false;
+        }
+        PhysicalNode oldSink = catalog.getPhysicalPlan().findSink(viewId);
+        return oldSink != null
+                && plan.findSink(viewId) != null
+                && plan.findNode(oldSink.fingerprint()) == null
+                && ViewDefinitions.listDependencies(catalog, List.of(viewId)).stream()
+                        .anyMatch(id -> mayHaveWrongRows(catalog, id));
+    }
+
+    private static boolean mayHaveWrongRows(Catalog catalog, int relationId) {
+        PhysicalNode node = catalog.getPhysicalPlan().findSink(relationId);
+        return node != null
+                && node.operator() instanceof Operator.Sink sink
+                && catalog.findPlannedRelation(relationId) instanceof CatalogView view
+                && (sink.routes().size() > 1
+                        || !sink.routeColumns().isEmpty()
+                        || LogicalPlans.listNodes(view.plan()).stream()
+                                .anyMatch(step ->
+                                        step instanceof LogicalPlan.TopK || step instanceof LogicalPlan.Window));
+    }
+}

@@ -1,0 +1,87 @@
+package dev.lockstep.query;
+
+import dev.lockstep.core.DataType;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.expression.Expression;
+import dev.lockstep.expression.Expression.Call;
+import dev.lockstep.expression.Expression.Literal;
+import dev.lockstep.expression.binding.SessionZones;
+import dev.lockstep.expression.value.SqlTimeZone;
+import dev.lockstep.expression.value.TimeZoneNames;
+import dev.lockstep.plan.catalog.CatalogView;
+import dev.lockstep.plan.logical.LogicalPlan;
+import dev.lockstep.plan.logical.LogicalPlans;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Recovers the zone of a view of binding revision 2, which did not store it. Outside UTC, the plan names the zone in each call that
+ * needs it. Constants that were read in the zone show only whether a candidate is right.
+ */
+final class ZoneInference {
+    /**
+     * What a zone leaves in a plan, and what the corrections of the binder leave unchanged.
+     *
+     * @param hasUnzonedNode whether a cast or call needs a zone and names none
+     */
+    private record Traces(Set<Expression> constants, boolean hasUnzonedNode) {
+        static Traces of(LogicalPlan plan) {
+            return new Traces(
+                    streamNodes(plan)
+                            .filter(node -> node instanceof Literal(Object value, DataType _)
+                                    && value != null
+                                    && !(value instanceof Boolean))
+                            .collect(Collectors.toSet()),
+                    streamNodes(plan).anyMatch(SessionZones::needsZone));
+        }
+    }
+
+    private ZoneInference() {}
+
+    /** Returns the only binding that agrees with {@code storedPlan}, or null. */
+    static @Nullable CatalogView findBinding(LogicalPlan storedPlan, Function<SqlTimeZone, CatalogView> binder) {
+        Traces stored = Traces.of(storedPlan);
+        List<CatalogView> matches = Stream.concat(
+                        Stream.of(SqlTimeZone.UTC), streamNamedZones(storedPlan).filter(zone -> !zone.isUtc()))
+                .distinct()
+                .map(binder)
+                .filter(bound -> Traces.of(bound.plan()).equals(stored))
+                .toList();
+        return matches.size() == 1 ? matches.getFirst() : null;
+    }
+
+    private static Stream<SqlTimeZone> streamNamedZones(LogicalPlan plan) {
+        return streamNodes(plan)
+                .filter(node -> node instanceof Call
+                        && (SessionZones.isInstant(node)
+                                || node.getChildren().stream().anyMatch(SessionZones::isInstant)))
+                .flatMap(call -> call.getChildren().stream())
+                .flatMap(argument ->
+                        argument instanceof Literal(String text, DataType _) ? parseZone(text) : Stream.empty());
+    }
+
+    private static Stream<SqlTimeZone> parseZone(String text) {
+        try {
+            return Stream.of(TimeZoneNames.getZone(text));
+        } catch (LockstepException _) {
+            return Stream.empty();
+        }
+    }
+
+    private static Stream<Expression> streamNodes(LogicalPlan plan) {
+        return LogicalPlans.listNodes(plan).stream()
+                .flatMap(node -> node instanceof LogicalPlan.ConstantRows constant
+                        ? constant.rows().stream().flatMap(List::stream)
+                        : LogicalPlans.getExpressions(node).stream())
+                .flatMap(ZoneInference::streamNodes);
+    }
+
+    private static Stream<Expression> streamNodes(Expression expression) {
+        return Stream.concat(
+                Stream.of(expression), expression.getChildren().stream().flatMap(ZoneInference::streamNodes));
+    }
+}

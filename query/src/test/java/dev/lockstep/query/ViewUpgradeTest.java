@@ -1,0 +1,142 @@
+package dev.lockstep.query;
+
+import static dev.lockstep.query.Scripts.runScript;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.TableDefinition;
+import dev.lockstep.optimizer.Optimizer;
+import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.catalog.CatalogTable;
+import dev.lockstep.plan.catalog.CatalogView;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Stands in for an earlier binder by storing the plan of one query with the text of another. */
+final class ViewUpgradeTest {
+    private final EmbeddedBackend backend = new EmbeddedBackend(2);
+    private final SqlSession session = backend.openSession();
+
+    @BeforeEach
+    void createTable() {
+        runScript(session, """
+                CREATE TABLE t (id integer PRIMARY KEY, amount numeric(12,2), at timestamptz);
+                INSERT INTO t VALUES (1, 100.50, '2026-03-01 23:30+00'), (2, NULL, '2026-03-02 12:00+00')""");
+    }
+
+    @AfterEach
+    void closeBackend() {
+        backend.close();
+    }
+
+    /** The stored plan has {@code max} and the text has {@code min}, so the result 2 shows a kept plan. */
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', quoteCharacter = '"', textBlock = """
+            Europe/Rome; id > 0;                                                                       1
+            Europe/Rome; at::date = '2026-03-02';                                                      1
+            CET;         at::date = '2026-03-02';                                                      1
+            UTC;         at::date <= '2026-03-02' AND at AT TIME ZONE 'Europe/Rome' >= '2026-03-02';   1
+            Europe/Rome; at::date = '2026-03-02' AND at AT TIME ZONE 'Europe/Rome' >= '2026-03-02';    1
+            UTC;         at >= '2026-03-01';                                                           1
+            Europe/Rome; at >= '2026-03-02';                                                           2
+            """)
+    void bindsAViewAgainOnlyInItsOwnZone(String zoneName, String condition, String expectedRow) {
+        runScript(
+                session,
+                "SET TIME ZONE '%s'; CREATE MATERIALIZED VIEW v (id) AS SELECT max(id) FROM t WHERE %s"
+                        .formatted(zoneName, condition));
+        storeOldView("v", "SELECT min(id) FROM t WHERE " + condition);
+        upgradeViews();
+
+        assertThat(runScript(session, "TABLE v")).containsExactly(expectedRow);
+    }
+
+    @Test
+    void convertsTheInputsOfAKeptPlan() {
+        runScript(session, """
+                CREATE MATERIALIZED VIEW amounts AS SELECT coalesce(amount, 0.00) AS amount FROM t;
+                CREATE VIEW plain AS SELECT sum(amount) FROM amounts;
+                CREATE MATERIALIZED VIEW stored AS SELECT sum(amount) FROM amounts""");
+        storeOldView("amounts", "SELECT coalesce(amount, 0) FROM t");
+        storeOldView("plain", "SELECT no_longer_valid FROM amounts");
+        storeOldView("stored", "SELECT no_longer_valid FROM amounts");
+        upgradeViews();
+
+        assertThat(runScript(session, "TABLE amounts")).containsExactlyInAnyOrder("100.50", "0");
+        assertThat(runScript(session, "TABLE plain; TABLE stored")).containsExactly("100.50", "100.50");
+    }
+
+    @Test
+    void upgradesTheOtherViewsIfOneIsRefusedOrNamesANewTable() {
+        runScript(session, """
+                CREATE TABLE status (id integer);
+                INSERT INTO status VALUES (7);
+                CREATE MATERIALIZED VIEW renamed_input AS SELECT id FROM status;
+                CREATE MATERIALIZED VIEW unbindable AS SELECT id FROM t;
+                CREATE MATERIALIZED VIEW unplannable AS SELECT at FROM t;
+                CREATE MATERIALIZED VIEW corrected AS SELECT max(id) FROM t""");
+        TableDefinition status = backend.getCachedCatalog().getTable("status").definition();
+        commit(backend.getCachedCatalog()
+                .buildNextVersion()
+                .putRelation(
+                        CatalogTable.of(new TableDefinition(status.id(), "status_v1", status.columns(), List.of()))));
+        runScript(session, "CREATE TABLE status (id integer)");
+        storeOldView("renamed_input", "SELECT id FROM status");
+        storeOldView("unbindable", "SELECT id FROM t FOR UPDATE");
+        storeOldView("unplannable", "SELECT now() FROM t");
+        storeOldView("corrected", "SELECT min(id) FROM t");
+        upgradeViews();
+
+        assertThat(runScript(session, "TABLE renamed_input; TABLE corrected")).containsExactly("7", "1");
+        for (String name : List.of("unbindable", "unplannable")) {
+            assertThatThrownBy(() -> runScript(session, "TABLE " + name))
+                    .hasFieldOrPropertyWithValue("code", ErrorCode.FEATURE_NOT_SUPPORTED);
+        }
+    }
+
+    @Test
+    void rebuildsAnOldFamilyThatAStatementReplansBeforeTheUpgrade() {
+        String query = "SELECT amount FROM t WHERE id = ";
+        runScript(session, Scripts.formatViews(1, List.of(query + 1, query + 2)));
+        storeOldView("v1", query + 1);
+        runScript(session, "DROP MATERIALIZED VIEW v2");
+
+        Catalog catalog = backend.getCachedCatalog();
+        assertThat(catalog.getCreationVersion(catalog.getRelation("v1").id())).isEqualTo(catalog.getVersion());
+        assertThat(runScript(session, "TABLE v1")).containsExactly("100.50");
+    }
+
+    private void storeOldView(String name, String queryText) {
+        CatalogView view = (CatalogView) backend.getCachedCatalog().getRelation(name);
+        commit(backend.getCachedCatalog()
+                .buildNextVersion()
+                .putRelation(new CatalogView(
+                        view.id(),
+                        name,
+                        view.columns(),
+                        view.materialized(),
+                        view.plan(),
+                        view.ordering(),
+                        queryText,
+                        view.dependencyIds(),
+                        view.historyRetention(),
+                        2,
+                        null)));
+    }
+
+    private void commit(Catalog.Builder next) {
+        backend.changeCatalog(Optimizer.attachPlan(next.build())).join();
+    }
+
+    private void upgradeViews() {
+        backend.changeCatalog(ViewRebuilds.upgradeViews(backend.getCachedCatalog(), Set.of()))
+                .join();
+        assertThat(ViewRebuilds.hasOldBindings(backend.getCachedCatalog())).isFalse();
+    }
+}
