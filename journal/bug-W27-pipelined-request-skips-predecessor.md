@@ -6,10 +6,16 @@
 
 **Cause.** Each request is a stream of its own, and the sequencers chain only the entries of one stream.
 
-**Fix.** An error status for a producer closes the connection, so nothing behind it is served. If the response had already started with status 200, a close would race
-with a client that reuses the connection. The connection then remembers the failed number, and the producer's next request gets `sequence_gap` if it starts after it.
-Asking for the producer's last number clears that. Comparing arrival times was rejected, since a pipelined request may still be in the network.
+**Fix.** A producer's error closes the connection, so nothing behind it is served. If the response had already started, its header has promised to keep the connection, and
+a close would break the next request of a client that reuses it. Such a connection is closed only if another request has already arrived.
 
-**Cost.** A new connection after each refusal. Requests on different connections are still ordered by their numbers alone.
+**An attempt that failed.** The connection remembered the failed number, and refused the producer's next request if that started after it. `VerifyIT` failed: a client with a
+pool corrects the line on another connection, and returns to the first with a later number.
+
+**What remains.** A pipelined request that arrives after the error line of a started response is served, and applies if another instance has used the numbers before it. On the
+wire it equals the request of a client that has read the error and continues, which must be served.
+
+**Cost.** A new connection after each refusal.
 
 **Tests.** `HttpProducerTest.appliesNoPipelinedRequestAfterARefusedOne` and `appliesNoPipelinedRequestAfterOneWhoseLaterLineIsRefused`.
+`appliesNoPipelinedRequestThatArrivesAfterTheErrorLine` shows what remains.

@@ -78,17 +78,54 @@ class HttpProducerTest {
         assertThat(readIds()).containsExactly(1L);
     }
 
+    /** Starts a request whose first line is acknowledged, and whose second and last one will get sequence_conflict. */
+    private void startConflictingRequest(HttpSocket connection) throws IOException {
+        http.post(createPath(1), createLine(1) + createLine(2));
+        connection.sendHead(createPath(1), 2 * createLine(1).length());
+        connection.sendText(createLine(1));
+        connection.readUntil("timestamp");
+    }
+
     @Test
     void appliesNoPipelinedRequestAfterOneWhoseLaterLineIsRefused() throws IOException {
-        http.post(createPath(1), createLine(1) + createLine(2));
         try (HttpSocket connection = new HttpSocket(http)) {
-            connection.sendRequest(createPath(1), createLine(1) + createLine(3));
-            connection.sendRequest(createPath(3), createLine(4), CLOSE_HEADER);
+            startConflictingRequest(connection);
 
-            assertThat(connection.readRemaining())
-                    .containsSubsequence("timestamp", "sequence_conflict", "sequence_gap");
+            connection.sendText(createLine(3)
+                    + connection.formatHead(createPath(3), createLine(4).length(), CLOSE_HEADER)
+                    + createLine(4));
+
+            assertThat(connection.readRemaining()).contains("sequence_conflict");
         }
         assertThat(readIds()).containsExactly(1L, 2L);
+    }
+
+    @Test
+    void keepsAConnectionUsableAfterAnErrorLine() throws IOException {
+        try (HttpSocket connection = new HttpSocket(http)) {
+            startConflictingRequest(connection);
+            connection.sendText(createLine(3));
+            connection.readUntil("sequence_conflict");
+
+            connection.sendRequest(createPath(3), createLine(4), CLOSE_HEADER);
+
+            assertThat(connection.readRemaining()).contains("timestamp");
+        }
+    }
+
+    @Test
+    @KnownBug(id = "W27", failure = "the successor of the refused line is applied")
+    void appliesNoPipelinedRequestThatArrivesAfterTheErrorLine() throws IOException {
+        try (HttpSocket connection = new HttpSocket(http)) {
+            startConflictingRequest(connection);
+            connection.sendText(createLine(3));
+            // The second request is delayed in the network until the error line has been written.
+            connection.readUntil("sequence_conflict");
+
+            connection.sendRequest(createPath(3), createLine(4), CLOSE_HEADER);
+            connection.readRemaining();
+        }
+        assertThat(readIds()).as("the successor of the refused line is applied").containsExactly(1L, 2L);
     }
 
     @Test

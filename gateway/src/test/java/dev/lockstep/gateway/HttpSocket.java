@@ -21,12 +21,16 @@ final class HttpSocket implements AutoCloseable {
     }
 
     void sendHead(String path, int contentLength, String... headers) throws IOException {
-        sendText("POST %s HTTP/1.1\r\nauthorization: %s\r\ncontent-length: %d\r\n%s\r\n"
+        sendText(formatHead(path, contentLength, headers));
+    }
+
+    String formatHead(String path, int contentLength, String... headers) {
+        return "POST %s HTTP/1.1\r\nauthorization: %s\r\ncontent-length: %d\r\n%s\r\n"
                 .formatted(
                         path,
                         client.headers().get("authorization"),
                         contentLength,
-                        Stream.of(headers).map(header -> header + "\r\n").collect(Collectors.joining())));
+                        Stream.of(headers).map(header -> header + "\r\n").collect(Collectors.joining()));
     }
 
     void sendRequest(String path, String body, String... headers) throws IOException {

@@ -80,6 +80,10 @@ final class HttpInbox extends SimpleChannelInboundHandler<HttpObject> {
         }
     }
 
+    boolean hasQueuedRequest() {
+        return items.stream().anyMatch(Head.class::isInstance);
+    }
+
     boolean hasOverflowed() {
         return hasOverflowed;
     }

@@ -5,19 +5,12 @@ import dev.lockstep.core.LockstepException;
 import dev.lockstep.gateway.ingest.IngestStream;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
-import io.netty.util.AttributeKey;
-import java.util.HashMap;
-import java.util.Map;
 
 /**
  * How a producer's request fails. An error says that its line is not applied, and no later one either; but the producer
  * may have sent the line before on another connection, and may have pipelined further requests on this one.
  */
 final class ProducerRequests {
-    /** The failed sequence number of each producer whose response had already promised to keep the connection open. */
-    private static final AttributeKey<Map<String, Long>> FAILED_SEQUENCES =
-            AttributeKey.valueOf(ProducerRequests.class, "failedSequences");
-
     private ProducerRequests() {}
 
     static boolean isProducerRequest(HttpExchange exchange) {
@@ -42,9 +35,13 @@ final class ProducerRequests {
         exchange.sendFailure(describeFailure(failure));
     }
 
-    /** Returns the connection's failed sequence numbers by producer id, which only the connection's thread uses. */
-    static Map<String, Long> getFailedSequences(HttpExchange exchange) {
-        exchange.channel.attr(FAILED_SEQUENCES).setIfAbsent(new HashMap<>());
-        return exchange.channel.attr(FAILED_SEQUENCES).get();
+    /**
+     * Ends the connection after a reply whose last line is an error. A response that has promised to keep it open does so,
+     * unless a request is already waiting, which the client must have sent without knowing of the error.
+     */
+    static void closeAfterErrorLine(HttpExchange exchange) {
+        if (!exchange.isResponseStarted() || exchange.inbox.hasQueuedRequest()) {
+            exchange.setHeader(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
+        }
     }
 }

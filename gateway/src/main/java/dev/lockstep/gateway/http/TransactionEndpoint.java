@@ -25,8 +25,6 @@ record TransactionEndpoint(Gateway gateway) {
                 ProducerIds.qualify(principal.user(), exchange.getPath().substring(PRODUCERS_PATH.length()));
         long lastSequence = gateway.getIngest().getLastSequence(producerId).join();
         principal.checkCredentials(gateway.getCachedCatalog(), gateway);
-        // A client that asks for the last sequence number continues from there, not from its failed line.
-        ProducerRequests.getFailedSequences(exchange).remove(producerId);
         exchange.sendJson(Map.of("last_sequence", lastSequence));
     }
 
@@ -46,25 +44,12 @@ record TransactionEndpoint(Gateway gateway) {
                 : gateway.getIngest().openProducer(producerId, firstSequence, reply);
         try {
             stream.setLoginVersion(principal.loginVersion());
-            TransactionUpload upload =
-                    new TransactionUpload(gateway, principal, producerId, firstSequence, exchange.body, stream, reply);
-            if (producerId == null) {
-                upload.readLines();
-                reply.awaitCompletion();
-                return;
+            if (producerId != null) {
+                stream.setSubmissionGate(new ClientProbe(exchange, reply)::checkConnected);
             }
-            stream.setSubmissionGate(new ClientProbe(exchange, reply)::checkConnected);
-            Map<String, Long> failedSequences = ProducerRequests.getFailedSequences(exchange);
-            Long failedSequence = failedSequences.remove(producerId);
-            if (failedSequence != null && failedSequence < firstSequence) {
-                upload.refuseNewLines(LockstepException.format(
-                        ErrorCode.SEQUENCE_GAP,
-                        "sequence=%d follows sequence=%d, which has failed on this connection",
-                        firstSequence,
-                        failedSequence));
-            }
-            upload.readLines();
-            reply.awaitCompletion().ifPresent(index -> failedSequences.put(producerId, firstSequence + index));
+            new TransactionUpload(gateway, principal, producerId, firstSequence, exchange.body, stream, reply)
+                    .readLines();
+            reply.awaitCompletion();
         } finally {
             stream.close();
         }

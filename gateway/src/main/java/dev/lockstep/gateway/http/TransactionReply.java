@@ -13,7 +13,6 @@ import io.netty.handler.codec.http.DefaultLastHttpContent;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -58,10 +57,8 @@ final class TransactionReply implements CommitListener {
         updateState(() -> expectedCount = transactionCount);
     }
 
-    /** Waits until the reply has ended, and returns the index of the failed transaction, if any. */
-    OptionalLong awaitCompletion() {
+    void awaitCompletion() {
         completion.join();
-        return failure == null ? OptionalLong.empty() : OptionalLong.of(committedCount);
     }
 
     @Override
@@ -103,6 +100,9 @@ final class TransactionReply implements CommitListener {
         boolean isLast = unsentRanges.isEmpty() && (cause != null || committedCount == expectedCount);
         if (isLast && cause != null) {
             writer.writeRaw(JsonSupport.encodeFailure(cause)).writeByte('\n');
+            if (hasProducer) {
+                ProducerRequests.closeAfterErrorLine(exchange);
+            }
         }
         if (isLast && !exchange.isResponseStarted()) {
             exchange.sendResponse(HttpResponseStatus.OK, CONTENT_TYPE, writer.toByteArray());

@@ -37,7 +37,6 @@ final class TransactionUpload {
     private final RequestBody body;
     private ChangeSegmentBuilder builder = new ChangeSegmentBuilder();
     private MeteredBody input;
-    private @Nullable LockstepException newLineRefusal;
     private Catalog catalog;
     private CompletableFuture<Void> capacity = CompletableFuture.completedFuture(null);
     private long sentTransactionCount;
@@ -67,11 +66,6 @@ final class TransactionUpload {
         this.body = body;
         this.input = new MeteredBody(body, gateway.getIngest().getMemory(), principal.userName(), builder, reply);
         this.stream = stream;
-    }
-
-    /** Acknowledges only lines that are already applied, and ends the reply with refusal at the first other one. */
-    void refuseNewLines(LockstepException refusal) {
-        newLineRefusal = refusal;
     }
 
     /** Reads up to the first invalid line, and tells the reply what to expect. */
@@ -208,9 +202,6 @@ final class TransactionUpload {
     private void sendSegment(ChangeSegment segment, boolean isLast) {
         input.startSegment();
         try {
-            if (newLineRefusal != null) {
-                throw newLineRefusal;
-            }
             Catalog newest = gateway.getCachedCatalog();
             principal.checkCredentials(newest, gateway);
             ValidSegment valid = ValidSegment.validate(segment, newest, principal.userName());
