@@ -10,6 +10,7 @@ export interface Schema {
 export interface ScriptResult {
   timestamp: number;
   results: (Schema & { rows: Row[] })[];
+  row_counts?: number[];
 }
 
 export interface ApiError {

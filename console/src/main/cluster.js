@@ -11,7 +11,10 @@ const ROLE_TITLES = { gateway: "Gateways", sequencer: "Sequencers", log: "Log no
 
 const throughputChart = new TimeSeriesChart(getElement("throughput-chart", SVGSVGElement));
 const latencyChart = new TimeSeriesChart(getElement("latency-chart", SVGSVGElement));
-const viewTable = new ResultTable();
+const viewTable = new ResultTable({
+  pageRowCount: Infinity,
+  formatCell: (cell) => (typeof cell === "number" ? formatBytes(cell) : String(cell ?? "")),
+});
 let renderedMillis = Date.now();
 
 getElement("view-sizes", HTMLElement).append(viewTable.element);
@@ -45,6 +48,13 @@ export function renderStatus(status) {
   renderViewSizes(status.views);
   renderedMillis = Date.now();
   renderFreshness();
+}
+
+/** Removes the names that only the last user may see. */
+export function clearStatus() {
+  renderNodes([]);
+  renderConnectors([]);
+  renderViewSizes([]);
 }
 
 /** @param {ClusterStatus} status */
@@ -122,7 +132,7 @@ function formatBytes(sizeBytes) {
 function renderViewSizes(views) {
   const rows = views
     .toSorted((left, right) => (right.state_bytes ?? 0) - (left.state_bytes ?? 0))
-    .map((view) => [view.name, view.state_bytes === undefined ? "" : formatBytes(view.state_bytes)]);
+    .map((view) => [view.name, view.state_bytes ?? null]);
   const schema = { columns: ["View", "State, including shared operators"], types: ["text", "bigint"] };
   viewTable.renderRows(schema, rows);
   const names = getElement("view-names", HTMLDataListElement);

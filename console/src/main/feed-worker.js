@@ -13,6 +13,9 @@ const MAX_INTERVAL_MILLIS = 2000;
 const RECONNECT_DELAY_MILLIS = 500;
 const PROBE_INTERVAL_MILLIS = 3000;
 
+/** A browser opens six connections to a gateway for all its tabs. A feed holds one, and other requests need the rest. */
+const MAX_FEED_COUNT = 4;
+
 class ViewContents {
   /** @type {Map<string, { row: Row, weight: number }>} */
   entries = new Map();
@@ -143,10 +146,24 @@ async function retryFailedViews() {
   }
 }
 
+/** Runs the feed once this tab holds one of the browser's feed locks, which exist only in a secure context. */
+async function runWithFeedLock() {
+  const runLoops = () => Promise.all([runFeed(), retryFailedViews()]);
+  if (!isSecureContext) await runLoops();
+  const error = `${MAX_FEED_COUNT} other tabs show live views, which is this browser's limit; close one of them`;
+  for (;;) {
+    for (let index = 0; index < MAX_FEED_COUNT; index++) {
+      await navigator.locks.request(`lockstep.feed.${index}`, { ifAvailable: true }, (lock) => lock && runLoops());
+    }
+    postUpdate({ views: settings.views.map(({ name }) => ({ name, error })) });
+    await sleepFor(RECONNECT_DELAY_MILLIS);
+  }
+}
+
 // The first message starts the feed, and later ones change only the sort orders.
 addEventListener("message", (/** @type {MessageEvent<FeedSettings>} */ message) => {
   const isFirst = settings.token === "";
   settings = message.data;
   for (const contents of contentsByName.values()) contents.hasChanged = true;
-  if (isFirst) void Promise.all([runFeed(), retryFailedViews()]);
+  if (isFirst) void runWithFeedLock();
 });

@@ -6,6 +6,8 @@ import { readViews, writeViews } from "./fragment.js";
 import { renderFreshness, trackFreshness } from "./freshness.js";
 import { PageTable } from "./table.js";
 
+const WORKER_RETRY_DELAY_MILLIS = 1000;
+
 /** @type {Map<string, ViewCard>} */
 let cardsByName = new Map();
 /** @type {Worker | undefined} */
@@ -16,12 +18,16 @@ let feedToken;
 let clockOffsetMillis = 0;
 /** @type {Map<string, number>} */
 let sourceLagsByName = new Map();
+/** The updates that have not been rendered, merged by view. @type {Map<string, ViewUpdate & { timestamp?: number }>} */
+const pendingUpdates = new Map();
+let isRenderScheduled = false;
+let nextRenderMillis = 0;
 
 class ViewCard {
   table = new PageTable(postSettings);
   #error = createElement("p", "error");
-  /** @type {number | undefined} */
-  #timestamp;
+  /** Until its first update, a card ages from its creation. @type {number | undefined} */
+  #timestamp = Date.now() + clockOffsetMillis;
 
   /**
    * @param {string} name
@@ -31,7 +37,8 @@ class ViewCard {
     this.name = name;
     this.filter = filter;
     const removeButton = createElement("button", "secondary", "Remove");
-    removeButton.addEventListener("click", () => changeViews((views) => views.delete(name)));
+    // The second click of a double click would hit the card that has moved here.
+    removeButton.addEventListener("click", (event) => event.detail <= 1 && changeViews((views) => views.delete(name)));
     const title = createElement("h3", "", filter ? `${name} WHERE ${filter}` : name, removeButton);
     this.element = createElement("div", "live-view", title, this.#error, this.table.element);
     trackFreshness(this.element, () =>
@@ -59,10 +66,27 @@ function postSettings() {
 }
 
 /** @param {FeedUpdate} update */
-function renderUpdate({ timestamp, views }) {
-  for (const view of views) cardsByName.get(view.name)?.renderUpdate(view, timestamp);
-  if (timestamp !== undefined) setText("feed-timestamp", `all at ${new Date(timestamp).toISOString()}`);
+function addUpdate({ timestamp, views }) {
+  for (const view of views) {
+    pendingUpdates.set(view.name, { ...view, page: view.page ?? pendingUpdates.get(view.name)?.page, timestamp });
+  }
+  if (!isRenderScheduled) setTimeout(renderUpdates, nextRenderMillis - performance.now());
+  isRenderScheduled = true;
+}
+
+/** Takes at most a quarter of the page's time, however many views change. */
+function renderUpdates() {
+  const startMillis = performance.now();
+  for (const [name, { timestamp, ...update }] of pendingUpdates) {
+    cardsByName.get(name)?.renderUpdate(update, timestamp);
+    if (timestamp !== undefined) setText("feed-timestamp", `all at ${new Date(timestamp).toISOString()}`);
+  }
+  pendingUpdates.clear();
+  isRenderScheduled = false;
   renderFreshness();
+  // Forces the layout, which takes most of the time.
+  document.body.getBoundingClientRect();
+  nextRenderMillis = startMillis + 4 * (performance.now() - startMillis);
 }
 
 /** @param {(filtersByName: Map<string, string>) => unknown} change */
@@ -79,6 +103,8 @@ export function changeViews(change) {
  */
 export function showViews(token) {
   feedWorker?.terminate();
+  feedWorker = undefined;
+  pendingUpdates.clear();
   feedToken = token;
   const views = token === undefined ? [] : [...readViews()];
   cardsByName = new Map(
@@ -90,9 +116,12 @@ export function showViews(token) {
   getElement("live-views", HTMLElement).replaceChildren(...[...cardsByName.values()].map((card) => card.element));
   setText("feed-timestamp", "");
   if (views.length === 0) return;
-  feedWorker = new Worker(new URL("/console/feed-worker.js", location.origin), { type: "module" });
-  feedWorker.addEventListener("message", (/** @type {MessageEvent<FeedUpdate>} */ message) =>
-    renderUpdate(message.data),
+  const worker = new Worker(new URL("/console/feed-worker.js", location.origin), { type: "module" });
+  feedWorker = worker;
+  worker.addEventListener("message", (/** @type {MessageEvent<FeedUpdate>} */ message) => addUpdate(message.data));
+  // The worker's script cannot load while the gateway is down.
+  worker.addEventListener("error", () =>
+    setTimeout(() => feedWorker === worker && showViews(token), WORKER_RETRY_DELAY_MILLIS),
   );
   postSettings();
 }

@@ -1,7 +1,7 @@
 /** Entry point: signs in, and then polls the status. The token lasts for the browser tab. */
 
 import { createToken, fetchStatus, isAuthenticationError, revokeToken } from "./api.js";
-import { renderHealth, renderStatus } from "./cluster.js";
+import { clearStatus, renderHealth, renderStatus } from "./cluster.js";
 import { getElement, getErrorMessage, setText } from "./dom.js";
 import { splitNames, takeCredentials } from "./fragment.js";
 import { changeViews, showViews, updateViewAges } from "./live-views.js";
@@ -24,9 +24,13 @@ function getInputValue(id) {
  * @param {string | undefined} token
  */
 function setToken(token, message = "") {
+  if (token !== getToken()) {
+    resetSqlEditor();
+    clearStatus();
+    showViews(undefined);
+  }
   if (token === undefined) {
     sessionStorage.removeItem(TOKEN_KEY);
-    resetSqlEditor();
   } else {
     sessionStorage.setItem(TOKEN_KEY, token);
     getElement("password", HTMLInputElement).value = "";
@@ -50,12 +54,15 @@ async function signIn(user, password) {
 }
 
 async function signOut() {
+  const token = getToken() ?? "";
+  setToken(undefined);
+  changeViews((views) => views.clear());
+  getElement("add-view", HTMLFormElement).reset();
   try {
-    await revokeToken(getToken() ?? "");
-    setToken(undefined);
+    await revokeToken(token);
   } catch (error) {
     const warning = `The token could not be revoked (${getErrorMessage(error)}); changing your password revokes it.`;
-    setToken(undefined, isAuthenticationError(error) ? "" : warning);
+    if (!isAuthenticationError(error)) setText("sign-in-error", warning);
   }
 }
 
@@ -63,7 +70,7 @@ async function pollStatus() {
   const token = getToken();
   try {
     const status = token === undefined ? undefined : await fetchStatus(token);
-    if (status) {
+    if (status && token === getToken()) {
       updateViewAges(status);
       renderStatus(status);
     }

@@ -5,6 +5,9 @@ import { executeSql, GatewayError } from "./api.js";
 import { createElement, getElement, getErrorMessage, setText } from "./dom.js";
 import { ResultTable } from "./table.js";
 
+/** The interval of a double click. */
+const DOUBLE_PRESS_MILLIS = 500;
+
 /** @type {AbortController | undefined} */
 let runningRequest;
 
@@ -12,8 +15,12 @@ let runningRequest;
 export function initializeSqlEditor(getToken) {
   const form = getElement("sql-form", HTMLFormElement);
   const editor = getElement("sql", HTMLTextAreaElement);
+  let pressMillis = -Infinity;
+  editor.addEventListener("input", () => (pressMillis = -Infinity));
   editor.addEventListener("keydown", (event) => {
-    if (event.key === "Enter" && (event.ctrlKey || event.metaKey) && !event.repeat) form.requestSubmit();
+    if (event.key !== "Enter" || !(event.ctrlKey || event.metaKey)) return;
+    if (!event.repeat && event.timeStamp - pressMillis > DOUBLE_PRESS_MILLIS) form.requestSubmit();
+    pressMillis = event.timeStamp;
   });
   // The second click of a double click can follow the first one's reply.
   getElement("sql-run", HTMLElement).addEventListener("click", (event) => event.detail > 1 && event.preventDefault());
@@ -26,7 +33,10 @@ export function initializeSqlEditor(getToken) {
 
 export function resetSqlEditor() {
   runningRequest?.abort();
+  setRunningRequest(undefined);
   clearOutcome();
+  // Unlike a new value, a reset leaves no text in the undo history.
+  getElement("sql-form", HTMLFormElement).reset();
 }
 
 function clearOutcome() {
@@ -51,8 +61,10 @@ async function runStatements(token, sql) {
   clearOutcome();
   setText("sql-summary", "Running");
   try {
-    renderResults(await executeSql(token, sql, request.signal));
+    renderResults(await executeSql(token, sql, request.signal), sql);
   } catch (error) {
+    // The editor has been reset, and may be another user's.
+    if (runningRequest !== request) return;
     const isRefusal = error instanceof GatewayError && error.code !== "outcome_unknown";
     const warning = "The outcome is unknown: a write may have been applied, so check before you run it again.";
     setText("sql-error", isRefusal ? error.message : `${warning}\n${getErrorMessage(error)}`);
@@ -61,21 +73,21 @@ async function runStatements(token, sql) {
   setText("sql-summary", `${Math.round(performance.now() - startMillis)} ms`);
 }
 
-/** @param {ScriptResult} script */
-function renderResults({ results, timestamp }) {
+/**
+ * @param {ScriptResult} script
+ * @param {string} sql
+ */
+function renderResults({ results, timestamp, row_counts: rowCounts }, sql) {
   const tables = results.map((result) => {
     const table = new ResultTable();
     table.renderRows(result, result.rows);
     return table.element;
   });
   const time = new Date(timestamp).toISOString();
-  const note =
-    tables.length > 0
-      ? timestamp === 0
-        ? ""
-        : `As of ${time}`
-      : timestamp === 0
-        ? "Nothing changed. Each run is its own transaction, so no earlier run was undone."
-        : `Completed at ${time}`;
-  getElement("sql-results", HTMLElement).replaceChildren(...tables, createElement("p", "note", note));
+  const notes = [];
+  if (tables.length === 0) notes.push(timestamp === 0 ? "Completed." : `Completed at ${time}.`);
+  else if (timestamp !== 0) notes.push(`As of ${time}.`);
+  if (rowCounts) notes.push(`Rows changed: ${rowCounts.join(", ")}.`);
+  if (/\b(rollback|abort)\b/i.test(sql)) notes.push("Each run is its own transaction, so no earlier run was undone.");
+  getElement("sql-results", HTMLElement).replaceChildren(...tables, createElement("p", "note", notes.join(" ")));
 }

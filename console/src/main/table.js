@@ -1,8 +1,9 @@
 /** A table whose headers choose the sort order. It keeps its header and scroll position while its rows change. */
 
-/** @import { Page, Row, Schema, SortOrder } from "../types.js" */
+/** @import { Cell, Page, Row, Schema, SortOrder } from "../types.js" */
+import { isNumberType } from "./cell-order.js";
 import { createElement } from "./dom.js";
-import { isNumberType, selectPage } from "./rows.js";
+import { selectPage } from "./rows.js";
 
 export class PageTable {
   /** @type {SortOrder | undefined} */
@@ -12,16 +13,25 @@ export class PageTable {
   #note = createElement("p", "note");
   #schemaKey = "";
   #onOrderChange;
+  #formatCell;
   element = createElement(
     "div",
-    "table-container",
-    createElement("table", "", createElement("thead", "", this.#header), this.#body),
+    "",
+    createElement(
+      "div",
+      "table-container",
+      createElement("table", "", createElement("thead", "", this.#header), this.#body),
+    ),
     this.#note,
   );
 
-  /** @param {() => void} onOrderChange */
-  constructor(onOrderChange) {
+  /**
+   * @param {() => void} onOrderChange
+   * @param {(cell: Cell) => string} formatCell
+   */
+  constructor(onOrderChange, formatCell = (cell) => String(cell ?? "NULL")) {
     this.#onOrderChange = onOrderChange;
+    this.#formatCell = formatCell;
   }
 
   /** @param {Page} page */
@@ -36,7 +46,7 @@ export class PageTable {
     }
     const createCells = (/** @type {Row} */ row) =>
       row.map((cell, index) =>
-        createElement("td", `${classNames[index] ?? ""} ${cell === null ? "null" : ""}`, String(cell ?? "NULL")),
+        createElement("td", `${classNames[index] ?? ""} ${cell === null ? "null" : ""}`, this.#formatCell(cell)),
       );
     this.#body.replaceChildren(...rows.map((row) => createElement("tr", "", ...createCells(row))));
     this.#note.textContent =
@@ -66,8 +76,15 @@ export class ResultTable {
   #schema = { columns: [], types: [] };
   /** @type {Row[]} */
   #rows = [];
-  #table = new PageTable(() => this.renderRows(this.#schema, this.#rows));
-  element = this.#table.element;
+  #table;
+  #pageRowCount;
+
+  /** @param {{ pageRowCount?: number, formatCell?: (cell: Cell) => string }} options */
+  constructor({ pageRowCount, formatCell } = {}) {
+    this.#table = new PageTable(() => this.renderRows(this.#schema, this.#rows), formatCell);
+    this.#pageRowCount = pageRowCount;
+    this.element = this.#table.element;
+  }
 
   /**
    * @param {Schema} schema
@@ -82,6 +99,7 @@ export class ResultTable {
         schema,
         rows.map((row) => ({ row, weight: 1 })),
         this.#table.order,
+        this.#pageRowCount,
       ),
     );
   }

@@ -178,7 +178,7 @@ await test("the console", async (context) => {
     await page.getByRole("button", { name: "Run" }).dblclick({ delay: 300 });
     await page.locator("#sql-results", { hasText: "Completed" }).waitFor();
     /** @type {Promise<import("playwright-core").Route>} */
-    const heldRequest = new Promise((resolve) => void page.route("**/v1/sql", resolve, { times: 1 }));
+    const heldRequest = new Promise((resolve) => void page.route("**/v1/sql?*", resolve, { times: 1 }));
     await page.getByLabel("SQL").fill("TABLE total");
     await page.getByLabel("SQL").press("Control+Enter");
     const route = await heldRequest;
@@ -189,7 +189,7 @@ await test("the console", async (context) => {
   });
 
   await context.test("reports a lost reply as an unknown outcome, and a lone ROLLBACK as no change", async () => {
-    await page.route("**/v1/sql", (route) => route.fetch().then(() => route.abort()), { times: 1 });
+    await page.route("**/v1/sql?*", (route) => route.fetch().then(() => route.abort()), { times: 1 });
     await runSql("UPDATE accounts SET balance = balance + 1 WHERE id = 3");
     assert.match(await page.locator("#sql-error").innerText(), /outcome is unknown/);
     await runSql("ROLLBACK");
@@ -240,8 +240,10 @@ await test("the console", async (context) => {
   await context.test("revokes its token when it signs out", async () => {
     const authorization = `Bearer ${await page.evaluate(() => sessionStorage.getItem("lockstep.token"))}`;
     assert.equal((await callGateway("/v1/status", undefined, authorization)).status, 200);
+    const revocation = page.waitForResponse("**/v1/tokens/revoke");
     await page.getByRole("button", { name: "Sign out" }).click();
     await page.getByLabel("Password").waitFor();
+    await revocation;
     assert.equal((await callGateway("/v1/status", undefined, authorization)).status, 401);
   });
 

@@ -8,6 +8,7 @@ import com.google.common.base.Suppliers;
 import dev.lockstep.connectors.runtime.GatewayAccess;
 import dev.lockstep.connectors.runtime.IntervalTimer;
 import dev.lockstep.gateway.Gateway;
+import dev.lockstep.gateway.RequestTickets;
 import dev.lockstep.gateway.server.GatewayOptions;
 import dev.lockstep.gateway.server.GatewayServer;
 import dev.lockstep.plan.catalog.Catalog;
@@ -42,8 +43,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -61,6 +64,7 @@ public final class ConnectorCluster {
     private final List<Address> addresses;
     private final NodeEnvironment gatewayEnvironment;
     private final GatewayAccess access;
+    private final Map<NodeEnvironment, RequestTickets> tickets = new ConcurrentHashMap<>();
     private final GatewayServer server;
     private final HttpClient http = HttpClient.newHttpClient();
 
@@ -92,7 +96,8 @@ public final class ConnectorCluster {
         server = GatewayServer.start(
                 access.gateway(),
                 new GatewayOptions(address, address, null, List.of(), 100, 1),
-                _ -> CompletableFuture.completedFuture(""));
+                _ -> CompletableFuture.completedFuture(""),
+                tickets.get(gatewayEnvironment));
     }
 
     public static ConnectorCluster getShared() {
@@ -165,6 +170,7 @@ public final class ConnectorCluster {
         GatewayAccess started = startNode(environment, messenger -> {
             SequencerClient sequencer = new SequencerClient(messenger, addresses, descriptor);
             WorkerClient workers = new WorkerClient(messenger, sequencer);
+            tickets.put(environment, new RequestTickets(messenger, sequencer));
             return new GatewayAccess(
                     environment, new Gateway(environment, sequencer, workers, PASSWORD), workers.getCoordinator());
         });

@@ -35,7 +35,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -50,6 +52,7 @@ final class TestCluster {
 
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
     private static final AtomicInteger NAME_COUNTER = new AtomicInteger();
+    private static final Map<Gateway, RequestTickets> TICKETS = new ConcurrentHashMap<>();
     private static TestCluster shared;
 
     final Path directory;
@@ -121,7 +124,8 @@ final class TestCluster {
         return GatewayServer.start(
                 gateway,
                 new GatewayOptions(address, address, sslContext, List.of(ALLOWED_ORIGIN), maxConnectionCount, 1),
-                _ -> CompletableFuture.completedFuture(""));
+                _ -> CompletableFuture.completedFuture(""),
+                TICKETS.get(gateway));
     }
 
     static LockstepClient connect(String userName, String password, int... ports) {
@@ -136,7 +140,10 @@ final class TestCluster {
         Gateway gateway = startNode(startEnvironment(name), messenger -> {
             metrics.add(messenger.getEnvironment().getMetrics());
             SequencerClient client = new SequencerClient(messenger, sequencers, describeNode(name, NodeRole.GATEWAY));
-            return new Gateway(messenger.getEnvironment(), client, new WorkerClient(messenger, client), PASSWORD);
+            Gateway started =
+                    new Gateway(messenger.getEnvironment(), client, new WorkerClient(messenger, client), PASSWORD);
+            TICKETS.put(started, new RequestTickets(messenger, client));
+            return started;
         });
         waitUntil(gateway::isServing);
         return gateway;

@@ -3,6 +3,7 @@ package dev.lockstep.server;
 import dev.lockstep.connectors.ConnectorSupervisor;
 import dev.lockstep.connectors.runtime.GatewayAccess;
 import dev.lockstep.gateway.Gateway;
+import dev.lockstep.gateway.RequestTickets;
 import dev.lockstep.gateway.server.GatewayOptions;
 import dev.lockstep.gateway.server.GatewayServer;
 import dev.lockstep.pgwire.PgwireOptions;
@@ -29,7 +30,7 @@ import java.util.Map;
 
 /** Starts a gateway's core, its connectors and the servers on its three client ports. */
 final class GatewayAssembly {
-    private record Components(Gateway gateway, WorkerClient workers, NodeMetrics metrics) {}
+    private record Components(Gateway gateway, WorkerClient workers, NodeMetrics metrics, RequestTickets tickets) {}
 
     private GatewayAssembly() {}
 
@@ -49,7 +50,8 @@ final class GatewayAssembly {
                     return new Components(
                             new Gateway(environment, sequencer, workers, settings.initialPassword()),
                             workers,
-                            new NodeMetrics(messenger, sequencer, metrics));
+                            new NodeMetrics(messenger, sequencer, metrics),
+                            new RequestTickets(messenger, sequencer));
                 })
                 .join();
         registerQueryMetrics(metrics);
@@ -76,7 +78,8 @@ final class GatewayAssembly {
                         settings.allowedOrigins(),
                         settings.maxConnectionCount(),
                         settings.threadCount()),
-                components.metrics());
+                components.metrics(),
+                components.tickets());
     }
 
     private static void registerQueryMetrics(MeterRegistry metrics) {

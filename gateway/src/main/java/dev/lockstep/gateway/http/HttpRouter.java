@@ -6,6 +6,7 @@ import com.google.common.collect.ImmutableMap;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.gateway.Gateway;
+import dev.lockstep.gateway.RequestTickets;
 import dev.lockstep.gateway.access.Principal;
 import dev.lockstep.gateway.connection.ConnectionContext;
 import dev.lockstep.gateway.status.ConnectorMonitor;
@@ -34,7 +35,11 @@ final class HttpRouter {
     private final HttpAuthentication authentication;
     private final Map<String, Route> routesByPath;
 
-    HttpRouter(ConnectionContext context, List<String> allowedOrigins, MetricsSource metricsSource) {
+    HttpRouter(
+            ConnectionContext context,
+            List<String> allowedOrigins,
+            MetricsSource metricsSource,
+            RequestTickets tickets) {
         gateway = context.gateway();
         originPolicy = new OriginPolicy(allowedOrigins);
         authentication = new HttpAuthentication(gateway);
@@ -52,7 +57,19 @@ final class HttpRouter {
                         "/v1/retired-producers",
                         new Route(HttpMethod.POST, Principal.Scope.ALL, transactions::retireProducers))
                 .put("/v1/query", new Route(HttpMethod.POST, Principal.Scope.READ, queries::runQueries))
-                .put("/v1/sql", new Route(HttpMethod.POST, Principal.Scope.ALL, queries::runScript))
+                .put("/v1/sql", new Route(HttpMethod.POST, Principal.Scope.ALL, (exchange, principal) -> {
+                    String ticket = exchange.getParameters().get("ticket");
+                    if (ticket != null) {
+                        tickets.redeemTicket(ticket).join();
+                    }
+                    queries.runScript(exchange, principal);
+                }))
+                .put(
+                        "/v1/tickets",
+                        new Route(
+                                HttpMethod.POST,
+                                Principal.Scope.ALL,
+                                (exchange, _) -> exchange.sendJson(Map.of("ticket", tickets.issueTicket()))))
                 .put(
                         SUBSCRIBE_PATH,
                         new Route(

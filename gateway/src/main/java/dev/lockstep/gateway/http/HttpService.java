@@ -2,6 +2,7 @@ package dev.lockstep.gateway.http;
 
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.gateway.RequestTickets;
 import dev.lockstep.gateway.connection.BlockingWriter;
 import dev.lockstep.gateway.connection.ConnectionContext;
 import dev.lockstep.gateway.connection.PortProtocol;
@@ -32,8 +33,12 @@ public final class HttpService implements PortProtocol {
 
     private final HttpRouter router;
 
-    public HttpService(ConnectionContext context, List<String> allowedOrigins, MetricsSource metricsSource) {
-        this.router = new HttpRouter(context, allowedOrigins, metricsSource);
+    public HttpService(
+            ConnectionContext context,
+            List<String> allowedOrigins,
+            MetricsSource metricsSource,
+            RequestTickets tickets) {
+        this.router = new HttpRouter(context, allowedOrigins, metricsSource, tickets);
     }
 
     @Override

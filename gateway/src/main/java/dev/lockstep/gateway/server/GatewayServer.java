@@ -4,6 +4,7 @@ import dev.lockstep.client.protocol.Sockets;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.gateway.Gateway;
+import dev.lockstep.gateway.RequestTickets;
 import dev.lockstep.gateway.binary.BinaryService;
 import dev.lockstep.gateway.connection.ConnectionContext;
 import dev.lockstep.gateway.connection.PortProtocol;
@@ -31,14 +32,15 @@ public final class GatewayServer implements AutoCloseable {
     private final int httpPort;
     private final int clientPort;
 
-    private GatewayServer(Gateway gateway, GatewayOptions options, MetricsSource metricsSource) {
+    private GatewayServer(
+            Gateway gateway, GatewayOptions options, MetricsSource metricsSource, RequestTickets tickets) {
         this.options = options;
         this.eventLoops = Sockets.createEventLoops("gateway-io", options.ioThreadCount());
         ConnectionContext context = new ConnectionContext(gateway);
         try {
             clientPort = bindPort(options.clientAddress(), new BinaryService(context));
-            httpPort =
-                    bindPort(options.httpAddress(), new HttpService(context, options.allowedOrigins(), metricsSource));
+            httpPort = bindPort(
+                    options.httpAddress(), new HttpService(context, options.allowedOrigins(), metricsSource, tickets));
         } catch (RuntimeException failure) {
             close();
             throw failure;
@@ -46,8 +48,9 @@ public final class GatewayServer implements AutoCloseable {
     }
 
     /** Binds both ports. */
-    public static GatewayServer start(Gateway gateway, GatewayOptions options, MetricsSource metricsSource) {
-        return new GatewayServer(gateway, options, metricsSource);
+    public static GatewayServer start(
+            Gateway gateway, GatewayOptions options, MetricsSource metricsSource, RequestTickets tickets) {
+        return new GatewayServer(gateway, options, metricsSource, tickets);
     }
 
     public int getHttpPort() {
