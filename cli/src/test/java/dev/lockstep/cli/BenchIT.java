@@ -1,6 +1,7 @@
 package dev.lockstep.cli;
 
 import static dev.lockstep.cli.LockstepCommand.CHECKOUT;
+import static dev.lockstep.cli.LockstepCommand.runProgram;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,6 +9,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -41,13 +44,52 @@ final class BenchIT {
         assertThatThrownBy(() -> runWithChanges(DEBIT)).hasMessageContaining("FAILED: invariant_balanced has the row");
     }
 
+    @Test
+    void checksAnInvariantWithAQuotedNameAndAColumnList() {
+        assertThatThrownBy(() -> runWithChanges(DEBIT, "public.\"invariant_Zero sum\" (total)"))
+                .hasMessageContaining("FAILED: invariant_Zero sum has the row");
+    }
+
+    @Test
+    void keepsTheDemosClusterAfterAViewIsDropped() throws Exception {
+        Path log = directory.resolve("demo.log");
+        ProcessBuilder builder = new ProcessBuilder(CHECKOUT.launcher().toString(), "demo", "--scale", "0.0001")
+                .redirectErrorStream(true)
+                .redirectOutput(log.toFile());
+        builder.environment().put("LOCKSTEP_SKIP_BUILD", "1");
+        Process demo = builder.start();
+        try {
+            Database.waitUntil(() -> assertThat(log).content().contains("creating the views"));
+            Database.waitUntil(() -> assertThat(log).content().contains("measuring for"));
+            String url = Pattern.compile("psql (\\S+)")
+                    .matcher(Files.readString(log))
+                    .results()
+                    .findFirst()
+                    .orElseThrow()
+                    .group(1);
+
+            runProgram(List.of("psql", url, "-Xc", "DROP MATERIALIZED VIEW total_by_currency CASCADE"));
+
+            Database.waitUntil(() -> assertThat(log).content().contains("the cluster runs until Ctrl-C"));
+            assertThat(runProgram(List.of("psql", url, "-XAtc", "SELECT count(*) > 0 FROM accounts")))
+                    .isEqualTo("t\n");
+        } finally {
+            demo.destroy();
+            demo.waitFor();
+        }
+    }
+
     private JsonNode runWithChanges(String changes) throws IOException, InterruptedException {
+        return runWithChanges(changes, "invariant_balanced");
+    }
+
+    private JsonNode runWithChanges(String changes, String invariantName) throws IOException, InterruptedException {
         Path schema =
                 Files.writeString(directory.resolve("schema.sql"), "CREATE TABLE entries (book text, amount integer);");
         Path views = Files.writeString(directory.resolve("views.sql"), """
             CREATE MATERIALIZED VIEW books AS SELECT book, sum(amount) FROM entries GROUP BY book;
-            CREATE MATERIALIZED VIEW invariant_balanced AS SELECT sum(amount) FROM entries HAVING sum(amount) <> 0;
-            """);
+            CREATE MATERIALIZED VIEW %s AS SELECT sum(amount) FROM entries HAVING sum(amount) <> 0;
+            """.formatted(invariantName));
         Path traffic = Files.writeString(directory.resolve("traffic.jsonl"), "{\"changes\":[" + changes + "]}\r\n\r\n");
         return CHECKOUT.runForJson(
                 "bench --allow-shortfall --history 2s --rate 500 --duration 2s --warm-up 1s --subscribers 20 --schema %s --views %s --transactions %s"

@@ -69,7 +69,7 @@ public final class ClusterBenchmark {
         traffic.start();
         Thread.sleep(options.warmUp().dividedBy(3));
         traffic.stop(0);
-        List<ViewProfile> views = ViewProfile.sampleViews(client, workload.getViewsSql());
+        List<ViewProfile> views = ViewProfile.sampleViews(client, WorkloadCatalog.listMaterializedViews(workload));
         observer.reportPhase("connecting the subscribers");
         SubscriberPool pool =
                 new SubscriberPool(feedClient, workload, views, options.subscriberCount(), clock, failures);

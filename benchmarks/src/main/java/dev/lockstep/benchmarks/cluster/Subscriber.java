@@ -44,7 +44,9 @@ final class Subscriber {
     synchronized Map<String, RowDigest> getDigestsByQuery() {
         Map<String, RowDigest> digestsByQuery = new HashMap<>();
         digestsByViewName.forEach((name, digest) -> digestsByQuery.put(
-                "SELECT * FROM %s WHERE %s".formatted(name, request.filters().getOrDefault(name, "true")), digest));
+                "SELECT * FROM %s WHERE %s"
+                        .formatted(KeySample.quoteName(name), request.filters().getOrDefault(name, "true")),
+                digest));
         return digestsByQuery;
     }
 

@@ -52,7 +52,9 @@ final class ViewChecker {
     private static @Nullable QueryResult queryViewAndDefinition(
             LockstepClient client, ViewProfile view, long timeoutNanos) {
         try {
-            return client.queryAsync(List.of("SELECT * FROM " + view.name(), view.query()), QueryOptions.STRICT)
+            return client.queryAsync(
+                            List.of("SELECT * FROM " + KeySample.quoteName(view.name()), view.query()),
+                            QueryOptions.STRICT)
                     .orTimeout(timeoutNanos, TimeUnit.NANOSECONDS)
                     .join();
         } catch (CompletionException failure) {

@@ -6,16 +6,12 @@ import dev.lockstep.client.QueryOptions;
 import dev.lockstep.client.QueryResult;
 import dev.lockstep.client.Rows;
 import dev.lockstep.core.Column;
-import dev.lockstep.sql.parser.ParsedStatement;
-import dev.lockstep.sql.parser.SqlParser;
+import dev.lockstep.plan.catalog.CatalogView;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,36 +25,24 @@ record ViewProfile(String name, String query, Column firstColumn, int sampledRow
     private static final int SAMPLE_ROW_COUNT = 25_000;
     private static final int CONCURRENT_QUERY_COUNT = 32;
     private static final int MAX_UNFILTERED_ROW_COUNT = 200;
-    private static final Pattern DEFINITION = Pattern.compile(
-            "CREATE\\s+MATERIALIZED\\s+VIEW\\s+(?:IF\\s+NOT\\s+EXISTS\\s+)?(\\w+)\\s+(?:WITH\\s*\\([^)]*\\)\\s*)?AS\\s+(.*)",
-            Pattern.CASE_INSENSITIVE | Pattern.DOTALL);
 
-    static List<ViewProfile> sampleViews(LockstepClient client, String viewsSql) {
-        List<String> names = new ArrayList<>();
-        List<String> definitions = new ArrayList<>();
-        for (ParsedStatement statement : SqlParser.parse(viewsSql)) {
-            Matcher matcher = DEFINITION.matcher(statement.text());
-            if (matcher.find()) {
-                names.add(matcher.group(1).toLowerCase(Locale.ROOT));
-                definitions.add(matcher.group(2));
-            }
-        }
+    static List<ViewProfile> sampleViews(LockstepClient client, List<CatalogView> views) {
         List<ViewProfile> profiles = new ArrayList<>();
-        for (List<String> group : Lists.partition(names, CONCURRENT_QUERY_COUNT)) {
+        for (List<CatalogView> group : Lists.partition(views, CONCURRENT_QUERY_COUNT)) {
             for (CompletableFuture<QueryResult> sample :
-                    group.stream().map(name -> querySample(client, name)).toList()) {
-                int index = profiles.size();
+                    group.stream().map(view -> querySample(client, view.name())).toList()) {
+                CatalogView view = views.get(profiles.size());
                 profiles.add(fromSample(
-                        names.get(index),
-                        definitions.get(index),
-                        sample.join().results().getFirst()));
+                        view.name(), view.queryText(), sample.join().results().getFirst()));
             }
         }
         return profiles;
     }
 
     private static CompletableFuture<QueryResult> querySample(LockstepClient client, String name) {
-        return client.queryAsync(List.of("SELECT * FROM " + name + " LIMIT " + SAMPLE_ROW_COUNT), QueryOptions.STRICT);
+        return client.queryAsync(
+                List.of("SELECT * FROM " + KeySample.quoteName(name) + " LIMIT " + SAMPLE_ROW_COUNT),
+                QueryOptions.STRICT);
     }
 
     /** Returns whether the view may have too many rows for a subscriber to hold. */

@@ -7,6 +7,7 @@ import dev.lockstep.optimizer.Optimizer;
 import dev.lockstep.optimizer.relation.Rule;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogTable;
+import dev.lockstep.plan.catalog.CatalogView;
 import dev.lockstep.sql.binder.Binder;
 import dev.lockstep.sql.parser.ParsedStatement;
 import dev.lockstep.sql.parser.SqlParser;
@@ -21,23 +22,28 @@ public final class WorkloadCatalog {
 
     /** Returns {@code base} with the workload's tables and views, and their physical plan. */
     public static Catalog create(Catalog base, Workload workload, Set<Rule> disabledRules) {
-        Catalog catalog = base;
-        for (ParsedStatement parsed : SqlParser.parse(workload.getSchemaSql() + "\n" + workload.getViewsSql())) {
-            catalog = applyDefinition(catalog, parsed);
-        }
         Set<Rule> rules = Sets.complementOf(disabledRules, Rule.class);
-        return Optimizer.attachPlan(catalog, rules);
+        return Optimizer.attachPlan(applyDefinitions(base, workload), rules);
     }
 
     /** Returns the tables of the workload's schema, whose ids are not those of any cluster. */
     public static List<CatalogTable> listTables(Workload workload) {
-        Catalog catalog = Catalog.EMPTY;
-        for (ParsedStatement parsed : SqlParser.parse(workload.getSchemaSql())) {
-            catalog = applyDefinition(catalog, parsed);
-        }
-        return catalog.getTables().stream()
+        return applyDefinitions(Catalog.EMPTY, workload).getTables().stream()
                 .filter(table -> !table.name().startsWith("lockstep."))
                 .toList();
+    }
+
+    /** Returns the workload's materialized views, in the order of their creation. */
+    public static List<CatalogView> listMaterializedViews(Workload workload) {
+        return List.copyOf(applyDefinitions(Catalog.EMPTY, workload).getMaterializedViews());
+    }
+
+    private static Catalog applyDefinitions(Catalog base, Workload workload) {
+        Catalog catalog = base;
+        for (ParsedStatement parsed : SqlParser.parse(workload.getSchemaSql() + "\n;" + workload.getViewsSql())) {
+            catalog = applyDefinition(catalog, parsed);
+        }
+        return catalog;
     }
 
     private static Catalog applyDefinition(Catalog catalog, ParsedStatement parsed) {

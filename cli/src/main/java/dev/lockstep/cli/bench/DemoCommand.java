@@ -9,12 +9,17 @@ import dev.lockstep.cli.options.LocalClusterOptions;
 import dev.lockstep.client.ClientConfiguration;
 import dev.lockstep.client.LockstepClient;
 import dev.lockstep.client.QueryOptions;
+import dev.lockstep.core.LockstepException;
 import dev.lockstep.server.local.LocalCluster;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -23,6 +28,7 @@ import picocli.CommandLine.Option;
 @Command(name = "demo", description = "Run the treasury workload on a temporary local cluster, and show live totals.")
 public final class DemoCommand implements Callable<Integer> {
     private static final Duration WARM_UP = Duration.ofSeconds(3);
+    private static final Duration DEFAULT_DURATION = Duration.ofHours(1);
     private static final int PRODUCER_COUNT = 4;
     private static final int SUBSCRIBER_COUNT = 100;
     private static final int LOOKUP_RATE = 20;
@@ -33,9 +39,10 @@ public final class DemoCommand implements Callable<Integer> {
 
     @Option(
             names = "--duration",
-            description = "How long to run before checking the answers. Ctrl-C stops earlier.",
-            defaultValue = "1h")
-    private Duration duration = Duration.ZERO;
+            description =
+                    "How long to run before checking the answers and stopping. Without it, the load runs for an hour"
+                            + " and the cluster until Ctrl-C.")
+    private @Nullable Duration duration;
 
     @Option(names = "--scale", description = "1 is 40 million accounts and 300,000 transactions/s.")
     private double scale = 0.005;
@@ -58,7 +65,7 @@ public final class DemoCommand implements Callable<Integer> {
             RunOptions options = new RunOptions(
                     workload.getPeakRate(),
                     WARM_UP,
-                    duration,
+                    Objects.requireNonNullElse(duration, DEFAULT_DURATION),
                     Duration.ZERO,
                     true,
                     PRODUCER_COUNT,
@@ -74,9 +81,24 @@ public final class DemoCommand implements Callable<Integer> {
                     return describeTotals(client);
                 }
             };
-            RunReport report = new ClusterBenchmark(workload, options, observer)
-                    .run(ClientConfiguration.fromUrl(cluster.getClientUrl()));
+            int status = runWorkload(new ClusterBenchmark(workload, options, observer), cluster);
+            if (duration == null) {
+                // The cluster may hold the user's own relations, and the user's DDL may be what ended the load.
+                System.err.println("the load has stopped; the cluster runs until Ctrl-C");
+                Thread.currentThread().join();
+            }
+            return status;
+        }
+    }
+
+    private static int runWorkload(ClusterBenchmark benchmark, LocalCluster cluster)
+            throws IOException, InterruptedException {
+        try {
+            RunReport report = benchmark.run(ClientConfiguration.fromUrl(cluster.getClientUrl()));
             return ReportPrinter.printReport(report.figures(), report.failures(), false);
+        } catch (LockstepException | CompletionException failure) {
+            return ReportPrinter.printReport(
+                    Map.of(), List.of(LockstepException.from(failure).toString()), false);
         }
     }
 
