@@ -9,8 +9,7 @@ missed in the same way.
 
 **Fix.** A line starts with a new parser whenever the gateway has a newer catalog.
 
-The same change had two smaller corrections, which are kept. `POST /v1/tokens/revoke` repeated a conflicting catalog change without bound, and now reports the retryable
-conflict after 100 attempts (`RevocationEndpointTest`). The Java client kept a table's defaults only as long as the first of several equal definitions was reachable, and
-then fetched them again in the middle of a transaction. That depends on garbage collection, and has no test.
+The same change had a smaller correction, which is kept. `POST /v1/tokens/revoke` repeated a conflicting catalog change without bound, and now reports the retryable
+conflict after 100 attempts (`RevocationEndpointTest`).
 
 **Test.** `HttpProducerTest.writesARecreatedTableInAnOpenUpload`.

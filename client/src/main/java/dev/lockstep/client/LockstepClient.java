@@ -1,6 +1,5 @@
 package dev.lockstep.client;
 
-import com.google.common.collect.MapMaker;
 import dev.lockstep.change.Utf8Text;
 import dev.lockstep.client.connection.Connector;
 import dev.lockstep.client.protocol.Message;
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -43,9 +43,8 @@ public final class LockstepClient implements AutoCloseable {
     private final RequestChannels requests;
     private final Duration requestTimeout;
 
-    /** Keyed by identity, since an entry must last as long as each of several equal definitions. */
-    private final Map<TableDefinition, byte[]> defaultsByTable =
-            new MapMaker().weakKeys().makeMap();
+    /** Kept for good, since a transaction may need them on an event loop, which cannot fetch them. */
+    private final Map<TableDefinition, byte[]> defaultsByTable = new ConcurrentHashMap<>();
 
     private LockstepClient(ClientConfiguration configuration) {
         connector = new Connector(
@@ -75,6 +74,7 @@ public final class LockstepClient implements AutoCloseable {
 
     /** Runs statements that are separated by semicolons. They are never repeated: see {@code OUTCOME_UNKNOWN}. */
     public QueryResult execute(String sql) {
+        connector.checkMayBlock("execute");
         Utf8Text.checkEncodable("sql", sql);
         return awaitResult(requests.sendWrite(id -> new Message.Execute(id, sql, getHighestTimestamp()), requestTimeout)
                 .thenApply(this::toQueryResult));
@@ -87,6 +87,7 @@ public final class LockstepClient implements AutoCloseable {
 
     /** Runs all queries at one timestamp. */
     public QueryResult query(List<String> queries, QueryOptions options) {
+        connector.checkMayBlock("query");
         return awaitResult(queryAsync(queries, options));
     }
 
@@ -110,6 +111,7 @@ public final class LockstepClient implements AutoCloseable {
 
     /** Returns the sequence number of a producer's last applied transaction, or 0. */
     public long getLastSequence(String producerId) {
+        connector.checkMayBlock("fetching a producer's last sequence number");
         Utf8Text.checkEncodable("producerId", producerId);
         RequestChannel.Reply reply =
                 awaitResult(requests.sendRead(id -> new Message.GetProducer(id, producerId), requestTimeout));
@@ -149,6 +151,7 @@ public final class LockstepClient implements AutoCloseable {
     }
 
     private Message.TableDescription describeTable(String tableName) {
+        connector.checkMayBlock("fetching table \"%s\", as getTable does,".formatted(tableName));
         Utf8Text.checkEncodable("tableName", tableName);
         return (Message.TableDescription)
                 awaitResult(requests.sendRead(id -> new Message.DescribeTable(id, tableName), requestTimeout))

@@ -87,6 +87,9 @@ public final class Producer implements AutoCloseable {
         } finally {
             lock.unlock();
         }
+        if (!completion.isDone()) {
+            channel.checkMayBlock("flush");
+        }
         LockstepClient.awaitResult(completion);
     }
 

@@ -24,6 +24,7 @@ final class ProducerChannel implements Connection.Handler, ProducerProtocol.List
 
     private static final SecureRandom RANDOM = new SecureRandom();
 
+    private final Connector connector;
     private final String producerId;
     private final LongConsumer timestampObserver;
     private final EventLoop eventLoop;
@@ -45,6 +46,7 @@ final class ProducerChannel implements Connection.Handler, ProducerProtocol.List
             long firstSequence,
             boolean isReplaying,
             LongConsumer timestampObserver) {
+        this.connector = connector;
         this.producerId = producerId;
         this.timestampObserver = timestampObserver;
         this.eventLoop = connector.selectEventLoop();
@@ -65,7 +67,7 @@ final class ProducerChannel implements Connection.Handler, ProducerProtocol.List
 
     /** Blocks while too much is unacknowledged, and throws the failure that has ended the producer, if any. */
     void awaitCapacity() {
-        if (unacknowledgedBytes > MAX_UNACKNOWLEDGED_BYTES) {
+        if (unacknowledgedBytes > MAX_UNACKNOWLEDGED_BYTES && !end.isDone()) {
             awaitAcknowledgments();
         }
         if (end.isDone()) {
@@ -75,7 +77,12 @@ final class ProducerChannel implements Connection.Handler, ProducerProtocol.List
         }
     }
 
+    void checkMayBlock(String operation) {
+        connector.checkMayBlock(operation);
+    }
+
     private void awaitAcknowledgments() {
+        checkMayBlock("a producer with 32 MiB of unacknowledged transactions");
         try {
             synchronized (capacityMonitor) {
                 while (unacknowledgedBytes > MAX_UNACKNOWLEDGED_BYTES && !end.isDone()) {

@@ -80,8 +80,13 @@ public final class Subscription implements AutoCloseable {
     private boolean deliverEvent(ChangeEvent event) {
         connection.recordProgress();
         timestampObserver.accept(event.getTimestamp());
+        return callListener(() -> listener.handleEvent(event));
+    }
+
+    /** Returns false if call throws, which ends the feed. */
+    private boolean callListener(Runnable call) {
         try {
-            listener.handleEvent(event);
+            call.run();
             return true;
         } catch (RuntimeException | Error failure) {
             connection.close();
@@ -109,7 +114,7 @@ public final class Subscription implements AutoCloseable {
         @Override
         public void handleDisconnect(LockstepException cause) {
             if (cause.getCode().isRetryable()) {
-                listener.handleReconnect(cause);
+                callListener(() -> listener.handleReconnect(cause));
             } else {
                 completion.completeExceptionally(protocol.describeEnd(cause));
             }

@@ -64,6 +64,18 @@ public final class Connector implements AutoCloseable {
         return history;
     }
 
+    /** Throws on an event loop, where an operation that waits for a reply may be what prevents it. */
+    public void checkMayBlock(String operation) {
+        if (isInEventLoop()) {
+            throw new IllegalStateException(
+                    operation + " waits for a gateway, but listeners and callbacks must not block");
+        }
+    }
+
+    private boolean isInEventLoop() {
+        return StreamSupport.stream(eventLoops.spliterator(), false).anyMatch(EventExecutor::inEventLoop);
+    }
+
     int getGatewayCount() {
         return gateways.size();
     }
@@ -154,7 +166,7 @@ public final class Connector implements AutoCloseable {
             connections.clear();
         }
         var termination = eventLoops.shutdownGracefully(0, CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
-        if (StreamSupport.stream(eventLoops.spliterator(), false).noneMatch(EventExecutor::inEventLoop)) {
+        if (!isInEventLoop()) {
             termination.awaitUninterruptibly(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
         }
     }

@@ -119,12 +119,33 @@ public sealed interface Message {
      */
     record Refusal(ErrorCode code, String message, boolean coversEarlierConnections) implements Message {}
 
+    /**
+     * Client: opens a feed.
+     *
+     * @param viewIds the ids that the views must still have, or empty for any; null if the client does not track them
+     */
     record Subscribe(
-            List<ViewFilter> views, @Nullable Long afterTimestamp, long minIntervalMillis, boolean isCursorResumable)
-            implements Message {}
+            List<ViewFilter> views,
+            @Nullable Long afterTimestamp,
+            long minIntervalMillis,
+            boolean isCursorResumable,
+            @Nullable List<Integer> viewIds)
+            implements Message {
+        public Subscribe(
+                List<ViewFilter> views,
+                @Nullable Long afterTimestamp,
+                long minIntervalMillis,
+                boolean isCursorResumable) {
+            this(views, afterTimestamp, minIntervalMillis, isCursorResumable, null);
+        }
+    }
 
-    /** Gateway: accepts a subscription with the columns of each view. */
-    record FeedStart(List<List<Column>> schemas) implements Message {}
+    /** Gateway: accepts a subscription with the columns of each view, and with its id if the client tracks them. */
+    record FeedStart(List<List<Column>> schemas, @Nullable List<Integer> viewIds) implements Message {
+        public FeedStart(List<List<Column>> schemas) {
+            this(schemas, null);
+        }
+    }
 
     /** Gateway: the changes of a timestamp, or a page of them unless isComplete. It is a cursor if isResumable. */
     record FeedPage(

@@ -39,6 +39,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes a message as a type byte followed by its fields in order. Decoding is safe on untrusted bytes. */
 public final class MessageCodec {
@@ -218,8 +219,11 @@ public final class MessageCodec {
         registerType(
                 31,
                 FeedStart.class,
-                (message, out) -> writeSchemas(message.schemas(), out),
-                in -> new FeedStart(readSchemas(in)));
+                (message, out) -> {
+                    writeSchemas(message.schemas(), out);
+                    writeViewIds(message.viewIds(), out);
+                },
+                in -> new FeedStart(readSchemas(in), readViewIds(in)));
         registerType(32, FeedPage.class, MessageCodec::writeFeedPage, MessageCodec::readFeedPage);
     }
 
@@ -268,6 +272,18 @@ public final class MessageCodec {
                 .writeNullable(subscribe.afterTimestamp(), MessageCodec::writeLong)
                 .writeVarint(subscribe.minIntervalMillis())
                 .writeBoolean(subscribe.isCursorResumable());
+        writeViewIds(subscribe.viewIds(), writer);
+    }
+
+    /** The ids are an optional end of their message, so that a client without them remains compatible. */
+    private static void writeViewIds(@Nullable List<Integer> viewIds, ByteWriter writer) {
+        if (viewIds != null) {
+            writer.writeIntList(viewIds);
+        }
+    }
+
+    private static @Nullable List<Integer> readViewIds(ByteReader reader) {
+        return reader.hasRemaining() ? reader.readIntList() : null;
     }
 
     private static Subscribe readSubscribe(ByteReader reader) {
@@ -275,7 +291,8 @@ public final class MessageCodec {
                 reader.readList(in -> new ViewFilter(in.readString(), in.readNullable(ByteReader::readString))),
                 reader.readNullable(ByteReader::readVarint),
                 reader.readVarint(),
-                reader.readBoolean());
+                reader.readBoolean(),
+                readViewIds(reader));
     }
 
     private static void writeFeedPage(FeedPage page, ByteWriter writer) {

@@ -17,8 +17,16 @@ public final class Ticker {
 
     private Ticker() {}
 
-    /** Runs listener at every tick until channel closes. Call it on the channel's event loop. */
-    public static void addListener(Channel channel, Runnable listener) {
+    /** Runs task at every tick until channel closes, whose pipeline gets its exceptions. Call it on the channel's event loop. */
+    public static void addListener(Channel channel, Runnable task) {
+        // An exception would cancel the timer of all connections.
+        Runnable listener = () -> {
+            try {
+                task.run();
+            } catch (RuntimeException | Error failure) {
+                channel.pipeline().fireExceptionCaught(failure);
+            }
+        };
         Set<Runnable> listeners = getListeners(channel.eventLoop());
         listeners.add(listener);
         // Removal is a task of its own, because a listener may close its channel during the iteration.

@@ -9,6 +9,7 @@ import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,9 @@ public final class FeedProtocol {
     private final List<Message.EncodedRows> pendingParts = new ArrayList<>();
 
     private List<List<Column>> schemas = List.of();
+
+    /** Ties a feed without a cursor to its views, whose names a later view may have. */
+    private List<Integer> viewIds = List.of();
 
     /** False while the cursor is the one that the application supplied. */
     private boolean isCursorResumable;
@@ -45,7 +49,12 @@ public final class FeedProtocol {
         List<Message.ViewFilter> views = request.viewNames().stream()
                 .map(name -> new Message.ViewFilter(name, request.filters().get(name)))
                 .toList();
-        return new Message.Subscribe(views, cursor, request.minInterval().toMillis(), isCursorResumable);
+        return new Message.Subscribe(
+                views,
+                cursor,
+                request.minInterval().toMillis(),
+                isCursorResumable,
+                cursor == null ? viewIds : List.of());
     }
 
     /** Handles a gateway's message. An exception must end the connection. */
@@ -53,7 +62,10 @@ public final class FeedProtocol {
         switch (message) {
             case Message.FeedPage page when page.isComplete() -> deliverEvent(mergePendingParts(page));
             case Message.FeedPage page -> pendingParts.addAll(page.parts());
-            case Message.FeedStart start -> schemas = start.schemas();
+            case Message.FeedStart start -> {
+                schemas = start.schemas();
+                viewIds = Objects.requireNonNullElse(start.viewIds(), List.of());
+            }
             default -> throw Connection.createUnexpectedMessageError(message);
         }
     }

@@ -3,6 +3,7 @@ package dev.lockstep.gateway.binary;
 import dev.lockstep.client.protocol.FrameEncoder;
 import dev.lockstep.client.protocol.Message;
 import dev.lockstep.core.ByteWriter;
+import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.gateway.connection.ChannelFeedSink;
 import dev.lockstep.gateway.connection.ConnectionContext;
@@ -16,15 +17,18 @@ import dev.lockstep.query.feed.FeedView;
 import dev.lockstep.transport.runtime.LingeringClose;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /** A feed as frames of the binary protocol. */
 final class BinaryFeedSink extends ChannelFeedSink {
     private final List<FeedView> views;
+    private final boolean sendsViewIds;
 
-    private BinaryFeedSink(BinaryConnection connection, List<FeedView> views) {
+    private BinaryFeedSink(BinaryConnection connection, List<FeedView> views, boolean sendsViewIds) {
         super(connection.channel, connection.context.queuedFeedBytes());
         this.views = views;
+        this.sendsViewIds = sendsViewIds;
     }
 
     /** Opens the feed. Filters are bound on a virtual thread, because folding their constants can take any time. */
@@ -40,6 +44,11 @@ final class BinaryFeedSink extends ChannelFeedSink {
     }
 
     private static List<FeedView> bindViews(BinaryConnection connection, Catalog catalog, Message.Subscribe request) {
+        for (int viewId : Objects.requireNonNullElse(request.viewIds(), List.<Integer>of())) {
+            if (catalog.findRelation(viewId) == null) {
+                throw LockstepException.format(ErrorCode.VIEW_DROPPED, "the view with id=%d was dropped", viewId);
+            }
+        }
         return request.views().stream()
                 .map(view -> FeedViews.bindView(
                         catalog,
@@ -51,7 +60,7 @@ final class BinaryFeedSink extends ChannelFeedSink {
     }
 
     private static void startFeed(BinaryConnection connection, List<FeedView> views, Message.Subscribe request) {
-        new BinaryFeedSink(connection, views)
+        new BinaryFeedSink(connection, views, request.viewIds() != null)
                 .openFeed(
                         connection.context.gateway().getFeeds(),
                         new FeedRequest(
@@ -71,7 +80,10 @@ final class BinaryFeedSink extends ChannelFeedSink {
     @Override
     protected void encodeStart(ByteWriter writer) {
         FrameEncoder.writeFrame(
-                new Message.FeedStart(views.stream().map(FeedView::columns).toList()), writer);
+                new Message.FeedStart(
+                        views.stream().map(FeedView::columns).toList(),
+                        sendsViewIds ? views.stream().map(FeedView::id).toList() : null),
+                writer);
     }
 
     @Override
