@@ -12,15 +12,31 @@ import java.util.Random;
  * retryable errors.
  */
 record RequestRetrier(Context context, Random random) {
-    /** How long a request may keep failing while strict reads succeed on the same gateways. */
+    /** How long a request may fail on gateways that answer strict reads. Only an outage of all gateways starts it again. */
     private static final Duration MAX_REFUSAL_DURATION = Duration.ofSeconds(20);
 
     interface Request {
         void sendRequest(Gateway gateway) throws IOException, InterruptedException;
     }
 
+    /** Sums the time of the attempts that have failed on a serving gateway since the last outage. */
+    static final class RefusalTimer {
+        private long lastNanos;
+        private long refusalNanos;
+
+        RefusalTimer(long startNanos) {
+            lastNanos = startNanos;
+        }
+
+        long addFailure(long nowNanos, boolean isGatewayServing, boolean isClusterServing) {
+            refusalNanos = isClusterServing ? refusalNanos + (isGatewayServing ? nowNanos - lastNanos : 0) : 0;
+            lastNanos = nowNanos;
+            return refusalNanos;
+        }
+    }
+
     void retryUntilAnswered(String description, Request request) throws IOException, InterruptedException {
-        long servingSinceNanos = System.nanoTime();
+        RefusalTimer timer = new RefusalTimer(System.nanoTime());
         while (true) {
             Gateway gateway = context.pickGateway(random);
             try {
@@ -29,9 +45,10 @@ record RequestRetrier(Context context, Random random) {
             } catch (IOException failure) {
                 RequestException.throwIfPermanent(failure);
                 context.findings().incrementCount("retryable_failures");
-                if (!isServing(gateway)) {
-                    servingSinceNanos = System.nanoTime();
-                } else if (System.nanoTime() - servingSinceNanos > MAX_REFUSAL_DURATION.toNanos()) {
+                boolean isGatewayServing = isServing(gateway);
+                boolean isClusterServing = isGatewayServing || isAnyGatewayServing();
+                if (timer.addFailure(System.nanoTime(), isGatewayServing, isClusterServing)
+                        > MAX_REFUSAL_DURATION.toNanos()) {
                     context.findings()
                             .addViolation(
                                     Promise.RECOVERY,
@@ -42,6 +59,15 @@ record RequestRetrier(Context context, Random random) {
                 Thread.sleep(Context.RETRY_DELAY);
             }
         }
+    }
+
+    private boolean isAnyGatewayServing() throws IOException, InterruptedException {
+        for (Gateway gateway : context.gateways()) {
+            if (isServing(gateway)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private boolean isServing(Gateway gateway) throws IOException, InterruptedException {
