@@ -107,17 +107,19 @@ public record ClusterHistory(
     public ClusterHistory withEpoch(long epochId, long latestTimestamp) {
         List<Epoch> retained = new ArrayList<>(epochs);
         retained.add(new Epoch(epochId, latestTimestamp, latestTimestamp));
-        boolean isFull = retained.size() > MAX_EPOCH_COUNT;
-        if (isFull) {
-            retained.removeFirst();
-        }
         return new ClusterHistory(
-                version + 1,
-                clusterId == 0 ? epochId : clusterId,
-                firstTimestamp,
-                isFull ? retained.getFirst().previousTimestamp() + 1 : truncatedTimestamp,
-                List.copyOf(retained),
-                true);
+                        version + 1, clusterId == 0 ? epochId : clusterId, firstTimestamp, truncatedTimestamp, List.copyOf(retained), true)
+                .limitEpochs(MAX_EPOCH_COUNT);
+    }
+
+    /** Returns the history with only the newest {@code epochCount} epochs. */
+    ClusterHistory limitEpochs(int epochCount) {
+        if (epochs.size() <= epochCount) {
+            return this;
+        }
+        List<Epoch> retained = List.copyOf(epochs.subList(epochs.size() - epochCount, epochs.size()));
+        return new ClusterHistory(
+                version, clusterId, firstTimestamp, retained.getFirst().previousTimestamp() + 1, retained, isCatchingUp);
     }
 
     /** Returns the history after the commit of timestamp in a log that begins at logStartTimestamp. */

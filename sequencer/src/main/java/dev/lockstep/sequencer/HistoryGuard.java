@@ -1,5 +1,7 @@
 package dev.lockstep.sequencer;
 
+import org.jspecify.annotations.Nullable;
+import dev.lockstep.sequencer.state.LogSummary;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -30,9 +32,11 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps a sequencer from mixing its log with state of another history, as after a restore of only some disks.
  *
- * <p>Every node reports its state while it looks for the leader. A member that is elected without having heard from an
- * earlier leader collects these reports, halts if one is newer than its log, and otherwise begins an epoch. After that, it
- * serves a node only if that node's state is part of its history.
+ * <p>Every node reports its state while it looks for the leader. A member that is elected without having heard from a
+ * leader since a majority last started collects these reports, halts if one is newer than its log, and otherwise begins an
+ * epoch. After that, it serves a node only if that node's state is part of its history.
+ *
+ * <p>It appends no entry before the check, because an entry of a new term would make an old log outrank a newer one.
  */
 final class HistoryGuard {
     private static final Logger LOGGER = LoggerFactory.getLogger(HistoryGuard.class);
@@ -46,35 +50,42 @@ final class HistoryGuard {
 
     private static final int MAX_VERIFIED_NODE_COUNT = 16_384;
 
-    /** Legal transitions are in declaration order, from COLLECTING to OPEN, and from COMMITTING to COLLECTING. */
+    /** Legal transitions are in declaration order, from COLLECTING to OPEN, and from both others to COLLECTING. */
     private enum State {
         COLLECTING,
         COMMITTING,
         OPEN
     }
 
+    /** Reports that were newer than the log while this member was elected in {@code term}. */
+    private record Suspicion(int term, NodeReports reports) {}
+
     private final Environment environment;
     private final SequencerState log;
     private final SequencerClient client;
-    private final Runnable openListener;
-    private final long startMillis;
-    private final Cancellable timer;
-    private final Map<Address, Long> timestampsByNode = new TreeMap<>();
-    private final Map<Address, Long> blobUptimesByLogNode = new TreeMap<>();
-    private final Map<Address, Long> firstTimestampsByNode = new TreeMap<>();
+    private final Runnable pollListener;
     private final SequencedSet<Address> verifiedNodes = new LinkedHashSet<>();
     private State state = State.COLLECTING;
+    private NodeReports reports = new NodeReports();
+    private @Nullable Suspicion suspicion;
+    private Cancellable timer;
+    private long startMillis;
     private long discardAfterTimestamp;
+    private long verifiedEpochId;
+
+    /** The closed version of the history after which this member has begun an epoch. */
+    private long reopenedVersion = -1;
+
     private boolean hasLoggedWait;
 
-    /** Runs openListener whenever {@link #tryOpen} may succeed. */
-    HistoryGuard(Environment environment, SequencerState log, SequencerClient client, Runnable openListener) {
+    /** Runs pollListener whenever {@link #tryOpen} may succeed. */
+    HistoryGuard(Environment environment, SequencerState log, SequencerClient client, Runnable pollListener) {
         this.environment = environment;
         this.log = log;
         this.client = client;
-        this.openListener = openListener;
+        this.pollListener = pollListener;
         this.startMillis = environment.getClock().getMonotonicMillis();
-        this.timer = environment.getScheduler().scheduleRepeating(POLL_INTERVAL, this::pollState);
+        this.timer = environment.getScheduler().scheduleRepeating(POLL_INTERVAL, pollListener);
     }
 
     void setDiscardAfterTimestamp(long timestamp) {
@@ -82,36 +93,47 @@ final class HistoryGuard {
     }
 
     void recordProbe(Address node, LeaderProbe probe) {
-        recordTimestamp(node, probe.position().timestamp());
         if (state == State.COLLECTING) {
-            firstTimestampsByNode.put(node, probe.firstTimestamp());
-            if (probe.blobUptimeMillis() != null) {
-                blobUptimesByLogNode.put(node, probe.blobUptimeMillis());
-            }
+            reports.addProbe(node, probe);
         }
     }
 
     void recordTimestamp(Address node, long seenTimestamp) {
         if (state == State.COLLECTING) {
-            timestampsByNode.merge(node, seenTimestamp, Math::max);
+            reports.addTimestamp(node, seenTimestamp);
         }
     }
 
-    /** Returns whether this member, which Raft has elected, may lead. If not, it begins an epoch when that is due. */
+    /** Returns whether this member may lead without a check. */
+    boolean isOpen(RaftReplica replica) {
+        long closedVersion = replica.getClosedVersion();
+        return state == State.OPEN
+                && (closedVersion == reopenedVersion
+                        || closedVersion < Math.max(log.getHistory().version(), client.getHistory().version()));
+    }
+
+    /** Returns whether this member leads and may serve. If it is elected and may not, it takes the next step of the check. */
     boolean tryOpen(RaftReplica replica) {
-        if (state == State.COLLECTING && hasEnoughReports()) {
-            state = State.COMMITTING;
-            // The reports are fixed from here on, and a confirmed leader has everything committed before them.
-            environment.whenComplete(
-                    replica.confirmLeadership()
-                            .thenCompose(_ -> replica.replicateCommand(Command.CODEC.encode(createEpoch()))),
-                    _ -> {
-                        transitionToOpen();
-                        openListener.run();
-                    },
-                    _ -> state = State.COLLECTING);
+        if (state == State.COLLECTING && client.getHistory().version() > replica.getClosedVersion()) {
+            // Another leader, which has passed this check, has answered this process.
+            transitionToOpen();
         }
-        return state == State.OPEN;
+        if (replica.getElectedTerm() == 0) {
+            return false;
+        }
+        if (state == State.OPEN && !isOpen(replica)) {
+            transitionToCollecting();
+        }
+        if (!replica.hasBegunTerm()) {
+            checkStoredLog(replica);
+        } else if (state == State.COLLECTING && replica.getLeaderTerm() != 0 && hasEnoughReports(log.getLogSummary())) {
+            beginEpoch(replica);
+        }
+        if (verifiedEpochId != log.getHistory().getEpochId()) {
+            verifiedEpochId = log.getHistory().getEpochId();
+            verifiedNodes.clear();
+        }
+        return state == State.OPEN && replica.getLeaderTerm() != 0;
     }
 
     boolean isVerified(Address node) {
@@ -120,9 +142,9 @@ final class HistoryGuard {
 
     /** Admits a node's requests, or fails with HISTORY_MISMATCH if it has state that the leader's history lacks. */
     CompletableFuture<Void> verifyNode(Leadership leader, Address node, LeaderProbe probe) {
-        if (probe.blobUptimeMillis() != null && isOtherCluster(probe.firstTimestamp())) {
+        if (probe.blobUptimeMillis() != null && log.getLogSummary().isOtherCluster(probe.firstTimestamp())) {
             verifiedNodes.remove(node);
-            return failedFuture(createClusterMismatch(probe.firstTimestamp(), log.getFirstTimestamp()));
+            return failedFuture(createClusterMismatch(probe.firstTimestamp(), log.getLogSummary().firstTimestamp()));
         }
         CompletableFuture<Boolean> check =
                 isCompatible(probe) ? completedFuture(true) : leader.readLinearizably(() -> isCompatible(probe));
@@ -153,48 +175,75 @@ final class HistoryGuard {
                 firstTimestamp);
     }
 
-    private boolean isOtherCluster(long firstTimestamp) {
-        return firstTimestamp != 0 && log.getFirstTimestamp() != 0 && firstTimestamp != log.getFirstTimestamp();
-    }
-
-    /** Returns the reports that say something about this log: none of another cluster, nor of a departed log node. */
-    private Map<Address, Long> selectReports(Map<Address, Long> reports) {
-        return Maps.filterKeys(
-                reports,
-                node -> !isOtherCluster(firstTimestampsByNode.getOrDefault(node, 0L))
-                        && !log.getLogView().hasDeparted(node));
-    }
-
     private boolean isCompatible(LeaderProbe probe) {
         return log.getHistory().containsPosition(probe.position(), log.getLatestTimestamp())
                 && (probe.blobUptimeMillis() == null || probe.blobUptimeMillis() <= log.getUptimeMillis());
     }
 
-    /** Opens without an epoch once another leader, which has passed this check, has answered this process. */
-    private void pollState() {
-        if (state == State.COLLECTING && client.getHistory().version() > 0) {
-            transitionToOpen();
-        }
-        openListener.run();
-    }
-
     private void transitionToOpen() {
         state = State.OPEN;
         timer.cancel();
-        timestampsByNode.clear();
-        blobUptimesByLogNode.clear();
-        firstTimestampsByNode.clear();
+        reports = new NodeReports();
+        suspicion = null;
     }
 
-    private boolean hasEnoughReports() {
-        LogView view = log.getLogView();
+    private void transitionToCollecting() {
+        state = State.COLLECTING;
+        startMillis = environment.getClock().getMonotonicMillis();
+        timer = environment.getScheduler().scheduleRepeating(POLL_INTERVAL, pollListener);
+    }
+
+    /**
+     * Begins the term unless the log is older than the reports. This member may have been deposed unawares, so it halts only
+     * after another election, which proves that its log has everything committed before those reports.
+     */
+    private void checkStoredLog(RaftReplica replica) {
+        if (state == State.OPEN || replica.getMembers().size() == 1) {
+            replica.beginTerm();
+            return;
+        }
+        LogSummary summary = log.getLogSummary();
+        for (byte[] command : replica.listUnappliedCommands()) {
+            summary = summary.withCommand(Command.CODEC.decode(command));
+        }
+        if (suspicion != null && suspicion.term < replica.getElectedTerm() && isOlder(summary, suspicion.reports)) {
+            environment.halt(createRefusal(summary, suspicion.reports));
+            return;
+        }
+        if (!hasEnoughReports(summary)) {
+            return;
+        }
+        if (isOlder(summary, reports)) {
+            suspicion = new Suspicion(replica.getElectedTerm(), reports.copyReports());
+            replica.resignLeadership();
+        } else {
+            replica.beginTerm();
+        }
+    }
+
+    private void beginEpoch(RaftReplica replica) {
+        state = State.COMMITTING;
+        long closedVersion = replica.getClosedVersion();
+        // The reports are fixed from here on, and a confirmed leader has everything committed before them.
+        environment.whenComplete(
+                replica.confirmLeadership().thenCompose(_ -> replica.replicateCommand(Command.CODEC.encode(createEpoch()))),
+                _ -> {
+                    reopenedVersion = closedVersion;
+                    transitionToOpen();
+                    pollListener.run();
+                },
+                _ -> state = State.COLLECTING);
+    }
+
+    private boolean hasEnoughReports(LogSummary summary) {
+        LogView view = summary.logView();
         if (view.members().isEmpty()) {
             return true;
         }
         long waitMillis = environment.getClock().getMonotonicMillis() - startMillis;
         int quorumSize = Math.min(view.copyCount(), view.members().size()) / 2 + 1;
         int intersectingCount = view.members().size() - quorumSize + 1;
-        int reportCount = selectReports(blobUptimesByLogNode).size();
+        long reportCount = reports.listBlobUptimes(summary).count();
         if (waitMillis < LOG_NODE_TIMEOUT_MILLIS) {
             return waitMillis >= REPORT_MILLIS && reportCount >= intersectingCount;
         }
@@ -204,35 +253,34 @@ final class HistoryGuard {
             LOGGER.warn(
                     "The sequencers cannot start until logNodeCount={} are running; nodes={} belong to another cluster",
                     quorumSize,
-                    Maps.filterValues(firstTimestampsByNode, this::isOtherCluster)
-                            .keySet());
+                    reports.findForeignNodes(summary));
         }
         return hasQuorum;
     }
 
     /** Returns the command that begins an epoch, or halts if that would discard what other nodes have seen. */
     private Command createEpoch() {
-        long latestTimestamp = log.getLatestTimestamp();
-        long epochId = environment.getRandom().nextLong(1, Long.MAX_VALUE);
-        if (latestTimestamp == 0) {
-            return new Command.BeginEpoch(epochId, 0);
+        LogSummary summary = log.getLogSummary();
+        if (isOlder(summary, reports)) {
+            LockstepException refusal = createRefusal(summary, reports);
+            environment.halt(refusal);
+            throw refusal;
         }
-        Map<Address, Long> blobUptimes = selectReports(blobUptimesByLogNode);
-        Set<Address> newerNodes = Sets.union(
-                Maps.filterValues(selectReports(timestampsByNode), timestamp -> timestamp > latestTimestamp)
-                        .keySet(),
-                Maps.filterValues(blobUptimes, millis -> millis > log.getUptimeMillis())
-                        .keySet());
-        if (!newerNodes.isEmpty() && discardAfterTimestamp != latestTimestamp) {
-            LockstepException failure = LockstepException.format(
-                    ErrorCode.HISTORY_MISMATCH,
-                    "the sequencers' data directories are older than the state of nodes=%s; start the sequencers on their newest"
-                            + " directories, restore all nodes from one copy, or give up the later transactions with --discard-after %d",
-                    newerNodes,
-                    latestTimestamp);
-            environment.halt(failure);
-            throw failure;
-        }
-        return new Command.BeginEpoch(epochId, blobUptimes.values().stream().reduce(0L, Math::max));
+        return new Command.BeginEpoch(
+                environment.getRandom().nextLong(1, Long.MAX_VALUE),
+                summary.latestTimestamp() == 0 ? 0 : reports.listBlobUptimes(summary).reduce(0, Math::max));
+    }
+
+    private boolean isOlder(LogSummary summary, NodeReports compared) {
+        return !compared.findNewerNodes(summary).isEmpty() && discardAfterTimestamp != summary.latestTimestamp();
+    }
+
+    private static LockstepException createRefusal(LogSummary summary, NodeReports compared) {
+        return LockstepException.format(
+                ErrorCode.HISTORY_MISMATCH,
+                "the sequencers' data directories are older than the state of nodes=%s; start the sequencers on their newest"
+                        + " directories, restore all nodes from one copy, or give up the later transactions with --discard-after %d",
+                compared.findNewerNodes(summary),
+                summary.latestTimestamp());
     }
 }

@@ -1,5 +1,6 @@
 package dev.lockstep.sequencer;
 
+import com.google.common.collect.Comparators;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.lockstep.core.ErrorCode;
@@ -39,6 +40,8 @@ import org.jspecify.annotations.Nullable;
  * leader within 10 s fails with {@code UNAVAILABLE}, and a write after 30 s with {@code OUTCOME_UNKNOWN}.
  */
 public final class SequencerClient {
+    private static final Duration MIN_PRESENCE_INTERVAL = Duration.ofSeconds(1);
+
     private final Messenger messenger;
     private final Environment environment;
     private final LeaderChannel channel;
@@ -77,6 +80,7 @@ public final class SequencerClient {
 
     void joinCluster(NodeDescriptor descriptor) {
         environment.getScheduler().execute(() -> sendHeartbeat(descriptor));
+        environment.getScheduler().execute(this::announcePresence);
     }
 
     /** Returns the node's log client, whose membership view the heartbeats keep current. */
@@ -328,6 +332,12 @@ public final class SequencerClient {
     private void handleRecord(Address source, TimestampRecord record) {
         recordSource = source;
         List.copyOf(recordListeners).forEach(listener -> listener.accept(record));
+    }
+
+    private void announcePresence() {
+        Duration interval = Comparators.max(MIN_PRESENCE_INTERVAL, heartbeatInterval.multipliedBy(2));
+        messenger.multicast(channel.getMembers(), SequencerProtocol.PRESENCE, new SequencerProtocol.Presence(interval.toMillis()));
+        environment.getScheduler().schedule(interval, this::announcePresence);
     }
 
     private void sendHeartbeat(NodeDescriptor descriptor) {

@@ -50,6 +50,7 @@ public final class SequencerNode {
     private final RecordFollowers followers;
     private final SequencerClient client;
     private final HistoryGuard guard;
+    private final ReachableNodes reachableNodes;
     private @Nullable RaftReplica replica;
     private @Nullable Leadership leadership;
     private byte[] initialControl = new byte[0];
@@ -62,13 +63,14 @@ public final class SequencerNode {
         this.followers = new RecordFollowers(messenger);
         this.client = new SequencerClient(messenger, configuration.members(), descriptor);
         this.guard = new HistoryGuard(environment, state, client, this::getLeadership);
+        this.reachableNodes = new ReachableNodes(environment.getClock());
         client.setAttributes(() -> Map.of(CAUGHT_UP_ATTRIBUTE, String.valueOf(isCaughtUp())));
         registerMemberHandlers();
         registerWriteHandlers();
         registerReadHandlers();
         registerMetrics(environment.getMetrics());
         environment.whenComplete(
-                RaftReplica.start(messenger, configuration, state, this::getLeadership),
+                RaftReplica.start(messenger, configuration, state, new ReplicaOwner()),
                 started -> replica = started,
                 environment::halt);
     }
@@ -154,9 +156,9 @@ public final class SequencerNode {
             leadership.endTerm();
             leadership = null;
         }
-        if (leadership == null && term != 0 && guard.tryOpen(requireNonNull(replica))) {
-            LOGGER.info("This sequencer leads term={} from timestamp={}", term, state.getLatestTimestamp());
-            leadership = new Leadership(messenger, configuration, requireNonNull(replica), state, followers);
+        if (leadership == null && replica != null && guard.tryOpen(replica)) {
+            LOGGER.info("This sequencer leads term={} from timestamp={}", replica.getLeaderTerm(), state.getLatestTimestamp());
+            leadership = new Leadership(messenger, configuration, replica, state, followers);
             leadership.getIssuer().setInitialControl(initialControl);
         }
         return leadership;
@@ -172,6 +174,8 @@ public final class SequencerNode {
                     : ignoreLeaderChange(guard.verifyNode(leader, source, probe))
                             .thenApply(_ -> new LeaderStatus(true, leader.getTerm(), members));
         });
+        messenger.register(
+                SequencerProtocol.PRESENCE, (source, presence) -> reachableNodes.recordPresence(source, presence.intervalMillis()));
         messenger.register(SequencerProtocol.PROGRESS, (_, progress) -> handleProgress(progress));
         messenger.register(SequencerProtocol.FOLLOW_RECORDS, (source, progress) -> {
             guard.recordTimestamp(source, progress.completedTimestamp());
@@ -273,5 +277,22 @@ public final class SequencerNode {
         return response.exceptionallyCompose(failure -> Throwables.getRootCause(failure) instanceof RaftException
                 ? new CompletableFuture<>()
                 : failedFuture(failure));
+    }
+
+    private final class ReplicaOwner implements RaftReplica.Owner {
+        @Override
+        public void handleLeadershipChange() {
+            getLeadership();
+        }
+
+        @Override
+        public boolean mayBeginTerm(RaftReplica elected) {
+            return guard.isOpen(elected);
+        }
+
+        @Override
+        public int countReachableNodes() {
+            return reachableNodes.countNodes();
+        }
     }
 }

@@ -1,5 +1,6 @@
 package dev.lockstep.sequencer;
 
+import dev.lockstep.testing.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -166,5 +167,69 @@ class SequencerFailureTest {
         dead.start();
         assertThatThrownBy(() -> cluster.simulation.runFor(Duration.ofSeconds(5)))
                 .hasMessageContaining("has been replaced");
+    }
+
+    @Test
+    void haltsAReplacedMemberThatHasKeptRunning() {
+        TestCluster cluster = new TestCluster(1, 3);
+        SimulatedNode replaced = cluster.getFollowerMachines().getFirst();
+        replaced.pause();
+        cluster.simulation.getNetwork().blockOneWay(List.of(new Address("successor", 0)), List.of(replaced.getAddress()));
+        cluster.addSequencer(new Address("successor", 0), replaced.getAddress());
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+
+        replaced.resume();
+
+        assertThatThrownBy(() -> cluster.simulation.runFor(Duration.ofSeconds(5)))
+                .hasMessageContaining("has been replaced");
+    }
+
+    @Test
+    void replacesAMemberOnlyOnceFromOneDirectory() {
+        TestCluster cluster = new TestCluster(1, 3);
+        SimulatedNode original = cluster.getFollowerMachines().getFirst();
+        original.kill();
+        SimulatedNode temporary = cluster.addSequencer(new Address("temporary", 0), original.getAddress());
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+        temporary.kill();
+        original.getDisk().wipe();
+        cluster.replacedMembers.put(original.getAddress(), temporary.getAddress());
+        original.start();
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+
+        for (int attempt = 0; attempt < 2; attempt++) {
+            temporary.start();
+            assertThatThrownBy(() -> cluster.simulation.runFor(Duration.ofSeconds(5)))
+                    .hasMessageContaining("address=temporary:0 is not one of sequencers");
+            temporary.kill();
+        }
+
+        assertThat(cluster.waitFor(cluster.client.getClusterStatus()).nodes())
+                .anyMatch(node -> node.address().equals(original.getAddress()) && node.state() == NodeStatus.State.UP);
+    }
+
+    @Test
+    void transfersTheLeadershipToAMemberThatMoreNodesReach() {
+        TestCluster cluster = new TestCluster(1, 3);
+        InputEntry entry = cluster.createEntry(null, 0, 1, 0);
+
+        cluster.simulation
+                .getNetwork()
+                .partition(List.of(cluster.getLeaderMachine().getAddress()), List.of(new Address("client", 0)));
+
+        assertThat(cluster.submitEntry(entry)).isInstanceOf(EntryOutcome.Accepted.class);
+    }
+
+    /** The restarted member cannot tell whether its disk lacks an entry that only the paused one has too. */
+    @Test
+    @KnownBug(id = "H24", failure = "no leader among sequencers")
+    void commitsAfterARestartDuringAnotherMembersOutage() {
+        TestCluster cluster = new TestCluster(1, 3);
+        List<SimulatedNode> followers = cluster.getFollowerMachines();
+        followers.getFirst().pause();
+        followers.getLast().kill();
+        followers.getLast().start();
+
+        assertThat(cluster.submitEntry(cluster.createEntry(null, 0, 1, 0))).isInstanceOf(EntryOutcome.Accepted.class);
     }
 }

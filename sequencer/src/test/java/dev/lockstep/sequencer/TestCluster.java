@@ -1,5 +1,6 @@
 package dev.lockstep.sequencer;
 
+import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.core.ErrorCode;
@@ -33,6 +34,7 @@ final class TestCluster {
     final List<SimulatedNode> logMachines = new ArrayList<>();
     final Map<Address, SequencerNode> sequencers = new HashMap<>();
     final Map<Address, LogNode> logNodes = new HashMap<>();
+    final Map<Address, @Nullable Address> replacedMembers = new HashMap<>();
     final List<TimestampRecord> records = new ArrayList<>();
     final List<Address> members;
     private final int minLogCopyCount;
@@ -62,22 +64,20 @@ final class TestCluster {
     }
 
     SimulatedNode addSequencer(Address address, @Nullable Address replacedMember) {
-        SequencerConfiguration configuration = new SequencerConfiguration(
-                members,
-                replacedMember,
-                3,
-                minLogCopyCount,
-                Duration.ofMillis(20),
-                RETENTION,
-                Duration.ofSeconds(5),
-                100);
+        return addSequencer(address, replacedMember, members);
+    }
+
+    SimulatedNode addSequencer(Address address, @Nullable Address replacedMember, List<Address> seeds) {
+        replacedMembers.put(address, replacedMember);
+        Supplier<SequencerConfiguration> configuration = () -> new SequencerConfiguration(
+                seeds, replacedMembers.get(address), 3, minLogCopyCount, Duration.ofMillis(20), RETENTION, Duration.ofSeconds(5), 100);
         return simulation.addNode(
                 address,
                 environment -> sequencers.put(
                         address,
                         new SequencerNode(
                                 new Messenger(environment),
-                                configuration,
+                                configuration.get(),
                                 describeNode(environment, NodeRole.SEQUENCER))));
     }
 

@@ -65,6 +65,9 @@ public final class SequencerProtocol {
     public record HeartbeatResponse(
             @Nullable LogView logView, LogEnd logEnd, long intervalMillis, long batchMillis, List<Address> members) {}
 
+    /** Tells a member that the sender reaches it. The next such message is due in {@code intervalMillis}. */
+    public record Presence(long intervalMillis) {}
+
     /** One outcome for each entry of a submission. */
     public record SubmissionResponse(List<EntryOutcome> outcomes) {}
 
@@ -158,6 +161,7 @@ public final class SequencerProtocol {
     public static final MessageType<Progress> FOLLOW_RECORDS = MessageType.of(220, Lane.LIVE, Progress.class);
 
     public static final MessageType<Progress> PROGRESS = MessageType.of(221, Lane.LIVE, Progress.class);
+    public static final MessageType<Presence> PRESENCE = MessageType.of(223, Lane.LIVE, Presence.class);
     public static final MessageType<TimestampRecord> RECORD = MessageType.of(222, Lane.LIVE, TimestampRecord.class);
 
     /** The interval at which a follower of the records renews its lease. */

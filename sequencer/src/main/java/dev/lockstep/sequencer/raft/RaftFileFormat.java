@@ -1,5 +1,7 @@
 package dev.lockstep.sequencer.raft;
 
+import dev.lockstep.transport.rpc.Tag;
+import dev.lockstep.transport.Address;
 import static com.google.common.base.Preconditions.checkState;
 
 import dev.lockstep.core.Hashing;
@@ -33,8 +35,12 @@ final class RaftFileFormat {
 
     record Header(int formatVersion) implements Frame {}
 
-    /** Replaces the earlier metadata frames. A member {@code isRebuilding} from an empty disk until it has caught up. */
-    record Metadata(Roster roster, int term, @Nullable Member vote, boolean isRebuilding) implements Frame {}
+    /**
+     * Replaces the earlier metadata frames. A member {@code isRebuilding} from an empty disk until it has caught up.
+     *
+     * @param replacedMember the address whose position this directory has already taken over, if any
+     */
+    record Metadata(Roster roster, int term, @Nullable Member vote, boolean isRebuilding, @Tag(5) @Nullable Address replacedMember) implements Frame {}
 
     record Entry(long index, int term, byte[] command) implements Frame {}
 

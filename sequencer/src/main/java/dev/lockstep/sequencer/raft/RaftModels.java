@@ -1,5 +1,7 @@
 package dev.lockstep.sequencer.raft;
 
+import dev.lockstep.sequencer.raft.RaftProtocol.Transfer;
+import io.microraft.model.message.TriggerLeaderElectionRequest;
 import dev.lockstep.sequencer.raft.RaftFileFormat.Entry;
 import dev.lockstep.sequencer.raft.RaftFileFormat.Snapshot;
 import dev.lockstep.sequencer.raft.RaftProtocol.Append;
@@ -113,6 +115,8 @@ final class RaftModels {
                         new LogPosition(request.getLastLogTerm(), request.getLastLogIndex()));
             case PreVoteResponse response -> new Ballot(true, response.isGranted());
             case VoteResponse response -> new Ballot(false, response.isGranted());
+            case TriggerLeaderElectionRequest request ->
+                new Transfer(new LogPosition(request.getLastLogTerm(), request.getLastLogIndex()));
             default -> throw new IllegalArgumentException("message=%s has no wire format".formatted(message));
         };
     }
@@ -142,6 +146,14 @@ final class RaftModels {
             case ChunkRequest request -> createChunkRequest(sender, term, request);
             case Candidacy candidacy -> createCandidacy(sender, term, candidacy);
             case Ballot ballot -> createBallot(sender, term, ballot);
+            case Transfer(LogPosition position) ->
+                FACTORY.createTriggerLeaderElectionRequestBuilder()
+                        .setGroupId(GROUP_ID)
+                        .setSender(sender)
+                        .setTerm(term)
+                        .setLastLogTerm(position.term())
+                        .setLastLogIndex(position.index())
+                        .build();
         };
     }
 

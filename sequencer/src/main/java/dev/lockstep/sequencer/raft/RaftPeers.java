@@ -32,12 +32,16 @@ final class RaftPeers implements Transport {
     private final MemberSamples samples;
     private final RestartGate gate;
     private final Member local;
+    private final GroupIdentity identity;
+    private final LeadershipTransfer transfer;
     private final Map<Member, Long> lastAppendMillis = new HashMap<>();
 
     /** Whether a preferred member has asked for pre-votes during this member's current round of them. */
     private boolean isYielding;
 
-    RaftPeers(Messenger messenger, RaftStorage storage, MemberSamples samples, RestartGate gate, Member local) {
+    RaftPeers(Messenger messenger, RaftStorage storage, MemberSamples samples, RestartGate gate, Member local, GroupIdentity identity, LeadershipTransfer transfer) {
+        this.identity = identity;
+        this.transfer = transfer;
         this.messenger = messenger;
         this.storage = storage;
         this.samples = samples;
@@ -70,11 +74,13 @@ final class RaftPeers implements Transport {
 
     /** Passes on a message, unless its sender or its addressee is an earlier process. Its roster is already merged. */
     void receiveEnvelope(RaftNodeImpl node, RaftModels models, Address source, Envelope envelope) {
-        int senderIndex = envelope.roster().getAddresses().indexOf(source);
-        if (senderIndex < 0
-                || !isCurrent(envelope.roster(), senderIndex)
-                || !isCurrent(envelope.roster(), local.index())
-                || isBelowFloor(envelope.body())) {
+        Roster roster = envelope.group().roster();
+        int senderIndex = roster.getAddresses().indexOf(source);
+        if (senderIndex < 0 || !isCurrent(roster, senderIndex)) {
+            messenger.send(source, RaftProtocol.REJECTION, identity.describeGroup());
+            return;
+        }
+        if (!isCurrent(roster, local.index()) || isBelowFloor(envelope.body())) {
             return;
         }
         Member sender = new Member(senderIndex);
@@ -96,6 +102,7 @@ final class RaftPeers implements Transport {
         if (passTieBreak(sender, envelope, node.state().term())) {
             node.handle(models.createMessage(sender, envelope.term(), envelope.body()));
         }
+        transfer.observeEnvelope(node, sender, envelope);
     }
 
     /** Discards the acknowledgments and the vote of a restarted peer. MicroRaft has no public API for this. */
@@ -155,7 +162,7 @@ final class RaftPeers implements Transport {
         Roster roster = storage.getMetadata().roster();
         long wallMillis = messenger.getEnvironment().getClock().getWallMillis();
         Envelope envelope = new Envelope(
-                roster, term, storage.getLastPosition().index(), wallMillis, storage.getSyncMillis(), body);
+                identity.describeGroupBriefly(), term, storage.getLastPosition().index(), wallMillis, storage.getSyncMillis(), transfer.getReachableNodeCount(), body);
         messenger.send(roster.getIncarnation(target.index()).address(), RaftProtocol.ENVELOPE, envelope);
     }
 }

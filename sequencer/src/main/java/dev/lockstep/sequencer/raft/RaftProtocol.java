@@ -1,5 +1,6 @@
 package dev.lockstep.sequencer.raft;
 
+import dev.lockstep.sequencer.Lineage;
 import dev.lockstep.sequencer.raft.RaftFileFormat.Entry;
 import dev.lockstep.transport.Lane;
 import dev.lockstep.transport.rpc.MessageType;
@@ -9,8 +10,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The messages between sequencers: MicroRaft's, in an envelope, and the restart gate's probe. */
 final class RaftProtocol {
+    /** What every message says about the sender's group; see {@link GroupIdentity}. */
+    record GroupState(Roster roster, Lineage lineage, long closedVersion) {}
+
     /** A Raft message together with what every member tells the others about itself. */
-    record Envelope(Roster roster, int term, long lastLogIndex, long wallMillis, long syncMillis, Body body) {}
+    record Envelope(GroupState group, int term, long lastLogIndex, long wallMillis, long syncMillis, int reachableNodeCount, Body body) {}
 
     sealed interface Body {}
 
@@ -39,11 +43,17 @@ final class RaftProtocol {
 
     record Ballot(boolean isPreVote, boolean isGranted) implements Body {}
 
-    /** A member's durable state. */
-    record ProbeResponse(Roster roster, int term, LogPosition position, boolean isRebuilding) {}
+    /** Asks a member whose log ends at {@code position} to take over from the sender. */
+    record Transfer(LogPosition position) implements Body {}
+
+    /** A member's durable state. It {@code isStarting} until its log has reached its floor. */
+    record ProbeResponse(GroupState group, int term, LogPosition position, boolean isRebuilding, boolean isStarting) {}
 
     static final MessageType<Envelope> ENVELOPE = MessageType.of(250, Lane.LIVE, Envelope.class);
-    static final RpcType<Roster, ProbeResponse> PROBE = RpcType.of(251, Lane.LIVE, Roster.class, ProbeResponse.class);
+    static final RpcType<GroupState, ProbeResponse> PROBE = RpcType.of(251, Lane.LIVE, GroupState.class, ProbeResponse.class);
+
+    /** Answers an envelope of a process that has been replaced, or that has another history. */
+    static final MessageType<GroupState> REJECTION = MessageType.of(252, Lane.LIVE, GroupState.class);
 
     private RaftProtocol() {}
 }

@@ -1,5 +1,6 @@
 package dev.lockstep.sequencer.raft;
 
+import dev.lockstep.sequencer.raft.RaftProtocol.GroupState;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -30,7 +31,18 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RaftReplica {
 
-    private record Admitted(RestartGate gate, Member member, RaftNodeImpl node, RaftModels models, RaftPeers peers) {}
+    /** The sequencer of which a replica is a part. */
+    public interface Owner {
+        /** Runs whenever {@link #getElectedTerm} or {@link #getLeaderTerm} may have changed. */
+        void handleLeadershipChange();
+
+        /** Returns whether a newly elected member begins its term at once, and not only by {@link #beginTerm}. */
+        boolean mayBeginTerm(RaftReplica replica);
+
+        int countReachableNodes();
+    }
+
+    private record Admitted(Member member, RaftNodeImpl node, RaftModels models, RaftPeers peers) {}
 
     private final Messenger messenger;
     private final Environment environment;
@@ -39,6 +51,9 @@ public final class RaftReplica {
     private final MemberSamples samples;
     private final StateMachineAdapter machine;
     private final Runnable onLeadershipChange;
+    private final GroupIdentity identity;
+    private final LeadershipTransfer transfer;
+    private final RestartGate gate;
     private @Nullable Admitted admitted;
 
     private RaftReplica(
@@ -46,31 +61,71 @@ public final class RaftReplica {
             SequencerConfiguration configuration,
             RaftStorage storage,
             ReplicatedStateMachine machine,
-            Runnable leadershipListener) {
+            Owner owner) {
         this.messenger = messenger;
         this.environment = messenger.getEnvironment();
         this.configuration = configuration;
         this.storage = storage;
         this.samples = new MemberSamples(environment.getClock(), storage);
-        this.onLeadershipChange = () -> environment.getScheduler().execute(leadershipListener);
-        this.machine = new StateMachineAdapter(environment, storage, machine, onLeadershipChange);
-
-        messenger.register(RaftProtocol.PROBE, (_, roster) -> answerProbe(roster));
+        this.onLeadershipChange = () -> environment.getScheduler().execute(owner::handleLeadershipChange);
+        this.machine = new StateMachineAdapter(environment, storage, machine, onLeadershipChange, () -> owner.mayBeginTerm(this));
+        this.identity = new GroupIdentity(environment, configuration, storage, machine::getLineage, this::resignLeadership);
+        this.transfer = new LeadershipTransfer(environment.getClock(), owner::countReachableNodes);
+        identity.checkStoredRoster();
+        this.machine.compactStoredLog();
+        this.gate = new RestartGate(messenger, configuration, storage, identity, this::mergeRoster, this::startNode);
+        messenger.register(RaftProtocol.PROBE, this::answerProbe);
+        messenger.register(RaftProtocol.REJECTION, this::mergeGroup);
         messenger.register(RaftProtocol.ENVELOPE, this::receiveEnvelope);
     }
 
-    /** Starts a member. {@code leadershipListener} runs whenever {@link #getLeaderTerm} may have changed. */
     public static CompletableFuture<RaftReplica> start(
             Messenger messenger,
             SequencerConfiguration configuration,
             ReplicatedStateMachine machine,
-            Runnable leadershipListener) {
+            Owner owner) {
         return RaftStorage.open(messenger.getEnvironment(), machine).thenApply(storage -> {
-            RaftReplica replica = new RaftReplica(messenger, configuration, storage, machine, leadershipListener);
-            replica.machine.compactStoredLog();
-            new RestartGate(messenger, configuration, storage, replica::mergeRoster, replica::startNode).probeMembers();
+            RaftReplica replica = new RaftReplica(messenger, configuration, storage, machine, owner);
+            replica.gate.probeMembers();
             return replica;
         });
+    }
+
+    /** Returns the current term if Raft has elected this member, and else 0. */
+    public int getElectedTerm() {
+        return admitted == null || admitted.node.state().role() != RaftRole.LEADER ? 0 : admitted.node.state().term();
+    }
+
+    /** Returns whether the log has an entry of the current term, with which it outranks all logs of earlier terms. */
+    public boolean hasBegunTerm() {
+        return storage.getLastPosition().term() == getElectedTerm();
+    }
+
+    /** Appends the first entry of the term. Only for the elected member. */
+    public void beginTerm() {
+        var _ = replicateCommand(StateMachineAdapter.NO_COMMAND);
+    }
+
+    /** Makes the elected member a follower, unless it is the only one. */
+    public void resignLeadership() {
+        if (admitted != null && getElectedTerm() != 0 && getMembers().size() > 1) {
+            admitted.node.toFollower(getElectedTerm());
+            onLeadershipChange.run();
+        }
+    }
+
+    /** Returns the commands of the log that are not applied yet. Only for the elected member. */
+    public List<byte[]> listUnappliedCommands() {
+        long appliedIndex = requireNonNull(admitted).node.state().lastApplied();
+        return storage.getEntries().stream()
+                .filter(entry -> entry.index() > appliedIndex && entry.command().length > 0)
+                .map(RaftFileFormat.Entry::command)
+                .toList();
+    }
+
+    /** Returns the version of the history up to which a leader must begin a new epoch; see {@link GroupIdentity}. */
+    public long getClosedVersion() {
+        return identity.getClosedVersion();
     }
 
     /** Returns the current term if this member leads and has applied every entry of the earlier terms, and else 0. */
@@ -87,7 +142,7 @@ public final class RaftReplica {
 
     /** Returns whether this member has passed the restart gate and holds everything that the others had at its start. */
     public boolean isCaughtUp() {
-        return admitted != null && admitted.gate.isCaughtUp();
+        return admitted != null && gate.isCaughtUp();
     }
 
     public List<Address> getMembers() {
@@ -112,10 +167,10 @@ public final class RaftReplica {
                 .thenAccept(_ -> {});
     }
 
-    private void startNode(RestartGate gate, Member member) {
+    private void startNode(Member member) {
         checkPosition(member);
         RaftModels models = new RaftModels(getMembers().size());
-        RaftPeers peers = new RaftPeers(messenger, storage, samples, gate, member);
+        RaftPeers peers = new RaftPeers(messenger, storage, samples, gate, member, identity, transfer);
         RaftStoreAdapter store = new RaftStoreAdapter(storage);
         RaftRuntime runtime = new RaftRuntime(environment, storage, samples);
         RaftNode node = runtime.createNodeBuilder(configuration.snapshotEntryCount())
@@ -126,7 +181,7 @@ public final class RaftReplica {
                 .setStateMachine(machine)
                 .setRaftNodeReportListener(report -> handleReport(runtime, report))
                 .build();
-        admitted = new Admitted(gate, member, (RaftNodeImpl) node, models, peers);
+        admitted = new Admitted(member, (RaftNodeImpl) node, models, peers);
         environment.whenComplete(node.start(), _ -> {}, environment::halt);
     }
 
@@ -138,13 +193,14 @@ public final class RaftReplica {
         onLeadershipChange.run();
     }
 
-    private CompletableFuture<ProbeResponse> answerProbe(Roster proberRoster) {
-        mergeRoster(proberRoster);
+    private CompletableFuture<ProbeResponse> answerProbe(Address source, GroupState group) {
+        mergeGroup(source, group);
         ProbeResponse response = new ProbeResponse(
-                storage.getMetadata().roster(),
+                identity.describeGroup(),
                 storage.getMetadata().term(),
                 storage.getLastPosition(),
-                storage.getMetadata().isRebuilding());
+                storage.getMetadata().isRebuilding(),
+                gate.isBelowFloor(storage.getLastPosition()));
         CompletableFuture<ProbeResponse> result = new CompletableFuture<>();
         storage.runWhenDurable(() -> result.complete(response));
         return result;
@@ -152,9 +208,19 @@ public final class RaftReplica {
 
     private void receiveEnvelope(Address source, Envelope envelope) {
         Admitted current = admitted;
-        if (current != null && mergeRoster(envelope.roster())) {
-            current.peers.receiveEnvelope(current.node, current.models, source, envelope);
+        if (current == null) {
+            return;
         }
+        if (mergeGroup(source, envelope.group())) {
+            current.peers.receiveEnvelope(current.node, current.models, source, envelope);
+        } else {
+            messenger.send(source, RaftProtocol.REJECTION, identity.describeGroup());
+        }
+    }
+
+    /** Returns false if {@code source} belongs to another group or history. */
+    private boolean mergeGroup(Address source, GroupState group) {
+        return identity.verifyPeer(source, group) && mergeRoster(group.roster());
     }
 
     /** Returns false if {@code received} is the roster of another group. */
@@ -182,7 +248,11 @@ public final class RaftReplica {
 
     private void checkPosition(Member local) {
         Address holder = getMembers().get(local.index());
-        checkState(
-                holder.equals(messenger.getLocalAddress()), "this sequencer has been replaced by address=%s", holder);
+        if (!holder.equals(messenger.getLocalAddress())) {
+            IllegalStateException replacement =
+                    new IllegalStateException("this sequencer has been replaced by address=" + holder);
+            environment.halt(replacement);
+            throw replacement;
+        }
     }
 }

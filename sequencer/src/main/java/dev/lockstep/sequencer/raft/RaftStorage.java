@@ -1,5 +1,7 @@
 package dev.lockstep.sequencer.raft;
 
+import com.google.common.collect.Streams;
+import dev.lockstep.transport.Address;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -48,6 +50,9 @@ final class RaftStorage {
     /** How often the commit index is saved, and how far it lags, so that a slower member needs no snapshot to catch up. */
     private static final int COMMIT_STEP_COUNT = 32;
 
+    /** Covers a term's first entry, its epoch and its first timestamp, among changes of the membership. */
+    private static final int PROMPT_COMMIT_COUNT = 8;
+
     private record Waiter(long changeCount, Runnable action) {}
 
     private final Environment environment;
@@ -56,9 +61,10 @@ final class RaftStorage {
     private final List<Frame> unwrittenFrames = new ArrayList<>();
     private final Deque<Waiter> waiters = new ArrayDeque<>();
     private final Deque<Runnable> idleActions = new ArrayDeque<>();
-    private Metadata metadata = new Metadata(Roster.EMPTY, 0, null, true);
+    private Metadata metadata = new Metadata(Roster.EMPTY, 0, null, true, null);
     private @Nullable Snapshot snapshot;
     private LogPosition committedPosition = LogPosition.EMPTY;
+    private LogPosition termStartPosition = LogPosition.EMPTY;
     private long changeCount;
     private long durableChangeCount;
     private long logSizeBytes;
@@ -100,7 +106,7 @@ final class RaftStorage {
         return entries.values();
     }
 
-    /** Returns the entries after the snapshot that the file marked as committed when it was opened. */
+    /** Returns the entries after the snapshot that the file marks as committed. */
     List<Entry> getCommittedEntries() {
         Entry last = entries.get(committedPosition.index());
         return last == null || last.term() != committedPosition.term()
@@ -120,17 +126,22 @@ final class RaftStorage {
     }
 
     void saveRoster(Roster roster) {
-        metadata = new Metadata(roster, metadata.term(), metadata.vote(), metadata.isRebuilding());
+        metadata = new Metadata(roster, metadata.term(), metadata.vote(), metadata.isRebuilding(), metadata.replacedMember());
         appendFrame(metadata);
     }
 
     void saveTerm(int term, @Nullable Member vote) {
-        metadata = new Metadata(metadata.roster(), term, vote, metadata.isRebuilding());
+        metadata = new Metadata(metadata.roster(), term, vote, metadata.isRebuilding(), metadata.replacedMember());
+        appendFrame(metadata);
+    }
+
+    void saveReplacedMember(@Nullable Address address) {
+        metadata = new Metadata(metadata.roster(), metadata.term(), metadata.vote(), metadata.isRebuilding(), address);
         appendFrame(metadata);
     }
 
     void finishRebuilding() {
-        metadata = new Metadata(metadata.roster(), metadata.term(), metadata.vote(), false);
+        metadata = new Metadata(metadata.roster(), metadata.term(), metadata.vote(), false, metadata.replacedMember());
         appendFrame(metadata);
     }
 
@@ -139,10 +150,21 @@ final class RaftStorage {
         appendFrame(entry);
     }
 
+    /**
+     * The first entries of a term are marked at once. Histories diverge there, and a starting member can only show its peers
+     * what it knows to be committed.
+     */
     void recordCommit(long commitIndex) {
-        Entry entry = commitIndex % COMMIT_STEP_COUNT == 0 ? entries.get(commitIndex - COMMIT_STEP_COUNT) : null;
-        if (entry != null) {
-            appendFrame(new Commit(new LogPosition(entry.term(), entry.index())));
+        Entry entry = entries.get(commitIndex);
+        if (entry != null && entry.term() != termStartPosition.term()) {
+            termStartPosition = new LogPosition(entry.term(), commitIndex);
+        }
+        if (commitIndex - termStartPosition.index() >= PROMPT_COMMIT_COUNT) {
+            entry = commitIndex % COMMIT_STEP_COUNT == 0 ? entries.get(commitIndex - COMMIT_STEP_COUNT) : null;
+        }
+        if (entry != null && entry.index() > committedPosition.index()) {
+            committedPosition = new LogPosition(entry.term(), entry.index());
+            appendFrame(new Commit(committedPosition));
         }
     }
 
@@ -268,7 +290,7 @@ final class RaftStorage {
 
     private CompletableFuture<Void> rewriteLog() {
         List<ByteBuffer> file = RaftFileFormat.encodeLog(
-                Stream.concat(Stream.of(metadata), entries.values().stream()).toList());
+                Streams.concat(Stream.of(metadata), entries.values().stream(), Stream.of(new Commit(committedPosition))).toList());
         logSizeBytes = countBytes(file);
         return disk.replace(LOG_FILE, file, Lane.LIVE);
     }

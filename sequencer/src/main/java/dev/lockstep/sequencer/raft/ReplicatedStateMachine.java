@@ -1,11 +1,15 @@
 package dev.lockstep.sequencer.raft;
 
+import dev.lockstep.sequencer.Lineage;
 import java.util.List;
 
 /** The deterministic application that a {@link RaftReplica} replicates. */
 public interface ReplicatedStateMachine {
     /** Applies a committed command and returns whether it took effect. */
     boolean applyCommand(byte[] command);
+
+    /** Describes the commands that have been applied. */
+    Lineage getLineage();
 
     /** Returns the whole state as at least one chunk. */
     List<byte[]> takeSnapshot();

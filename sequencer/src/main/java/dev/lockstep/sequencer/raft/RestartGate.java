@@ -44,7 +44,8 @@ final class RestartGate {
     private final Messenger messenger;
     private final SequencerConfiguration configuration;
     private final RaftStorage storage;
-    private final BiConsumer<RestartGate, Member> onAdmission;
+    private final GroupIdentity identity;
+    private final Consumer<Member> onAdmission;
     private final Consumer<Roster> onRoster;
     private final Cancellable timer;
     private Map<Address, ProbeResponse> responses = new TreeMap<>();
@@ -57,11 +58,13 @@ final class RestartGate {
             Messenger messenger,
             SequencerConfiguration configuration,
             RaftStorage storage,
+            GroupIdentity identity,
             Consumer<Roster> onRoster,
-            BiConsumer<RestartGate, Member> onAdmission) {
+            Consumer<Member> onAdmission) {
         this.messenger = messenger;
         this.configuration = configuration;
         this.storage = storage;
+        this.identity = identity;
         this.onRoster = onRoster;
         this.onAdmission = onAdmission;
         this.timer = messenger.getEnvironment().getScheduler().scheduleRepeating(PROBE_INTERVAL, this::probeMembers);
@@ -95,7 +98,7 @@ final class RestartGate {
             messenger
                     .getEnvironment()
                     .whenComplete(
-                            messenger.call(peer, RaftProtocol.PROBE, getRoster(), PROBE_TIMEOUT),
+                            messenger.call(peer, RaftProtocol.PROBE, identity.describeGroup(), PROBE_TIMEOUT),
                             response -> handleResponse(round, peer, response),
                             _ -> {});
         }
@@ -103,16 +106,17 @@ final class RestartGate {
     }
 
     private void handleResponse(Map<Address, ProbeResponse> round, Address peer, ProbeResponse response) {
-        if (round != responses) {
+        if (round != responses || !identity.verifyPeer(peer, response.group())) {
             return;
         }
+        Roster roster = response.group().roster();
         checkState(
-                getRoster().isCompatible(response.roster()),
+                getRoster().isCompatible(roster),
                 "sequencer=%s belongs to the group %s, not to %s",
                 peer,
-                response.roster().getAddresses(),
+                roster.getAddresses(),
                 getRoster().getAddresses());
-        onRoster.accept(response.roster());
+        onRoster.accept(roster);
         round.put(peer, response);
         advanceRound();
     }
@@ -165,23 +169,32 @@ final class RestartGate {
                 .max(Comparator.naturalOrder())
                 .orElse(LogPosition.EMPTY);
         responses = new TreeMap<>();
+        if (1 + answers.stream().filter(ProbeResponse::isStarting).count() > getRoster().getSize() / 2) {
+            identity.closeHistory(answers.stream()
+                    .mapToLong(answer -> answer.group().lineage().history().version())
+                    .reduce(identity.describeGroup().lineage().history().version(), Math::max));
+        }
         if (floor == null) {
             floor = highest;
             int term = answers.stream()
                     .mapToInt(ProbeResponse::term)
                     .reduce(storage.getMetadata().term(), Math::max);
             storage.saveTerm(term, member);
-            storage.runWhenIdle(() -> onAdmission.accept(this, member));
+            storage.saveReplacedMember(configuration.replacedMember());
+            storage.runWhenIdle(() -> onAdmission.accept(member));
         } else if (highest.isBelow(floor)) {
             floor = highest;
         }
     }
 
-    /** Returns the address under which the roster lists this member's position. */
+    /**
+     * Returns the address under which the roster lists this member's position. A directory replaces a member only once, since
+     * that address may have taken the position back.
+     */
     private Address getPredecessor() {
         Address local = messenger.getLocalAddress();
         Address replaced = configuration.replacedMember();
-        return replaced == null || getRoster().getAddresses().contains(local) ? local : replaced;
+        return replaced == null || replaced.equals(storage.getMetadata().replacedMember()) || getRoster().getAddresses().contains(local) ? local : replaced;
     }
 
     private List<Address> getPeers() {

@@ -1,5 +1,7 @@
 package dev.lockstep.sequencer.raft;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.BooleanSupplier;
 import dev.lockstep.sequencer.raft.RaftFileFormat.Entry;
 import dev.lockstep.sequencer.raft.RaftFileFormat.Snapshot;
 import dev.lockstep.transport.Environment;
@@ -17,9 +19,11 @@ final class StateMachineAdapter implements StateMachine {
     private final RaftStorage storage;
     private final ReplicatedStateMachine machine;
     private final Runnable onNoCommand;
+    private final BooleanSupplier mayBeginTerm;
 
     StateMachineAdapter(
-            Environment environment, RaftStorage storage, ReplicatedStateMachine machine, Runnable onNoCommand) {
+            Environment environment, RaftStorage storage, ReplicatedStateMachine machine, Runnable onNoCommand, BooleanSupplier mayBeginTerm) {
+        this.mayBeginTerm = mayBeginTerm;
         this.environment = environment;
         this.storage = storage;
         this.machine = machine;
@@ -27,17 +31,17 @@ final class StateMachineAdapter implements StateMachine {
     }
 
     /**
-     * Folds the stored entries that are known to be committed into a snapshot. Call it before Raft starts, which would
-     * apply them only after an election, in one task that outlasts the new leader's timeout.
+     * Loads the stored state, and folds the entries that are known to be committed into a snapshot. Call it before Raft starts,
+     * which would apply them only after an election, in one task that outlasts the new leader's timeout.
      */
     void compactStoredLog() {
         List<Entry> entries = storage.getCommittedEntries();
-        if (entries.isEmpty()) {
-            return;
-        }
         Snapshot base = storage.getSnapshot();
         if (base != null) {
             machine.installSnapshot(base.chunks());
+        }
+        if (entries.isEmpty()) {
+            return;
         }
         entries.stream()
                 .map(Entry::command)
@@ -72,8 +76,8 @@ final class StateMachineAdapter implements StateMachine {
     }
 
     @Override
-    public Object getNewTermOperation() {
-        return NO_COMMAND;
+    public @Nullable Object getNewTermOperation() {
+        return mayBeginTerm.getAsBoolean() ? NO_COMMAND : null;
     }
 
     private <T> T callOrHalt(Supplier<T> operation) {

@@ -1,5 +1,6 @@
 package dev.lockstep.sequencer.state;
 
+import dev.lockstep.sequencer.Lineage;
 import com.google.common.collect.Iterators;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
@@ -47,7 +48,6 @@ import org.jspecify.annotations.Nullable;
  * retained until a checkpoint covers them, so a checkpoint may take any time.
  */
 public final class SequencerState implements ReplicatedStateMachine {
-    private static final long MAX_UPTIME_STEP_MILLIS = 250;
 
     private static final int MAX_RESPONSE_BYTES = 4 << 20;
     private static final int MAX_HISTORY_TIMESTAMP_COUNT = 32;
@@ -56,15 +56,10 @@ public final class SequencerState implements ReplicatedStateMachine {
     private final BatchInterval batchInterval = new BatchInterval();
     private final Map<Address, KnownNode> knownNodes = new TreeMap<>();
 
-    /** The first timestamp of the log, which identifies the cluster, or 0. */
-    private long firstTimestamp;
-
-    private long latestTimestamp;
-    private long uptimeMillis;
+    private LogSummary logSummary = LogSummary.EMPTY;
     private long admissionFenceMillis;
     private long requiredCatalogVersion;
     private ClusterHistory history = ClusterHistory.EMPTY;
-    private LogView logView = LogView.EMPTY;
     private WorkerState workerState = new WorkerState(0, new byte[0], 0, List.of());
     private Set<BlobId> releasedBlobs = new LinkedHashSet<>();
     private RecordLog records = new RecordLog(0);
@@ -72,16 +67,21 @@ public final class SequencerState implements ReplicatedStateMachine {
     private SessionTable sessions = new SessionTable(new LinkedHashMap<>());
     private CatalogHistory catalogs = new CatalogHistory();
 
-    public long getFirstTimestamp() {
-        return firstTimestamp;
+    public LogSummary getLogSummary() {
+        return logSummary;
+    }
+
+    @Override
+    public Lineage getLineage() {
+        return new Lineage(history, getLatestTimestamp());
     }
 
     public long getLatestTimestamp() {
-        return latestTimestamp;
+        return logSummary.latestTimestamp();
     }
 
     public long getUptimeMillis() {
-        return uptimeMillis;
+        return logSummary.uptimeMillis();
     }
 
     /** Returns for how long clients should collect requests. This estimate is not part of the replicated state. */
@@ -98,7 +98,7 @@ public final class SequencerState implements ReplicatedStateMachine {
     }
 
     public LogView getLogView() {
-        return logView;
+        return logSummary.logView();
     }
 
     public WorkerState getWorkerState() {
@@ -131,7 +131,7 @@ public final class SequencerState implements ReplicatedStateMachine {
         List<BlobId> pinnedBlobs = workerState.liveBlobs().stream()
                 .filter(blob -> blob.createdUptimeMillis() < fenceMillis)
                 .toList();
-        return new FenceResponse(firstTimestamp, fenceMillis, pinnedBlobs, List.copyOf(releasedBlobs));
+        return new FenceResponse(logSummary.firstTimestamp(), fenceMillis, pinnedBlobs, List.copyOf(releasedBlobs));
     }
 
     /** Returns up to {@code maxCount} records after {@code afterTimestamp}, and fewer if they are large. */
@@ -186,10 +186,13 @@ public final class SequencerState implements ReplicatedStateMachine {
 
     @Override
     public boolean applyCommand(byte[] command) {
-        return switch (Command.CODEC.decode(command)) {
-            case CommitTimestamp commit -> commitTimestamp(commit);
+        Command decoded = Command.CODEC.decode(command);
+        LogSummary previous = logSummary;
+        logSummary = previous.withCommand(decoded);
+        return switch (decoded) {
+            case CommitTimestamp commit -> commitTimestamp(commit, previous.latestTimestamp());
             case UpdateWorkerState update -> updateWorkerState(update);
-            case UpdateLogView(LogView view) -> updateLogView(view);
+            case UpdateLogView _ -> getLogView().version() > previous.logView().version();
             case Command.UpdateNodes update -> updateNodes(update.changed(), update.removed());
             case Command.FenceStream fence ->
                 producers.fenceStream(fence.producer(), fence.streamId(), fence.sequence());
@@ -205,13 +208,13 @@ public final class SequencerState implements ReplicatedStateMachine {
 
         List<SnapshotPart> parts = new ArrayList<>();
         parts.add(new Summary(
-                firstTimestamp,
-                latestTimestamp,
+                logSummary.firstTimestamp(),
+                getLatestTimestamp(),
                 records.getTruncatedTimestamp(),
-                uptimeMillis,
+                getUptimeMillis(),
                 admissionFenceMillis,
                 requiredCatalogVersion,
-                logView,
+                getLogView(),
                 workerState,
                 releasedBlobs,
                 sessions.getSessions()));
@@ -253,12 +256,9 @@ public final class SequencerState implements ReplicatedStateMachine {
     }
 
     private void installSummary(Summary summary) {
-        firstTimestamp = summary.firstTimestamp();
-        latestTimestamp = summary.latestTimestamp();
-        uptimeMillis = summary.uptimeMillis();
+        logSummary = new LogSummary(summary.firstTimestamp(), summary.latestTimestamp(), summary.uptimeMillis(), summary.logView());
         admissionFenceMillis = summary.admissionFenceMillis();
         requiredCatalogVersion = summary.requiredCatalogVersion();
-        logView = summary.logView();
         workerState = summary.workerState();
         releasedBlobs = summary.releasedBlobs();
         sessions = new SessionTable(summary.sessions());
@@ -275,15 +275,14 @@ public final class SequencerState implements ReplicatedStateMachine {
         return true;
     }
 
-    private boolean commitTimestamp(CommitTimestamp commit) {
-        long timestamp = Math.max(commit.timestamp(), latestTimestamp + 1);
-        long elapsedMillis = commit.elapsedMillis() != null ? commit.elapsedMillis() : timestamp - latestTimestamp;
-        uptimeMillis += Math.clamp(elapsedMillis, 1, MAX_UPTIME_STEP_MILLIS);
+    private boolean commitTimestamp(CommitTimestamp commit, long previousTimestamp) {
+        long timestamp = getLatestTimestamp();
+        long uptimeMillis = getUptimeMillis();
         admissionFenceMillis = Math.max(admissionFenceMillis, uptimeMillis - commit.retentionMillis());
         InputAdmission admission =
                 new InputAdmission(producers, timestamp, admissionFenceMillis, requiredCatalogVersion);
         StoredCatalog reference =
-                commit.catalogChange() == null ? null : changeCatalog(commit.catalogChange(), timestamp, admission);
+                commit.catalogChange() == null ? null : changeCatalog(commit.catalogChange(), previousTimestamp, admission);
         for (Submission submission : commit.submissions()) {
             if (submission.number() == sessions.getNextNumber(submission)) {
                 sessions.saveOutcomes(submission, admission.admitEntries(submission), uptimeMillis);
@@ -293,17 +292,15 @@ public final class SequencerState implements ReplicatedStateMachine {
         records.appendRecord(
                 new TimestampRecord(
                         timestamp,
-                        latestTimestamp,
+                        previousTimestamp,
                         admission.getAcceptedEntries(),
                         reference,
                         commit.checkpoint(),
                         commit.control()),
                 uptimeMillis);
         batchInterval.recordTimestamp(
-                timestamp - latestTimestamp, !commit.submissions().isEmpty());
-        firstTimestamp = firstTimestamp == 0 ? timestamp : firstTimestamp;
-        history = history.withTimestamp(timestamp, firstTimestamp);
-        latestTimestamp = timestamp;
+                timestamp - previousTimestamp, !commit.submissions().isEmpty());
+        history = history.withTimestamp(timestamp, logSummary.firstTimestamp());
         records.truncateRecords(workerState.replayFloorTimestamp(), admissionFenceMillis);
         catalogs.truncateVersions(records.getTruncatedTimestamp());
         sessions.expireSessions(uptimeMillis);
@@ -311,10 +308,11 @@ public final class SequencerState implements ReplicatedStateMachine {
     }
 
     /** Returns the new version without its bytes, or null if the change is outdated or its writes are refused. */
-    private @Nullable StoredCatalog changeCatalog(CatalogChange change, long timestamp, InputAdmission admission) {
+    private @Nullable StoredCatalog changeCatalog(CatalogChange change, long previousTimestamp, InputAdmission admission) {
+        long timestamp = getLatestTimestamp();
         if (change.expectedVersion() != catalogs.getNewest().version()
                 || (change.readTimestamp() != 0 && mayHaveInputAfter(change.readTimestamp()))
-                || (change.readsExpiringRows() && change.readTimestamp() != latestTimestamp)
+                || (change.readsExpiringRows() && change.readTimestamp() != previousTimestamp)
                 || (change.writes() != null
                         && !(admission.admitEntry(change.writes()) instanceof EntryOutcome.Accepted))) {
             return null;
@@ -354,15 +352,8 @@ public final class SequencerState implements ReplicatedStateMachine {
     }
 
     private boolean beginEpoch(Command.BeginEpoch epoch) {
-        history = history.withEpoch(epoch.epochId(), latestTimestamp);
-        uptimeMillis = Math.max(uptimeMillis, epoch.minUptimeMillis());
+        history = history.withEpoch(epoch.epochId(), getLatestTimestamp());
         return true;
-    }
-
-    private boolean updateLogView(LogView view) {
-        boolean isNext = view.version() == logView.version() + 1;
-        logView = isNext ? view : logView;
-        return isNext;
     }
 
     private long getGarbageFenceMillis() {

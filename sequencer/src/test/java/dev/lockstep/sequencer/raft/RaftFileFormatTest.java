@@ -117,7 +117,7 @@ class RaftFileFormatTest {
                         new byte[0],
                         19L));
         List<Frame> frames = new ArrayList<>();
-        frames.add(new Metadata(Roster.createInitial(List.of(address)), 17, new Member(0), false));
+        frames.add(new Metadata(Roster.createInitial(List.of(address)), 17, new Member(0), false, null));
         for (Command command : commands) {
             state.applyCommand(Command.CODEC.encode(command));
             frames.add(new Entry(frames.size(), 17, Command.CODEC.encode(command)));

@@ -20,7 +20,7 @@ public final class RemovedRestartGate extends InterceptingEnvironment {
             return List.of(message);
         }
         RecordCodec<ProbeResponse> codec = RaftProtocol.PROBE.responseCodec();
-        Roster roster = codec.decode(message.body()).roster();
-        return List.of(message.withBody(codec.encode(new ProbeResponse(roster, 0, LogPosition.EMPTY, false))));
+        ProbeResponse response = codec.decode(message.body());
+        return List.of(message.withBody(codec.encode(new ProbeResponse(response.group(), 0, LogPosition.EMPTY, false, response.isStarting()))));
     }
 }
