@@ -7,6 +7,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Splitter;
+import dev.lockstep.sequencer.NodeStatus;
+import dev.lockstep.server.AdminClient;
+import dev.lockstep.server.local.LocalCluster;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -113,6 +116,26 @@ final class LocalClusterIT {
         assertThat(listNodes("worker"))
                 .allMatch(node -> node.get("state").asText().equals("running"));
         execute(0, "DROP MATERIALIZED VIEW pairs; DROP MATERIALIZED VIEW labels");
+    }
+
+    @Test
+    void drainsAWorkerThatHasDiedSinceItWasFoundButNotTheLastOne() throws Exception {
+        LocalCluster cluster = new LocalCluster(directory);
+        try (AdminClient client = new AdminClient(cluster.getAccess())) {
+            List<NodeStatus> leaving = Stream.of("worker-1", "worker-2", "worker-3")
+                    .map(client::findNode)
+                    .toList();
+            cluster.killNodes(cluster.getNodes().stream()
+                    .filter(node -> node.id().equals("worker-1"))
+                    .toList());
+
+            while (leaving.stream().filter(client::drainNode).count() < leaving.size()) {
+                Thread.sleep(Duration.ofMillis(500));
+            }
+
+            assertThatThrownBy(() -> client.drainNode(client.findNode("worker-0")))
+                    .hasMessageContaining("is the last worker");
+        }
     }
 
     private void executeAndWaitForCheckpoint(String sql) throws Exception {

@@ -108,7 +108,12 @@ public record ClusterHistory(
         List<Epoch> retained = new ArrayList<>(epochs);
         retained.add(new Epoch(epochId, latestTimestamp, latestTimestamp));
         return new ClusterHistory(
-                        version + 1, clusterId == 0 ? epochId : clusterId, firstTimestamp, truncatedTimestamp, List.copyOf(retained), true)
+                        version + 1,
+                        clusterId == 0 ? epochId : clusterId,
+                        firstTimestamp,
+                        truncatedTimestamp,
+                        List.copyOf(retained),
+                        true)
                 .limitEpochs(MAX_EPOCH_COUNT);
     }
 
@@ -119,7 +124,12 @@ public record ClusterHistory(
         }
         List<Epoch> retained = List.copyOf(epochs.subList(epochs.size() - epochCount, epochs.size()));
         return new ClusterHistory(
-                version, clusterId, firstTimestamp, retained.getFirst().previousTimestamp() + 1, retained, isCatchingUp);
+                version,
+                clusterId,
+                firstTimestamp,
+                retained.getFirst().previousTimestamp() + 1,
+                retained,
+                isCatchingUp);
     }
 
     /** Returns the history after the commit of timestamp in a log that begins at logStartTimestamp. */

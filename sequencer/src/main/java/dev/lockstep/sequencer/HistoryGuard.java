@@ -1,12 +1,8 @@
 package dev.lockstep.sequencer;
 
-import org.jspecify.annotations.Nullable;
-import dev.lockstep.sequencer.state.LogSummary;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import com.google.common.collect.Maps;
-import com.google.common.collect.Sets;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.log.LogView;
@@ -15,17 +11,16 @@ import dev.lockstep.sequencer.protocol.SequencerProtocol;
 import dev.lockstep.sequencer.protocol.SequencerProtocol.LeaderProbe;
 import dev.lockstep.sequencer.raft.RaftReplica;
 import dev.lockstep.sequencer.state.Command;
+import dev.lockstep.sequencer.state.LogSummary;
 import dev.lockstep.sequencer.state.SequencerState;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.Cancellable;
 import dev.lockstep.transport.Environment;
 import java.time.Duration;
 import java.util.LinkedHashSet;
-import java.util.Map;
 import java.util.SequencedSet;
-import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -109,7 +104,10 @@ final class HistoryGuard {
         long closedVersion = replica.getClosedVersion();
         return state == State.OPEN
                 && (closedVersion == reopenedVersion
-                        || closedVersion < Math.max(log.getHistory().version(), client.getHistory().version()));
+                        || closedVersion
+                                < Math.max(
+                                        log.getHistory().version(),
+                                        client.getHistory().version()));
     }
 
     /** Returns whether this member leads and may serve. If it is elected and may not, it takes the next step of the check. */
@@ -144,7 +142,8 @@ final class HistoryGuard {
     CompletableFuture<Void> verifyNode(Leadership leader, Address node, LeaderProbe probe) {
         if (probe.blobUptimeMillis() != null && log.getLogSummary().isOtherCluster(probe.firstTimestamp())) {
             verifiedNodes.remove(node);
-            return failedFuture(createClusterMismatch(probe.firstTimestamp(), log.getLogSummary().firstTimestamp()));
+            return failedFuture(createClusterMismatch(
+                    probe.firstTimestamp(), log.getLogSummary().firstTimestamp()));
         }
         CompletableFuture<Boolean> check =
                 isCompatible(probe) ? completedFuture(true) : leader.readLinearizably(() -> isCompatible(probe));
@@ -226,7 +225,8 @@ final class HistoryGuard {
         long closedVersion = replica.getClosedVersion();
         // The reports are fixed from here on, and a confirmed leader has everything committed before them.
         environment.whenComplete(
-                replica.confirmLeadership().thenCompose(_ -> replica.replicateCommand(Command.CODEC.encode(createEpoch()))),
+                replica.confirmLeadership()
+                        .thenCompose(_ -> replica.replicateCommand(Command.CODEC.encode(createEpoch()))),
                 _ -> {
                     reopenedVersion = closedVersion;
                     transitionToOpen();
@@ -268,7 +268,9 @@ final class HistoryGuard {
         }
         return new Command.BeginEpoch(
                 environment.getRandom().nextLong(1, Long.MAX_VALUE),
-                summary.latestTimestamp() == 0 ? 0 : reports.listBlobUptimes(summary).reduce(0, Math::max));
+                summary.latestTimestamp() == 0
+                        ? 0
+                        : reports.listBlobUptimes(summary).reduce(0, Math::max));
     }
 
     private boolean isOlder(LogSummary summary, NodeReports compared) {

@@ -4,8 +4,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.primitives.Longs;
 import dev.lockstep.core.LockstepException;
-import dev.lockstep.log.GarbageFence;
 import dev.lockstep.log.node.LogNode;
+import dev.lockstep.sequencer.protocol.SequencerProtocol.FenceResponse;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.Disk;
 import dev.lockstep.transport.Environment;
@@ -87,16 +87,17 @@ public final class LogService {
     }
 
     private void fetchFence() {
-        CompletableFuture<GarbageFence> fence = client.getGarbageFence()
+        CompletableFuture<FenceResponse> fence = client.getGarbageFence()
                 .thenCompose(response ->
-                        checkClusterIdentity(response.firstTimestamp()).thenApply(_ -> response.toFence()));
+                        checkClusterIdentity(response.firstTimestamp()).thenApply(_ -> response));
         environment.whenComplete(
                 fence, this::applyFence, _ -> environment.getScheduler().schedule(FENCE_INTERVAL, this::fetchFence));
     }
 
     /** A large fence is fetched less often, so that all log nodes together put a bounded load on the leader. */
-    private void applyFence(GarbageFence fence) {
-        node.collectGarbage(fence);
+    private void applyFence(FenceResponse fence) {
+        node.collectGarbage(fence.toFence());
+        node.setReplayFloor(fence.replayFloorUptimeMillis());
         long blobCount =
                 (long) fence.pinnedBlobs().size() + fence.releasedBlobs().size();
         long delayMillis = blobCount

@@ -13,7 +13,10 @@ import org.jspecify.annotations.Nullable;
 
 /** What the other nodes have told a starting sequencer about their state. */
 final class NodeReports {
-    private record Report(long firstTimestamp, long seenTimestamp, @Nullable Long blobUptimeMillis) {}
+    private record Report(
+            long firstTimestamp,
+            long seenTimestamp,
+            @Nullable Long blobUptimeMillis) {}
 
     private final Map<Address, Report> reports = new TreeMap<>();
 
@@ -35,7 +38,10 @@ final class NodeReports {
         Report previous = reports.getOrDefault(node, new Report(0, 0, null));
         reports.put(
                 node,
-                new Report(previous.firstTimestamp, Math.max(previous.seenTimestamp, timestamp), previous.blobUptimeMillis));
+                new Report(
+                        previous.firstTimestamp,
+                        Math.max(previous.seenTimestamp, timestamp),
+                        previous.blobUptimeMillis));
     }
 
     /** Returns the creation uptime of each log node's newest blob. */
@@ -52,18 +58,21 @@ final class NodeReports {
                         selectReports(log),
                         report -> log.latestTimestamp() != 0
                                 && (report.seenTimestamp > log.latestTimestamp()
-                                        || (report.blobUptimeMillis != null && report.blobUptimeMillis > log.uptimeMillis())))
+                                        || (report.blobUptimeMillis != null
+                                                && report.blobUptimeMillis > log.uptimeMillis())))
                 .keySet();
     }
 
     Set<Address> findForeignNodes(LogSummary log) {
-        return Maps.filterValues(reports, report -> log.isOtherCluster(report.firstTimestamp)).keySet();
+        return Maps.filterValues(reports, report -> log.isOtherCluster(report.firstTimestamp))
+                .keySet();
     }
 
     /** Returns the reports that say something about {@code log}: none of another cluster, nor of a departed log node. */
     private Map<Address, Report> selectReports(LogSummary log) {
         return Maps.filterEntries(
                 reports,
-                entry -> !log.isOtherCluster(entry.getValue().firstTimestamp) && !log.logView().hasDeparted(entry.getKey()));
+                entry -> !log.isOtherCluster(entry.getValue().firstTimestamp)
+                        && !log.logView().hasDeparted(entry.getKey()));
     }
 }

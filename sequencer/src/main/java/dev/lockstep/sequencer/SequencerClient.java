@@ -1,12 +1,13 @@
 package dev.lockstep.sequencer;
 
-import com.google.common.collect.Comparators;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Comparators;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.log.LogClient;
 import dev.lockstep.sequencer.LeaderChannel.Policy;
+import dev.lockstep.sequencer.leader.RecordBudget;
 import dev.lockstep.sequencer.protocol.CatalogChange;
 import dev.lockstep.sequencer.protocol.SequencerProtocol;
 import dev.lockstep.sequencer.protocol.SequencerProtocol.FenceResponse;
@@ -188,6 +189,25 @@ public final class SequencerClient {
                 .thenApply(_ -> () -> messenger.multicast(channel.getMembers(), SequencerProtocol.RESUME_INPUT, pause));
     }
 
+    /**
+     * Fails with {@code OVERLOADED} unless the sequencers have room for another catalog difference of {@code sizeBytes}. The
+     * leader cannot refuse the change itself, because a duplicate of the request could be accepted afterwards.
+     */
+    public CompletableFuture<Void> checkCatalogCapacity(int sizeBytes) {
+        return readFromLeader(SequencerProtocol.GET_RETAINED_CATALOG_BYTES, new Empty())
+                .thenAccept(retainedBytes -> {
+                    if (retainedBytes > 0 && retainedBytes + sizeBytes > RecordBudget.MAX_CATALOG_BYTES) {
+                        throw LockstepException.format(
+                                ErrorCode.OVERLOADED,
+                                "the catalog changes of the last minutes have retainedBytes=%d, and one of sizeBytes=%d would exceed the"
+                                        + " limit of %d; retry later",
+                                retainedBytes,
+                                sizeBytes,
+                                RecordBudget.MAX_CATALOG_BYTES);
+                    }
+                });
+    }
+
     /** Commits a {@link CatalogChange} that has no writes. */
     public CompletableFuture<OptionalLong> compareAndSetCatalog(
             long expectedVersion, byte[] difference, boolean invalidatesInput) {
@@ -336,7 +356,8 @@ public final class SequencerClient {
 
     private void announcePresence() {
         Duration interval = Comparators.max(MIN_PRESENCE_INTERVAL, heartbeatInterval.multipliedBy(2));
-        messenger.multicast(channel.getMembers(), SequencerProtocol.PRESENCE, new SequencerProtocol.Presence(interval.toMillis()));
+        messenger.multicast(
+                channel.getMembers(), SequencerProtocol.PRESENCE, new SequencerProtocol.Presence(interval.toMillis()));
         environment.getScheduler().schedule(interval, this::announcePresence);
     }
 

@@ -1,12 +1,12 @@
 package dev.lockstep.sequencer;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.common.base.Throwables;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.log.BlobId;
 import dev.lockstep.sequencer.leader.Leadership;
 import dev.lockstep.sequencer.leader.RecordFollowers;
 import dev.lockstep.sequencer.protocol.SequencerProtocol;
@@ -119,6 +119,14 @@ public final class SequencerNode {
                 : leader.compareAndSetWorkerState(next);
     }
 
+    /** Lets the log nodes delete blobs that no checkpoint will list, unless this member loses the leadership first. */
+    public void releaseBlobs(List<BlobId> blobs) {
+        Leadership leader = getLeadership();
+        if (leader != null && !blobs.isEmpty()) {
+            var _ = leader.commitCommand(new Command.ReleaseBlobs(blobs));
+        }
+    }
+
     /** Sets the checkpoint flag on the next record, unless this member loses the leadership first. */
     public void requestCheckpoint() {
         Leadership leader = getLeadership();
@@ -157,7 +165,10 @@ public final class SequencerNode {
             leadership = null;
         }
         if (leadership == null && replica != null && guard.tryOpen(replica)) {
-            LOGGER.info("This sequencer leads term={} from timestamp={}", replica.getLeaderTerm(), state.getLatestTimestamp());
+            LOGGER.info(
+                    "This sequencer leads term={} from timestamp={}",
+                    replica.getLeaderTerm(),
+                    state.getLatestTimestamp());
             leadership = new Leadership(messenger, configuration, replica, state, followers);
             leadership.getIssuer().setInitialControl(initialControl);
         }
@@ -175,7 +186,8 @@ public final class SequencerNode {
                             .thenApply(_ -> new LeaderStatus(true, leader.getTerm(), members));
         });
         messenger.register(
-                SequencerProtocol.PRESENCE, (source, presence) -> reachableNodes.recordPresence(source, presence.intervalMillis()));
+                SequencerProtocol.PRESENCE,
+                (source, presence) -> reachableNodes.recordPresence(source, presence.intervalMillis()));
         messenger.register(SequencerProtocol.PROGRESS, (_, progress) -> handleProgress(progress));
         messenger.register(SequencerProtocol.FOLLOW_RECORDS, (source, progress) -> {
             guard.recordTimestamp(source, progress.completedTimestamp());
@@ -244,6 +256,9 @@ public final class SequencerNode {
                 (_, request) -> completedFuture(
                         new FetchResponse(state.readRecords(request.afterTimestamp(), request.maxCount()))));
         serve(SequencerProtocol.GET_GARBAGE_FENCE, (_, _) -> completedFuture(state.getGarbageFence()));
+        serve(
+                SequencerProtocol.GET_RETAINED_CATALOG_BYTES,
+                (_, _) -> completedFuture(state.getCatalogs().getRetainedBytes()));
         serve(SequencerProtocol.GET_STATUS, (leader, _) -> completedFuture(leader.getClusterStatus()));
     }
 

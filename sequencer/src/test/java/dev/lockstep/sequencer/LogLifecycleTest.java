@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.log.BlobId;
 import dev.lockstep.log.BlobKind;
+import dev.lockstep.log.LogClient;
 import dev.lockstep.transport.simulation.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
@@ -61,6 +62,24 @@ class LogLifecycleTest {
 
         cluster.simulation.runUntil(() -> cluster.countCopies(blob) == 0, TestCluster.RETENTION.dividedBy(4));
         assertThat(updateWorkerState(cluster, 0, List.of(blob))).isFalse();
+    }
+
+    @Test
+    void keepsSpaceForTheCheckpointOfTheInputThatNoneCovers() {
+        TestCluster cluster = new TestCluster(1, 3);
+        cluster.logMachines.forEach(machine -> machine.getDisk().setCapacityBytes((256 + 9) << 20));
+        LogClient log = cluster.client.getLogClient();
+        for (int count = 0; count < 4; count++) {
+            cluster.waitFor(log.write(new byte[1 << 20], BlobKind.INPUT));
+        }
+
+        assertThat(cluster.waitForFailure(log.write(new byte[2 << 20], BlobKind.INPUT)))
+                .isEqualTo(ErrorCode.DISK_FULL);
+
+        cluster.simulation.runFor(Duration.ofSeconds(1));
+        updateWorkerState(cluster, cluster.getLeader().getLatestTimestamp(), List.of());
+        cluster.simulation.runFor(Duration.ofSeconds(3));
+        cluster.waitFor(log.write(new byte[2 << 20], BlobKind.INPUT));
     }
 
     @Test

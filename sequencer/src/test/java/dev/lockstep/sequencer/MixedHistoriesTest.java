@@ -31,7 +31,8 @@ class MixedHistoriesTest {
             restartMachines(cluster, List.of(cluster.getLeaderMachine()));
         }
         SimulatedNode discarded = cluster.sequencerMachines.getLast();
-        List<SimulatedNode> restored = machines.stream().filter(machine -> machine != discarded).toList();
+        List<SimulatedNode> restored =
+                machines.stream().filter(machine -> machine != discarded).toList();
         if (hasKeptRunning) {
             discarded.pause();
         } else {
@@ -71,7 +72,8 @@ class MixedHistoriesTest {
         SimulatedNode successor = other.sequencerMachines.getFirst();
         for (SimulatedNode dead : other.sequencerMachines) {
             dead.kill();
-            successor = other.addSequencer(new Address("other", dead.getAddress().port()), dead.getAddress(), other.client.getSequencers());
+            successor = other.addSequencer(
+                    new Address("other", dead.getAddress().port()), dead.getAddress(), other.client.getSequencers());
             other.simulation.runFor(Duration.ofSeconds(5));
         }
         commitSequence(cluster, 1);
@@ -101,8 +103,12 @@ class MixedHistoriesTest {
     @ValueSource(booleans = {false, true})
     void refusesToLeadFromTheShortLogOfTheOnlySequencerThatKeptRunning(boolean wasLeader) {
         TestCluster cluster = new TestCluster(1, 3);
-        SimulatedNode survivor = wasLeader ? cluster.getLeaderMachine() : cluster.getFollowerMachines().getFirst();
-        List<SimulatedNode> others = cluster.sequencerMachines.stream().filter(machine -> machine != survivor).toList();
+        SimulatedNode survivor = wasLeader
+                ? cluster.getLeaderMachine()
+                : cluster.getFollowerMachines().getFirst();
+        List<SimulatedNode> others = cluster.sequencerMachines.stream()
+                .filter(machine -> machine != survivor)
+                .toList();
         survivor.pause();
         cluster.simulation.runFor(Duration.ofSeconds(5));
         commitSequence(cluster, 1);
@@ -171,6 +177,7 @@ class MixedHistoriesTest {
     }
 
     private static void assertHalts(TestCluster cluster, String message) {
-        assertThatThrownBy(() -> cluster.simulation.runFor(Duration.ofSeconds(15))).hasStackTraceContaining(message);
+        assertThatThrownBy(() -> cluster.simulation.runFor(Duration.ofSeconds(15)))
+                .hasStackTraceContaining(message);
     }
 }

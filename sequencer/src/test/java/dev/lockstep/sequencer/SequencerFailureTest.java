@@ -1,10 +1,10 @@
 package dev.lockstep.sequencer;
 
-import dev.lockstep.testing.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lockstep.core.ErrorCode;
+import dev.lockstep.testing.KnownBug;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.simulation.SimulatedDisk;
 import dev.lockstep.transport.simulation.SimulatedNode;
@@ -174,7 +174,9 @@ class SequencerFailureTest {
         TestCluster cluster = new TestCluster(1, 3);
         SimulatedNode replaced = cluster.getFollowerMachines().getFirst();
         replaced.pause();
-        cluster.simulation.getNetwork().blockOneWay(List.of(new Address("successor", 0)), List.of(replaced.getAddress()));
+        cluster.simulation
+                .getNetwork()
+                .blockOneWay(List.of(new Address("successor", 0)), List.of(replaced.getAddress()));
         cluster.addSequencer(new Address("successor", 0), replaced.getAddress());
         cluster.simulation.runFor(Duration.ofSeconds(5));
 

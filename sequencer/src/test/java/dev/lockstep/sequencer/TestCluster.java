@@ -1,6 +1,5 @@
 package dev.lockstep.sequencer;
 
-import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.core.ErrorCode;
@@ -21,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -70,7 +70,14 @@ final class TestCluster {
     SimulatedNode addSequencer(Address address, @Nullable Address replacedMember, List<Address> seeds) {
         replacedMembers.put(address, replacedMember);
         Supplier<SequencerConfiguration> configuration = () -> new SequencerConfiguration(
-                seeds, replacedMembers.get(address), 3, minLogCopyCount, Duration.ofMillis(20), RETENTION, Duration.ofSeconds(5), 100);
+                seeds,
+                replacedMembers.get(address),
+                3,
+                minLogCopyCount,
+                Duration.ofMillis(20),
+                RETENTION,
+                Duration.ofSeconds(5),
+                100);
         return simulation.addNode(
                 address,
                 environment -> sequencers.put(

@@ -13,6 +13,7 @@ import dev.lockstep.transport.rpc.Messenger;
 import dev.lockstep.transport.runtime.NodeEnvironment;
 import dev.lockstep.worker.coordinator.CoordinatorClient;
 import dev.lockstep.worker.coordinator.WorkerClusterStatus;
+import dev.lockstep.worker.coordinator.WorkerClusterStatus.State;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.time.Duration;
@@ -105,13 +106,7 @@ public final class AdminClient implements AutoCloseable {
     private boolean moveData(NodeStatus node) {
         Address address = node.address();
         return switch (node.descriptor().role()) {
-            case WORKER -> {
-                call(() -> coordinator.setDraining(address, true));
-                WorkerClusterStatus.Worker worker = fetchWorkerStatus().findWorker(address);
-                yield worker == null
-                        ? node.state() == NodeStatus.State.DOWN
-                        : worker.state() == WorkerClusterStatus.State.DRAINED;
-            }
+            case WORKER -> drainWorker(address);
             case LOG -> call(() -> sequencers.drainLogNode(address));
             case GATEWAY -> true;
             case SEQUENCER ->
@@ -121,6 +116,26 @@ public final class AdminClient implements AutoCloseable {
                         NodeRole.SEQUENCER,
                         address);
         };
+    }
+
+    private boolean drainWorker(Address address) {
+        WorkerClusterStatus status = fetchWorkerStatus();
+        WorkerClusterStatus.Worker worker = status.findWorker(address);
+        if (worker != null
+                && worker.state() != State.DRAINING
+                && worker.state() != State.DRAINED
+                && status.workers().stream()
+                        .allMatch(other -> other.equals(worker)
+                                || other.state() == State.DRAINING
+                                || other.state() == State.DRAINED)) {
+            throw LockstepException.format(
+                    ErrorCode.INVALID_REQUEST, "address=%s is the last worker; add another first", address);
+        }
+        call(() -> coordinator.setDraining(address, true));
+        return worker != null
+                ? worker.state() == State.DRAINED
+                : fetchClusterStatus().nodes().stream()
+                        .noneMatch(node -> node.address().equals(address) && node.state() != NodeStatus.State.DOWN);
     }
 
     @Override

@@ -139,7 +139,15 @@ public final class CatalogCache {
             return CompletableFuture.failedFuture(commit.createConflictError());
         }
         boolean restrictsWrites = next.restrictsWritesOf(base);
+        // A DROP, a REVOKE or a new password must not wait for earlier changes to expire.
+        boolean definesRelations = !next.listChangedViews(base).isEmpty()
+                || next.listChangedTableIds(base).stream().anyMatch(id -> next.findRelation(id) != null);
         return CompletableFuture.supplyAsync(() -> CatalogCodec.encodeDifference(base, next), decoder)
+                .thenComposeAsync(
+                        bytes -> definesRelations
+                                ? sequencer.checkCatalogCapacity(bytes.length).thenApply(_ -> bytes)
+                                : CompletableFuture.completedFuture(bytes),
+                        scheduler)
                 .thenComposeAsync(
                         bytes -> sequencer.compareAndSetCatalog(
                                 base.getVersion(),

@@ -25,7 +25,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,6 +47,11 @@ final class BlobStore {
 
     private static final long BULK_RESERVED_BYTES = 32 << 20;
 
+    /** A small checkpoint, as after a DROP TABLE, must fit even if a failed one has left its blobs behind. */
+    private static final long SMALL_BULK_RESERVED_BYTES = 8 << 20;
+
+    private static final int MAX_SMALL_BLOB_BYTES = 128 << 10;
+
     private final Environment environment;
     private final Consumer<BlobId> onDamage;
     private final Map<BlobId, Segment> segmentsByBlob = new HashMap<>();
@@ -56,14 +61,15 @@ final class BlobStore {
     private final Map<BlobKind, SegmentWriter> writers = new EnumMap<>(BlobKind.class);
     private GarbageFence fence = GarbageFence.NONE;
     private long lastSegmentNumber = Segment.FIRST_NUMBER;
-    private long liveReservedBytes = MIN_LIVE_RESERVED_BYTES;
+    private long reserveForStoreBytes;
+    private long uncoveredInputBytes;
 
     /** {@code onDamage} receives each blob that has failed its checksum or could not be read. */
     BlobStore(Environment environment, Consumer<BlobId> onDamage) {
         this.environment = environment;
         this.onDamage = onDamage;
         for (BlobKind kind : BlobKind.values()) {
-            LongSupplier reserve = () -> kind == BlobKind.INPUT ? liveReservedBytes : BULK_RESERVED_BYTES;
+            IntToLongFunction reserve = sizeBytes -> getReservedBytes(kind, sizeBytes);
             writers.put(kind, new SegmentWriter(environment, kind, () -> createSegment(kind), reserve));
         }
     }
@@ -129,6 +135,7 @@ final class BlobStore {
         CompletableFuture<Void> write = pendingWrites.get(blob);
         if (write == null) {
             write = getWriter(kind).appendBlob(blob, data, this::indexBlob);
+            uncoveredInputBytes += kind == BlobKind.INPUT && !write.isCompletedExceptionally() ? data.remaining() : 0;
             pendingWrites.put(blob, write);
             environment.whenComplete(write, _ -> pendingWrites.remove(blob), _ -> pendingWrites.remove(blob));
         }
@@ -193,7 +200,15 @@ final class BlobStore {
                 .filter(segment -> segment.isSealed() && segment.isEmpty())
                 .toList()
                 .forEach(this::deleteSegment);
-        liveReservedBytes = Math.max(MIN_LIVE_RESERVED_BYTES, getStoredBytes() / STORED_BYTES_PER_RESERVED_BYTE);
+        reserveForStoreBytes = getStoredBytes() / STORED_BYTES_PER_RESERVED_BYTE;
+    }
+
+    /** Notes that checkpoints cover only the input from before {@code uptimeMillis}. */
+    void setReplayFloor(long uptimeMillis) {
+        uncoveredInputBytes = segments.stream()
+                .filter(segment -> segment.getKind() == BlobKind.INPUT)
+                .mapToLong(segment -> segment.getBytesSince(uptimeMillis))
+                .sum();
     }
 
     /** Returns the live blobs of the segments that are mostly garbage. */
@@ -214,6 +229,16 @@ final class BlobStore {
                                 indexBlob(segment, location);
                             }
                         }));
+    }
+
+    /** Input leaves room for its own checkpoint. */
+    private long getReservedBytes(BlobKind kind, int sizeBytes) {
+        if (kind == BlobKind.INPUT) {
+            return Math.max(reserveForStoreBytes, MIN_LIVE_RESERVED_BYTES + uncoveredInputBytes);
+        }
+        return kind != BlobKind.COPY && sizeBytes <= MAX_SMALL_BLOB_BYTES
+                ? SMALL_BULK_RESERVED_BYTES
+                : BULK_RESERVED_BYTES;
     }
 
     private SegmentWriter getWriter(BlobKind kind) {

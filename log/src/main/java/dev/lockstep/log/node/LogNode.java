@@ -85,6 +85,11 @@ public final class LogNode {
         }
     }
 
+    /** Keeps space for the checkpoint of the input from {@code uptimeMillis} on, which no checkpoint may cover yet. */
+    public void setReplayFloor(long uptimeMillis) {
+        store.setReplayFloor(uptimeMillis);
+    }
+
     /** Returns whether a copy of {@code blob} is durable here, as far as the node knows. */
     public boolean containsBlob(BlobId blob) {
         return store.containsBlob(blob);

@@ -107,6 +107,17 @@ final class Segment {
         return liveBytes < sizeBytes / 2;
     }
 
+    /** Returns the size of the live blobs from {@code uptimeMillis} on. */
+    long getBytesSince(long uptimeMillis) {
+        if (newestBlobMillis < uptimeMillis || oldestBlobMillis >= uptimeMillis) {
+            return newestBlobMillis < uptimeMillis ? 0 : liveBytes;
+        }
+        return liveBlobs.values().stream()
+                .filter(location -> location.blob().createdUptimeMillis() >= uptimeMillis)
+                .mapToLong(Location::sizeBytes)
+                .sum();
+    }
+
     boolean hasBlobBefore(long uptimeMillis) {
         return oldestBlobMillis < uptimeMillis;
     }

@@ -18,7 +18,7 @@ import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
-import java.util.function.LongSupplier;
+import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -32,15 +32,15 @@ final class SegmentWriter {
 
     private final Environment environment;
     private final Supplier<Segment> segmentFactory;
-    private final LongSupplier reserve;
+    private final IntToLongFunction reserve;
     private final Timer syncTimer;
     private List<Append> queue = new ArrayList<>();
     private long queuedBytes;
     private @Nullable Segment segment;
     private boolean isSyncing;
 
-    /** Blobs are refused when they would leave fewer bytes than {@code reserve} free on the disk. */
-    SegmentWriter(Environment environment, BlobKind kind, Supplier<Segment> segmentFactory, LongSupplier reserve) {
+    /** Blobs are refused when they would leave fewer bytes free on the disk than {@code reserve} returns for their size. */
+    SegmentWriter(Environment environment, BlobKind kind, Supplier<Segment> segmentFactory, IntToLongFunction reserve) {
         this.environment = environment;
         this.segmentFactory = segmentFactory;
         this.reserve = reserve;
@@ -51,7 +51,7 @@ final class SegmentWriter {
 
     /** Calls {@code onDurable} after the fsync and before the segment can be sealed, and then completes the future. */
     CompletableFuture<Void> appendBlob(BlobId blob, ByteBuffer data, BiConsumer<Segment, Location> onDurable) {
-        long reservedBytes = reserve.getAsLong();
+        long reservedBytes = reserve.applyAsLong(data.remaining());
         long freeBytes = environment.getDisk().getFreeBytes();
         if (freeBytes - queuedBytes - data.remaining() < reservedBytes) {
             return failedFuture(LockstepException.format(

@@ -11,10 +11,13 @@ import dev.lockstep.plan.logical.LogicalPlans;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Limits the heap that the definitions of tables and views take on every gateway and worker. Thread-safe. */
+/** Limits the heap that the definitions of tables and views, and the grants, take on every gateway and worker. Thread-safe. */
 public final class DefinitionLimits {
     private static final long MAX_DEFINITION_BYTES = 32 << 20;
     private static final long MAX_TOTAL_BYTES = 128 << 20;
+
+    /** A grant takes about 150 bytes on a worker or sequencer. */
+    private static final long MAX_GRANT_COUNT = 500_000;
 
     /** A constant is held by the definition and by the plan, both decoded and encoded. */
     private static final int BYTES_PER_ENCODED_BYTE = 4;
@@ -32,6 +35,7 @@ public final class DefinitionLimits {
 
     /** Throws LIMIT_EXCEEDED if the change from {@code base} to {@code next} grows the definitions past a limit. */
     public void checkGrowth(Catalog base, Catalog next) {
+        checkGrantCount(base, next);
         long growthBytes = 0;
         for (var change : next.relations.listChangesSince(base.relations)) {
             long sizeBytes = estimateBytes(change.newValue());
@@ -56,6 +60,28 @@ public final class DefinitionLimits {
                     sizeBytes,
                     limitBytes);
         }
+    }
+
+    private static void checkGrantCount(Catalog base, Catalog next) {
+        long addedCount = next.users.listChangesSince(base.users).stream()
+                .mapToLong(change -> countGrants(change.newValue()) - countGrants(change.oldValue()))
+                .sum();
+        long grantCount = addedCount <= 0
+                ? 0
+                : next.users.listValues().stream()
+                        .mapToLong(DefinitionLimits::countGrants)
+                        .sum();
+        if (grantCount > MAX_GRANT_COUNT) {
+            throw LockstepException.format(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "the users would have grantCount=%d, above the limit of %d; grant ON ALL TABLES instead",
+                    grantCount,
+                    MAX_GRANT_COUNT);
+        }
+    }
+
+    private static int countGrants(Catalog.@Nullable UserEntry entry) {
+        return entry == null ? 0 : entry.user().grants().size();
     }
 
     private static long estimateShardBytes(Catalog catalog) {

@@ -9,12 +9,12 @@ import java.time.Duration;
  * acknowledgments become slower, so they send fewer and larger segments. Without it, they would fill the limit early and
  * then wait for minutes.
  */
-final class RecordBudget {
+public final class RecordBudget {
     /** Input waits while the retained records are larger, which takes a long outage of the checkpoints. */
     static final long MAX_RETAINED_BYTES = 256 << 20;
 
     /** The share of the catalog differences, which the Raft log and each snapshot hold too. */
-    static final long MAX_CATALOG_BYTES = 96 << 20;
+    public static final long MAX_CATALOG_BYTES = 96 << 20;
 
     private final long burstBytes;
     private final double millisPerByte;

@@ -103,9 +103,14 @@ public final class SequencerProtocol {
 
     /** The garbage fence of the cluster whose log began at {@code firstTimestamp}, which is 0 until it has begun.
      * Its sets travel as lists, because building them would stall the leader for every log node.
+     * Checkpoints cover the input from before {@code replayFloorUptimeMillis}.
      */
     public record FenceResponse(
-            long firstTimestamp, long uptimeMillis, List<BlobId> pinnedBlobs, List<BlobId> releasedBlobs) {
+            long firstTimestamp,
+            long uptimeMillis,
+            List<BlobId> pinnedBlobs,
+            List<BlobId> releasedBlobs,
+            long replayFloorUptimeMillis) {
         public GarbageFence toFence() {
             return new GarbageFence(uptimeMillis, new LinkedHashSet<>(pinnedBlobs), new LinkedHashSet<>(releasedBlobs));
         }
@@ -132,6 +137,8 @@ public final class SequencerProtocol {
             RpcType.of(203, Lane.LIVE, CatalogChange.class, CatalogChangeResponse.class);
     public static final RpcType<CatalogRequest, CatalogUpdate> GET_CATALOG =
             RpcType.of(204, Lane.LIVE, CatalogRequest.class, CatalogUpdate.class);
+    public static final RpcType<Empty, Long> GET_RETAINED_CATALOG_BYTES =
+            RpcType.of(243, Lane.LIVE, Empty.class, Long.class);
     public static final RpcType<RemovedTablesRequest, RemovedTables> GET_REMOVED_TABLES =
             RpcType.of(240, Lane.LIVE, RemovedTablesRequest.class, RemovedTables.class);
     public static final RpcType<InputPause, Empty> PAUSE_INPUT =

@@ -1,12 +1,12 @@
 package dev.lockstep.sequencer.raft;
 
-import dev.lockstep.transport.rpc.Tag;
-import dev.lockstep.transport.Address;
 import static com.google.common.base.Preconditions.checkState;
 
 import dev.lockstep.core.Hashing;
+import dev.lockstep.transport.Address;
 import dev.lockstep.transport.rpc.RecordCodec;
 import dev.lockstep.transport.rpc.StoredCodec;
+import dev.lockstep.transport.rpc.Tag;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,7 +40,13 @@ final class RaftFileFormat {
      *
      * @param replacedMember the address whose position this directory has already taken over, if any
      */
-    record Metadata(Roster roster, int term, @Nullable Member vote, boolean isRebuilding, @Tag(5) @Nullable Address replacedMember) implements Frame {}
+    record Metadata(
+            Roster roster,
+            int term,
+            @Nullable Member vote,
+            boolean isRebuilding,
+            @Tag(5) @Nullable Address replacedMember)
+            implements Frame {}
 
     record Entry(long index, int term, byte[] command) implements Frame {}
 

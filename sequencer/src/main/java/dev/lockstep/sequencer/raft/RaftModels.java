@@ -1,7 +1,5 @@
 package dev.lockstep.sequencer.raft;
 
-import dev.lockstep.sequencer.raft.RaftProtocol.Transfer;
-import io.microraft.model.message.TriggerLeaderElectionRequest;
 import dev.lockstep.sequencer.raft.RaftFileFormat.Entry;
 import dev.lockstep.sequencer.raft.RaftFileFormat.Snapshot;
 import dev.lockstep.sequencer.raft.RaftProtocol.Append;
@@ -13,6 +11,7 @@ import dev.lockstep.sequencer.raft.RaftProtocol.Candidacy;
 import dev.lockstep.sequencer.raft.RaftProtocol.ChunkRequest;
 import dev.lockstep.sequencer.raft.RaftProtocol.Install;
 import dev.lockstep.sequencer.raft.RaftProtocol.Round;
+import dev.lockstep.sequencer.raft.RaftProtocol.Transfer;
 import io.microraft.RaftEndpoint;
 import io.microraft.model.RaftModelFactory;
 import io.microraft.model.impl.DefaultRaftModelFactory;
@@ -28,6 +27,7 @@ import io.microraft.model.message.InstallSnapshotResponse;
 import io.microraft.model.message.PreVoteRequest;
 import io.microraft.model.message.PreVoteResponse;
 import io.microraft.model.message.RaftMessage;
+import io.microraft.model.message.TriggerLeaderElectionRequest;
 import io.microraft.model.message.VoteRequest;
 import io.microraft.model.message.VoteResponse;
 import java.util.List;

@@ -39,7 +39,14 @@ final class RaftPeers implements Transport {
     /** Whether a preferred member has asked for pre-votes during this member's current round of them. */
     private boolean isYielding;
 
-    RaftPeers(Messenger messenger, RaftStorage storage, MemberSamples samples, RestartGate gate, Member local, GroupIdentity identity, LeadershipTransfer transfer) {
+    RaftPeers(
+            Messenger messenger,
+            RaftStorage storage,
+            MemberSamples samples,
+            RestartGate gate,
+            Member local,
+            GroupIdentity identity,
+            LeadershipTransfer transfer) {
         this.identity = identity;
         this.transfer = transfer;
         this.messenger = messenger;
@@ -162,7 +169,13 @@ final class RaftPeers implements Transport {
         Roster roster = storage.getMetadata().roster();
         long wallMillis = messenger.getEnvironment().getClock().getWallMillis();
         Envelope envelope = new Envelope(
-                identity.describeGroupBriefly(), term, storage.getLastPosition().index(), wallMillis, storage.getSyncMillis(), transfer.getReachableNodeCount(), body);
+                identity.describeGroupBriefly(),
+                term,
+                storage.getLastPosition().index(),
+                wallMillis,
+                storage.getSyncMillis(),
+                transfer.getReachableNodeCount(),
+                body);
         messenger.send(roster.getIncarnation(target.index()).address(), RaftProtocol.ENVELOPE, envelope);
     }
 }

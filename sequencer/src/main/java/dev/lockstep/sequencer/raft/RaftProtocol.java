@@ -14,7 +14,14 @@ final class RaftProtocol {
     record GroupState(Roster roster, Lineage lineage, long closedVersion) {}
 
     /** A Raft message together with what every member tells the others about itself. */
-    record Envelope(GroupState group, int term, long lastLogIndex, long wallMillis, long syncMillis, int reachableNodeCount, Body body) {}
+    record Envelope(
+            GroupState group,
+            int term,
+            long lastLogIndex,
+            long wallMillis,
+            long syncMillis,
+            int reachableNodeCount,
+            Body body) {}
 
     sealed interface Body {}
 
@@ -50,7 +57,8 @@ final class RaftProtocol {
     record ProbeResponse(GroupState group, int term, LogPosition position, boolean isRebuilding, boolean isStarting) {}
 
     static final MessageType<Envelope> ENVELOPE = MessageType.of(250, Lane.LIVE, Envelope.class);
-    static final RpcType<GroupState, ProbeResponse> PROBE = RpcType.of(251, Lane.LIVE, GroupState.class, ProbeResponse.class);
+    static final RpcType<GroupState, ProbeResponse> PROBE =
+            RpcType.of(251, Lane.LIVE, GroupState.class, ProbeResponse.class);
 
     /** Answers an envelope of a process that has been replaced, or that has another history. */
     static final MessageType<GroupState> REJECTION = MessageType.of(252, Lane.LIVE, GroupState.class);

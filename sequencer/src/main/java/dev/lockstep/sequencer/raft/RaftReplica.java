@@ -1,11 +1,10 @@
 package dev.lockstep.sequencer.raft;
 
-import dev.lockstep.sequencer.raft.RaftProtocol.GroupState;
-import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.sequencer.SequencerConfiguration;
 import dev.lockstep.sequencer.raft.RaftProtocol.Envelope;
+import dev.lockstep.sequencer.raft.RaftProtocol.GroupState;
 import dev.lockstep.sequencer.raft.RaftProtocol.ProbeResponse;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.Environment;
@@ -68,8 +67,10 @@ public final class RaftReplica {
         this.storage = storage;
         this.samples = new MemberSamples(environment.getClock(), storage);
         this.onLeadershipChange = () -> environment.getScheduler().execute(owner::handleLeadershipChange);
-        this.machine = new StateMachineAdapter(environment, storage, machine, onLeadershipChange, () -> owner.mayBeginTerm(this));
-        this.identity = new GroupIdentity(environment, configuration, storage, machine::getLineage, this::resignLeadership);
+        this.machine = new StateMachineAdapter(
+                environment, storage, machine, onLeadershipChange, () -> owner.mayBeginTerm(this));
+        this.identity =
+                new GroupIdentity(environment, configuration, storage, machine::getLineage, this::resignLeadership);
         this.transfer = new LeadershipTransfer(environment.getClock(), owner::countReachableNodes);
         identity.checkStoredRoster();
         this.machine.compactStoredLog();
@@ -80,10 +81,7 @@ public final class RaftReplica {
     }
 
     public static CompletableFuture<RaftReplica> start(
-            Messenger messenger,
-            SequencerConfiguration configuration,
-            ReplicatedStateMachine machine,
-            Owner owner) {
+            Messenger messenger, SequencerConfiguration configuration, ReplicatedStateMachine machine, Owner owner) {
         return RaftStorage.open(messenger.getEnvironment(), machine).thenApply(storage -> {
             RaftReplica replica = new RaftReplica(messenger, configuration, storage, machine, owner);
             replica.gate.probeMembers();
@@ -93,7 +91,9 @@ public final class RaftReplica {
 
     /** Returns the current term if Raft has elected this member, and else 0. */
     public int getElectedTerm() {
-        return admitted == null || admitted.node.state().role() != RaftRole.LEADER ? 0 : admitted.node.state().term();
+        return admitted == null || admitted.node.state().role() != RaftRole.LEADER
+                ? 0
+                : admitted.node.state().term();
     }
 
     /** Returns whether the log has an entry of the current term, with which it outranks all logs of earlier terms. */

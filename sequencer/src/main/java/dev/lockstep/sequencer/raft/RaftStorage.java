@@ -1,10 +1,9 @@
 package dev.lockstep.sequencer.raft;
 
-import com.google.common.collect.Streams;
-import dev.lockstep.transport.Address;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Streams;
 import dev.lockstep.sequencer.raft.RaftFileFormat.Commit;
 import dev.lockstep.sequencer.raft.RaftFileFormat.Entry;
 import dev.lockstep.sequencer.raft.RaftFileFormat.Frame;
@@ -13,6 +12,7 @@ import dev.lockstep.sequencer.raft.RaftFileFormat.Metadata;
 import dev.lockstep.sequencer.raft.RaftFileFormat.Snapshot;
 import dev.lockstep.sequencer.raft.RaftFileFormat.SnapshotStart;
 import dev.lockstep.sequencer.raft.RaftFileFormat.Truncation;
+import dev.lockstep.transport.Address;
 import dev.lockstep.transport.Disk;
 import dev.lockstep.transport.Environment;
 import dev.lockstep.transport.Lane;
@@ -126,7 +126,8 @@ final class RaftStorage {
     }
 
     void saveRoster(Roster roster) {
-        metadata = new Metadata(roster, metadata.term(), metadata.vote(), metadata.isRebuilding(), metadata.replacedMember());
+        metadata = new Metadata(
+                roster, metadata.term(), metadata.vote(), metadata.isRebuilding(), metadata.replacedMember());
         appendFrame(metadata);
     }
 
@@ -290,7 +291,8 @@ final class RaftStorage {
 
     private CompletableFuture<Void> rewriteLog() {
         List<ByteBuffer> file = RaftFileFormat.encodeLog(
-                Streams.concat(Stream.of(metadata), entries.values().stream(), Stream.of(new Commit(committedPosition))).toList());
+                Streams.concat(Stream.of(metadata), entries.values().stream(), Stream.of(new Commit(committedPosition)))
+                        .toList());
         logSizeBytes = countBytes(file);
         return disk.replace(LOG_FILE, file, Lane.LIVE);
     }

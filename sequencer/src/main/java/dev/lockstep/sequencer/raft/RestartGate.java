@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -169,7 +168,8 @@ final class RestartGate {
                 .max(Comparator.naturalOrder())
                 .orElse(LogPosition.EMPTY);
         responses = new TreeMap<>();
-        if (1 + answers.stream().filter(ProbeResponse::isStarting).count() > getRoster().getSize() / 2) {
+        if (1 + answers.stream().filter(ProbeResponse::isStarting).count()
+                > getRoster().getSize() / 2) {
             identity.closeHistory(answers.stream()
                     .mapToLong(answer -> answer.group().lineage().history().version())
                     .reduce(identity.describeGroup().lineage().history().version(), Math::max));
@@ -194,7 +194,11 @@ final class RestartGate {
     private Address getPredecessor() {
         Address local = messenger.getLocalAddress();
         Address replaced = configuration.replacedMember();
-        return replaced == null || replaced.equals(storage.getMetadata().replacedMember()) || getRoster().getAddresses().contains(local) ? local : replaced;
+        return replaced == null
+                        || replaced.equals(storage.getMetadata().replacedMember())
+                        || getRoster().getAddresses().contains(local)
+                ? local
+                : replaced;
     }
 
     private List<Address> getPeers() {

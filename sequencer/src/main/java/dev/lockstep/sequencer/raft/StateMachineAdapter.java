@@ -1,14 +1,14 @@
 package dev.lockstep.sequencer.raft;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.BooleanSupplier;
 import dev.lockstep.sequencer.raft.RaftFileFormat.Entry;
 import dev.lockstep.sequencer.raft.RaftFileFormat.Snapshot;
 import dev.lockstep.transport.Environment;
 import io.microraft.statemachine.StateMachine;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Presents a {@link ReplicatedStateMachine} to MicroRaft, which would otherwise swallow its exceptions. */
 final class StateMachineAdapter implements StateMachine {
@@ -22,7 +22,11 @@ final class StateMachineAdapter implements StateMachine {
     private final BooleanSupplier mayBeginTerm;
 
     StateMachineAdapter(
-            Environment environment, RaftStorage storage, ReplicatedStateMachine machine, Runnable onNoCommand, BooleanSupplier mayBeginTerm) {
+            Environment environment,
+            RaftStorage storage,
+            ReplicatedStateMachine machine,
+            Runnable onNoCommand,
+            BooleanSupplier mayBeginTerm) {
         this.mayBeginTerm = mayBeginTerm;
         this.environment = environment;
         this.storage = storage;

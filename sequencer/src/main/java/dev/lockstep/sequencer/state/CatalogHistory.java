@@ -17,9 +17,11 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The entries of the newest catalog, and the differences that the retained records made. */
@@ -27,42 +29,74 @@ public final class CatalogHistory {
     private static final int MIN_VERSION_COUNT = 8;
     private static final int PAGE_BYTES = 1 << 20;
 
-    private final NavigableMap<Long, CatalogVersion> versions = new TreeMap<>();
+    /** From this size, a difference is a snapshot's page by itself. */
+    private static final int LARGE_DIFFERENCE_BYTES = 256 << 10;
+
+    /** A large difference is held only as its encoded {@code page}, which the snapshots share. */
+    private record Retained(CatalogVersion version, byte @Nullable [] page) {
+        long getTimestamp() {
+            return version.catalog().timestamp();
+        }
+
+        int getSizeBytes() {
+            return page != null ? page.length : version.catalog().bytes().length;
+        }
+
+        StoredCatalog readCatalog() {
+            return page == null
+                    ? version.catalog()
+                    : ((CatalogPage) SnapshotPart.CODEC.decode(page))
+                            .versions()
+                            .getFirst()
+                            .catalog();
+        }
+    }
+
+    private final NavigableMap<Long, Retained> versions = new TreeMap<>();
     private final SortedMap<String, byte[]> entries = new TreeMap<>();
     private final Deque<RemovedCatalogEntry> removedTables = new ArrayDeque<>();
 
     /** The last version that a client has asked for whole. */
     private StoredCatalog wholeCatalog = StoredCatalog.INITIAL;
 
+    private long retainedBytes;
+
     CatalogHistory() {}
 
+    /** Returns the newest version, whose bytes may be missing. */
     public StoredCatalog getNewest() {
         return versions.isEmpty()
                 ? StoredCatalog.INITIAL
-                : versions.lastEntry().getValue().catalog();
+                : versions.lastEntry().getValue().version.catalog();
+    }
+
+    /** Returns the size of what is kept only until its record expires. */
+    public long getRetainedBytes() {
+        return retainedBytes;
     }
 
     public StoredCatalog getCatalog(long version) {
-        CatalogVersion stored = versions.get(version);
+        Retained stored = versions.get(version);
         if (stored == null && version != 0) {
             throw LockstepException.format(ErrorCode.TIMESTAMP_COMPACTED, "catalogVersion=%d is not retained", version);
         }
-        return stored == null ? StoredCatalog.INITIAL : stored.catalog();
+        return stored == null ? StoredCatalog.INITIAL : stored.readCatalog();
     }
 
     /** Returns the differences after {@code knownVersion}, or the whole catalog if they are large or no longer retained. */
     public CatalogUpdate getUpdate(long knownVersion) {
         StoredCatalog newest = getNewest();
-        List<StoredCatalog> differences = versions.tailMap(knownVersion, false).values().stream()
-                .map(CatalogVersion::catalog)
-                .toList();
-        long sizeBytes =
-                differences.stream().mapToLong(stored -> stored.bytes().length).sum();
+        Collection<Retained> differences = versions.tailMap(knownVersion, false).values();
+        Retained first = versions.get(knownVersion + 1);
         if (differences.isEmpty()
-                || (versions.containsKey(knownVersion + 1)
-                        && differences.getFirst().bytes().length > 0
-                        && sizeBytes <= PAGE_BYTES)) {
-            return new CatalogUpdate(false, differences);
+                || (first != null
+                        && first.getSizeBytes() > 0
+                        && differences.stream()
+                                        .mapToLong(Retained::getSizeBytes)
+                                        .sum()
+                                <= PAGE_BYTES)) {
+            return new CatalogUpdate(
+                    false, differences.stream().map(Retained::readCatalog).toList());
         }
         if (wholeCatalog.version() != newest.version()) {
             wholeCatalog = newest.withBytes(new CatalogDifference(entries).encode());
@@ -80,56 +114,87 @@ public final class CatalogHistory {
 
     /** Returns the timestamp at which {@code change} took effect, or null if it has not. */
     public @Nullable Long findTimestamp(CatalogChange change) {
-        CatalogVersion stored = versions.get(change.expectedVersion() + 1);
-        return stored != null && stored.requestId() == change.requestId()
-                ? stored.catalog().timestamp()
-                : null;
+        Retained stored = versions.get(change.expectedVersion() + 1);
+        return stored != null && stored.version.requestId() == change.requestId() ? stored.getTimestamp() : null;
     }
 
     void addVersion(CatalogVersion version) {
         StoredCatalog stored = version.catalog();
-        versions.put(stored.version(), version);
+        retainVersion(version, null);
         CatalogDifference.decode(stored.bytes()).entries().forEach((key, value) -> {
             byte[] previous = value.length == 0 ? entries.remove(key) : entries.put(key, value);
             if (value.length == 0 && previous != null && key.startsWith(CatalogDifference.TABLE_PREFIX)) {
-                removedTables.add(new RemovedCatalogEntry(stored.timestamp(), previous));
+                retainRemovedTable(new RemovedCatalogEntry(stored.timestamp(), previous));
             }
         });
     }
 
-    List<CatalogPage> takeSnapshot() {
+    /** Returns encoded {@link CatalogPage}s. */
+    List<byte[]> takeSnapshot() {
+        List<CatalogVersion> smallVersions = versions.values().stream()
+                .filter(retained -> retained.page == null)
+                .map(Retained::version)
+                .toList();
         List<CatalogPage> pages = new ArrayList<>();
-        partitionBySize(versions.values(), version -> version.catalog().bytes().length)
+        partitionBySize(smallVersions, version -> version.catalog().bytes().length)
                 .forEach(page -> pages.add(new CatalogPage(page, Map.of(), List.of())));
         partitionBySize(entries.entrySet(), entry -> entry.getKey().length() + entry.getValue().length)
                 .forEach(page -> pages.add(new CatalogPage(List.of(), ImmutableMap.copyOf(page), List.of())));
         partitionBySize(removedTables, entry -> entry.value().length)
                 .forEach(page -> pages.add(new CatalogPage(List.of(), Map.of(), page)));
-        return pages;
+        return Stream.concat(
+                        pages.stream().map(SnapshotPart.CODEC::encode),
+                        versions.values().stream().map(Retained::page).filter(Objects::nonNull))
+                .toList();
     }
 
-    void addPage(CatalogPage page) {
-        page.versions().forEach(version -> versions.put(version.catalog().version(), version));
+    /** Adds {@code page}, which was decoded from {@code encoded}. */
+    void addPage(CatalogPage page, byte[] encoded) {
+        page.versions()
+                .forEach(version -> retainVersion(version, page.versions().size() == 1 ? encoded : null));
         entries.putAll(page.entries());
-        removedTables.addAll(page.removedTables());
+        page.removedTables().forEach(this::retainRemovedTable);
     }
 
     /** Drops the differences that took effect at or before {@code truncatedTimestamp}. */
     void truncateVersions(long truncatedTimestamp) {
         while (versions.size() > MIN_VERSION_COUNT
-                && getCatalog(versions.firstKey()).timestamp() <= truncatedTimestamp) {
-            versions.pollFirstEntry();
+                && versions.firstEntry().getValue().getTimestamp() <= truncatedTimestamp) {
+            retainedBytes -= versions.pollFirstEntry().getValue().getSizeBytes();
         }
         if (versions.size() <= MIN_VERSION_COUNT) {
             // Only the request ids are still needed, and the bytes may hold replaced secrets.
-            versions.replaceAll((_, version) -> version.catalog().timestamp() <= truncatedTimestamp
-                            && version.catalog().bytes().length > 0
-                    ? new CatalogVersion(version.requestId(), version.catalog().withBytes(new byte[0]))
-                    : version);
+            for (Retained retained : List.copyOf(versions.values())) {
+                if (retained.getTimestamp() <= truncatedTimestamp && retained.getSizeBytes() > 0) {
+                    retainVersion(omitBytes(retained.version), null);
+                }
+            }
         }
         while (!removedTables.isEmpty() && removedTables.getFirst().timestamp() <= truncatedTimestamp) {
-            removedTables.removeFirst();
+            retainedBytes -= removedTables.removeFirst().value().length;
         }
+    }
+
+    /** {@code page} is the encoding of a page with only this version, if the caller has it. */
+    private void retainVersion(CatalogVersion version, byte @Nullable [] page) {
+        Retained retained = version.catalog().bytes().length < LARGE_DIFFERENCE_BYTES
+                ? new Retained(version, null)
+                : new Retained(
+                        omitBytes(version),
+                        page != null
+                                ? page
+                                : SnapshotPart.CODEC.encode(new CatalogPage(List.of(version), Map.of(), List.of())));
+        Retained previous = versions.put(version.catalog().version(), retained);
+        retainedBytes += retained.getSizeBytes() - (previous == null ? 0 : previous.getSizeBytes());
+    }
+
+    private void retainRemovedTable(RemovedCatalogEntry table) {
+        removedTables.add(table);
+        retainedBytes += table.value().length;
+    }
+
+    private static CatalogVersion omitBytes(CatalogVersion version) {
+        return new CatalogVersion(version.requestId(), version.catalog().withBytes(new byte[0]));
     }
 
     private static <T> List<List<T>> partitionBySize(Collection<T> elements, ToIntFunction<T> sizeBytes) {

@@ -38,6 +38,10 @@ public sealed interface Command {
             List<BlobId> removedBlobs)
             implements Command {}
 
+    /** Makes garbage of those of {@code blobs} that the workers' register does not list. It can never list them afterwards. */
+    @Tag(41)
+    record ReleaseBlobs(List<BlobId> blobs) implements Command {}
+
     /** Replaces the log nodes' membership if {@code view} is the next version. */
     record UpdateLogView(LogView view) implements Command {}
 

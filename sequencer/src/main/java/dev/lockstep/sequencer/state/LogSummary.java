@@ -13,9 +13,11 @@ public record LogSummary(long firstTimestamp, long latestTimestamp, long uptimeM
         return switch (command) {
             case Command.CommitTimestamp commit -> withTimestamp(commit);
             case Command.BeginEpoch epoch ->
-                new LogSummary(firstTimestamp, latestTimestamp, Math.max(uptimeMillis, epoch.minUptimeMillis()), logView);
+                new LogSummary(
+                        firstTimestamp, latestTimestamp, Math.max(uptimeMillis, epoch.minUptimeMillis()), logView);
             case Command.UpdateLogView(LogView view)
-            when view.version() == logView.version() + 1 -> new LogSummary(firstTimestamp, latestTimestamp, uptimeMillis, view);
+            when view.version() == logView.version() + 1 ->
+                new LogSummary(firstTimestamp, latestTimestamp, uptimeMillis, view);
             default -> this;
         };
     }

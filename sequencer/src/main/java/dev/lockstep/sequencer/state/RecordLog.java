@@ -20,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
@@ -111,6 +112,12 @@ final class RecordLog {
     /** Returns, lazily, the retained records after {@code timestamp}. */
     Iterator<TimestampRecord> readAfter(long timestamp) {
         return Iterators.transform(records.tailMap(timestamp, false).values().iterator(), this::decodeRecord);
+    }
+
+    /** Returns the uptime of the first record after {@code timestamp}. */
+    Optional<Long> getUptimeMillisAfter(long timestamp) {
+        return Optional.ofNullable(records.higherEntry(timestamp))
+                .map(entry -> entry.getValue().uptimeMillis());
     }
 
     /** Returns the timestamps of the retained records in {@code span}. */

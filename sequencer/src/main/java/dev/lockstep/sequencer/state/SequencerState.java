@@ -1,6 +1,5 @@
 package dev.lockstep.sequencer.state;
 
-import dev.lockstep.sequencer.Lineage;
 import com.google.common.collect.Iterators;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
@@ -8,6 +7,7 @@ import dev.lockstep.log.BlobId;
 import dev.lockstep.log.LogView;
 import dev.lockstep.sequencer.ClusterHistory;
 import dev.lockstep.sequencer.EntryOutcome;
+import dev.lockstep.sequencer.Lineage;
 import dev.lockstep.sequencer.ProducerHistory;
 import dev.lockstep.sequencer.ProducerList;
 import dev.lockstep.sequencer.RemovedTables;
@@ -131,7 +131,12 @@ public final class SequencerState implements ReplicatedStateMachine {
         List<BlobId> pinnedBlobs = workerState.liveBlobs().stream()
                 .filter(blob -> blob.createdUptimeMillis() < fenceMillis)
                 .toList();
-        return new FenceResponse(logSummary.firstTimestamp(), fenceMillis, pinnedBlobs, List.copyOf(releasedBlobs));
+        return new FenceResponse(
+                logSummary.firstTimestamp(),
+                fenceMillis,
+                pinnedBlobs,
+                List.copyOf(releasedBlobs),
+                records.getUptimeMillisAfter(workerState.replayFloorTimestamp()).orElse(getUptimeMillis()));
     }
 
     /** Returns up to {@code maxCount} records after {@code afterTimestamp}, and fewer if they are large. */
@@ -199,6 +204,7 @@ public final class SequencerState implements ReplicatedStateMachine {
             case Command.FenceSequence fence ->
                 producers.fenceSequence(fence.producer(), fence.streamId(), fence.sequence());
             case Command.RetireProducers(String prefix) -> producers.retirePrefix(prefix);
+            case Command.ReleaseBlobs(List<BlobId> blobs) -> releaseBlobs(blobs);
             case Command.BeginEpoch epoch -> beginEpoch(epoch);
         };
     }
@@ -220,9 +226,9 @@ public final class SequencerState implements ReplicatedStateMachine {
                 sessions.getSessions()));
         parts.add(new SnapshotPart.History(history));
         parts.add(new SnapshotPart.NodePage(List.copyOf(knownNodes.values())));
-        parts.addAll(catalogs.takeSnapshot());
         return Stream.of(
                         parts.stream().map(SnapshotPart.CODEC::encode).toList(),
+                        catalogs.takeSnapshot(),
                         producers.takeSnapshot(records.getTruncatedTimestamp()),
                         records.encodePages())
                 .flatMap(List::stream)
@@ -235,7 +241,7 @@ public final class SequencerState implements ReplicatedStateMachine {
             switch (SnapshotPart.CODEC.decode(chunk)) {
                 case Summary summary -> installSummary(summary);
                 case CatalogVersion version -> catalogs.addVersion(version);
-                case SnapshotPart.CatalogPage page -> catalogs.addPage(page);
+                case SnapshotPart.CatalogPage page -> catalogs.addPage(page, chunk);
                 case SnapshotPart.NodePage page -> updateNodes(page.nodes(), List.of());
                 case RecordPage page -> records.addPage(page, chunk);
                 case ProducerPage page -> page.producers().forEach(producers::addStoredProducer);
@@ -256,7 +262,8 @@ public final class SequencerState implements ReplicatedStateMachine {
     }
 
     private void installSummary(Summary summary) {
-        logSummary = new LogSummary(summary.firstTimestamp(), summary.latestTimestamp(), summary.uptimeMillis(), summary.logView());
+        logSummary = new LogSummary(
+                summary.firstTimestamp(), summary.latestTimestamp(), summary.uptimeMillis(), summary.logView());
         admissionFenceMillis = summary.admissionFenceMillis();
         requiredCatalogVersion = summary.requiredCatalogVersion();
         workerState = summary.workerState();
@@ -281,8 +288,9 @@ public final class SequencerState implements ReplicatedStateMachine {
         admissionFenceMillis = Math.max(admissionFenceMillis, uptimeMillis - commit.retentionMillis());
         InputAdmission admission =
                 new InputAdmission(producers, timestamp, admissionFenceMillis, requiredCatalogVersion);
-        StoredCatalog reference =
-                commit.catalogChange() == null ? null : changeCatalog(commit.catalogChange(), previousTimestamp, admission);
+        StoredCatalog reference = commit.catalogChange() == null
+                ? null
+                : changeCatalog(commit.catalogChange(), previousTimestamp, admission);
         for (Submission submission : commit.submissions()) {
             if (submission.number() == sessions.getNextNumber(submission)) {
                 sessions.saveOutcomes(submission, admission.admitEntries(submission), uptimeMillis);
@@ -308,7 +316,8 @@ public final class SequencerState implements ReplicatedStateMachine {
     }
 
     /** Returns the new version without its bytes, or null if the change is outdated or its writes are refused. */
-    private @Nullable StoredCatalog changeCatalog(CatalogChange change, long previousTimestamp, InputAdmission admission) {
+    private @Nullable StoredCatalog changeCatalog(
+            CatalogChange change, long previousTimestamp, InputAdmission admission) {
         long timestamp = getLatestTimestamp();
         if (change.expectedVersion() != catalogs.getNewest().version()
                 || (change.readTimestamp() != 0 && mayHaveInputAfter(change.readTimestamp()))
@@ -348,6 +357,12 @@ public final class SequencerState implements ReplicatedStateMachine {
                 new WorkerState(workerState.version() + 1, update.value(), update.replayFloorTimestamp(), liveBlobs);
         releasedBlobs.addAll(update.removedBlobs());
         releasedBlobs.removeIf(blob -> blob.createdUptimeMillis() < fenceMillis);
+        return true;
+    }
+
+    private boolean releaseBlobs(List<BlobId> blobs) {
+        Set<BlobId> liveBlobs = new HashSet<>(workerState.liveBlobs());
+        blobs.stream().filter(blob -> !liveBlobs.contains(blob)).forEach(releasedBlobs::add);
         return true;
     }
 

@@ -21,6 +21,7 @@ public final class RemovedRestartGate extends InterceptingEnvironment {
         }
         RecordCodec<ProbeResponse> codec = RaftProtocol.PROBE.responseCodec();
         ProbeResponse response = codec.decode(message.body());
-        return List.of(message.withBody(codec.encode(new ProbeResponse(response.group(), 0, LogPosition.EMPTY, false, response.isStarting()))));
+        return List.of(message.withBody(
+                codec.encode(new ProbeResponse(response.group(), 0, LogPosition.EMPTY, false, response.isStarting()))));
     }
 }

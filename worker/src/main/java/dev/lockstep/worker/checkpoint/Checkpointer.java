@@ -51,13 +51,15 @@ public final class Checkpointer implements AutoCloseable {
     private long requestedBaseTimestamp;
     private @Nullable Attempt attempt;
 
-    private final class Attempt {
+    private final class Attempt implements BlobAccess.WriteObserver {
         final BlobAccess access = blobs.createSibling();
         final long timestamp;
         final long attemptBaseTimestamp = baseTimestamp;
         final long loggedFailureId;
         final OutputChecksum checksum;
         final long startMillis = environment.getClock().getMonotonicMillis();
+        final List<BlobId> writtenBlobs = new ArrayList<>();
+        boolean isAbandoned;
         final List<ShardUpload> uploads = new ArrayList<>();
         final Map<Integer, CheckpointManifest> shardManifests = new TreeMap<>();
 
@@ -70,7 +72,22 @@ public final class Checkpointer implements AutoCloseable {
             this.loggedFailureId = loggedFailureId;
         }
 
+        @Override
+        public void handleWrite(BlobId blob) {
+            writtenBlobs.add(blob);
+        }
+
+        /** Frees the space for the next attempt, which may be smaller. That attempt also cancels the uploads. */
+        @Override
+        public void handleFullDisks() {
+            LOGGER.warn("Abandoning checkpoint timestamp={}, because the log nodes' disks are full", timestamp);
+            access.close();
+            isAbandoned = true;
+            var _ = coordinator.abandonCheckpoint(timestamp, writtenBlobs);
+        }
+
         void start(UploadSchedule upload) {
+            access.setWriteObserver(this);
             int threadCount = source.threads.size();
             for (int index = 0; index < threadCount; index++) {
                 int shardIndex = source.groupIndex * threadCount + index;
@@ -111,6 +128,7 @@ public final class Checkpointer implements AutoCloseable {
                         attemptBaseTimestamp,
                         manifestBlobs.getLast(),
                         referenced,
+                        writtenBlobs,
                         checksum,
                         loggedFailureId));
             });
@@ -158,7 +176,7 @@ public final class Checkpointer implements AutoCloseable {
     }
 
     public boolean isWriting() {
-        return attempt != null;
+        return attempt != null && !attempt.isAbandoned;
     }
 
     /** Bases the next checkpoint, and the history, on the complete checkpoint at {@code timestamp}. */

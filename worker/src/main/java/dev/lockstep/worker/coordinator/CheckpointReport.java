@@ -9,6 +9,7 @@ import java.util.List;
  *
  * @param baseTimestamp the complete checkpoint whose blobs it shares
  * @param blobs everything that a restore needs, {@code manifest} included
+ * @param writtenBlobs those of {@code blobs} that no other checkpoint can list unless this one completes
  * @param loggedFailureId the id of the newest view failure that the checkpoint holds
  */
 public record CheckpointReport(
@@ -18,5 +19,6 @@ public record CheckpointReport(
         long baseTimestamp,
         BlobId manifest,
         List<BlobId> blobs,
+        List<BlobId> writtenBlobs,
         OutputChecksum checksum,
         long loggedFailureId) {}

@@ -1,5 +1,6 @@
 package dev.lockstep.worker.coordinator;
 
+import com.google.common.collect.Maps;
 import dev.lockstep.dataflow.output.OutputChecksum;
 import dev.lockstep.log.BlobId;
 import dev.lockstep.transport.Address;
@@ -10,6 +11,7 @@ import dev.lockstep.worker.topology.Checkpoint;
 import dev.lockstep.worker.topology.Layout;
 import dev.lockstep.worker.topology.Topology;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +35,7 @@ final class CheckpointScheduler {
     private final Map<Address, CheckpointVote> votes = new HashMap<>();
     private long requestMillis;
     private long requestTimestamp;
+    private long abandonedTimestamp;
     private boolean isWaitingForReplicas;
 
     CheckpointScheduler(Clock clock, WorkerHealth health, Duration interval) {
@@ -50,6 +53,22 @@ final class CheckpointScheduler {
                     (known, added) ->
                             isUsable(topology, known) && known.timestamp() >= added.timestamp() ? known : added);
         }
+    }
+
+    void abandonCheckpoint(long timestamp) {
+        abandonedTimestamp = Math.max(abandonedTimestamp, timestamp);
+    }
+
+    /** Discards the reports of abandoned checkpoints, and returns the blobs that were written for them. */
+    List<BlobId> takeAbandonedBlobs() {
+        Collection<CheckpointReport> abandoned = Maps.filterValues(
+                        reportsByGroup, report -> report.timestamp() <= abandonedTimestamp)
+                .values();
+        List<BlobId> blobs = abandoned.stream()
+                .flatMap(report -> report.writtenBlobs().stream())
+                .toList();
+        abandoned.clear();
+        return blobs;
     }
 
     void addVote(Address worker, CheckpointVote vote) {

@@ -3,6 +3,7 @@ package dev.lockstep.worker.coordinator;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.dataflow.control.FailureProposal;
+import dev.lockstep.log.BlobId;
 import dev.lockstep.sequencer.SequencerClient;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.Environment;
@@ -31,6 +32,8 @@ public final class CoordinatorClient {
 
     record WithheldSnapshot(Set<Integer> viewIds, long timestamp) {}
 
+    record AbandonedCheckpoint(long timestamp, List<BlobId> writtenBlobs) {}
+
     record DrainChange(Address worker, boolean isDraining) {}
 
     record TopologyRequest(long knownVersion, OutputSeal published) {}
@@ -43,6 +46,8 @@ public final class CoordinatorClient {
             RpcType.of(390, Lane.LIVE, Empty.class, WriteCapacity.class);
     static final RpcType<CheckpointReport, Empty> REPORT_CHECKPOINT =
             RpcType.of(352, Lane.LIVE, CheckpointReport.class, Empty.class);
+    static final RpcType<AbandonedCheckpoint, Empty> ABANDON_CHECKPOINT =
+            RpcType.of(357, Lane.LIVE, AbandonedCheckpoint.class, Empty.class);
     static final RpcType<Long, Empty> REPORT_DIVERGENCE = RpcType.of(353, Lane.LIVE, Long.class, Empty.class);
     static final RpcType<Long, Empty> DISCARD_OUTPUT = RpcType.of(380, Lane.LIVE, Long.class, Empty.class);
     static final RpcType<FailureArbiter.Request, FailureArbiter.Verdict> PROPOSE_FAILURE =
@@ -95,6 +100,11 @@ public final class CoordinatorClient {
 
     public CompletableFuture<Empty> reportCheckpoint(CheckpointReport report) {
         return callLeader(REPORT_CHECKPOINT, report);
+    }
+
+    /** Reports that a group will not save the checkpoint at {@code timestamp}, so that all groups' blobs of it are deleted. */
+    public CompletableFuture<Empty> abandonCheckpoint(long timestamp, List<BlobId> writtenBlobs) {
+        return callLeader(ABANDON_CHECKPOINT, new AbandonedCheckpoint(timestamp, writtenBlobs));
     }
 
     public CompletableFuture<FailureArbiter.Verdict> proposeFailure(long generation, FailureProposal proposal) {

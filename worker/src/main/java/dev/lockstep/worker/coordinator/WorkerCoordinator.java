@@ -111,6 +111,13 @@ public final class WorkerCoordinator {
                 CoordinatorClient.FIND_REPLAY_BASE, timestamp -> CheckpointRetention.findBase(replayBases, timestamp));
         registerQuery(CoordinatorClient.REPORT_CHECKPOINT, report -> {
             checkpoints.addReport(topology, report);
+            sequencer.releaseBlobs(checkpoints.takeAbandonedBlobs());
+            return new Empty();
+        });
+        registerQuery(CoordinatorClient.ABANDON_CHECKPOINT, abandoned -> {
+            checkpoints.abandonCheckpoint(abandoned.timestamp());
+            sequencer.releaseBlobs(abandoned.writtenBlobs());
+            sequencer.releaseBlobs(checkpoints.takeAbandonedBlobs());
             return new Empty();
         });
         messenger.register(

@@ -1,6 +1,8 @@
 package dev.lockstep.worker.storage;
 
 import com.google.common.primitives.Bytes;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
 import dev.lockstep.log.BlobId;
 import dev.lockstep.log.BlobKind;
 import dev.lockstep.log.BlobSlice;
@@ -14,6 +16,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,8 +30,17 @@ public final class BlobAccess implements AutoCloseable {
     private static final long MAX_RETRY_DELAY_MILLIS = 1_000;
     private static final long FAILING_MILLIS = 3_000;
 
+    /** Follows the writes of one access. */
+    public interface WriteObserver {
+        void handleWrite(BlobId blob);
+
+        /** Runs when a write that has failed for several seconds is refused for lack of space. */
+        void handleFullDisks();
+    }
+
     private final Environment environment;
     private final LogClient log;
+    private @Nullable WriteObserver writeObserver;
     private int failingReadCount;
     private long writeStartNanos;
     private boolean isClosed;
@@ -44,6 +56,10 @@ public final class BlobAccess implements AutoCloseable {
         BlobAccess sibling = new BlobAccess(environment, log);
         sibling.writeStartNanos = writeStartNanos;
         return sibling;
+    }
+
+    public void setWriteObserver(WriteObserver observer) {
+        writeObserver = observer;
     }
 
     /** Lets the writes that are requested during {@code delay} wait for its end. */
@@ -101,6 +117,9 @@ public final class BlobAccess implements AutoCloseable {
         int end = offset + Math.min(bytes.length - offset, PIECE_BYTES);
         writeUntilDone(bytes.length <= PIECE_BYTES ? bytes : Arrays.copyOfRange(bytes, offset, end), kind, blob -> {
             pieces.add(blob);
+            if (writeObserver != null) {
+                writeObserver.handleWrite(blob);
+            }
             if (end == bytes.length) {
                 receiver.accept(pieces);
             } else {
@@ -159,6 +178,12 @@ public final class BlobAccess implements AutoCloseable {
                 isFailing = true;
                 LOGGER.warn("Retrying a blob operation that keeps failing: {}", failure.getMessage());
                 failingReadCount += isRead ? 1 : 0;
+            }
+            if (isFailing
+                    && !isClosed
+                    && writeObserver != null
+                    && LockstepException.from(failure).getCode() == ErrorCode.DISK_FULL) {
+                writeObserver.handleFullDisks();
             }
             delayMillis = Math.min(2 * delayMillis, MAX_RETRY_DELAY_MILLIS);
         }

@@ -39,7 +39,8 @@ class CheckpointSchedulerTest {
         CheckpointScheduler scheduler = new CheckpointScheduler(clock, health, Duration.ofSeconds(10));
         scheduler.addVote(writer, new CheckpointVote(1, 0, TIMESTAMP, CHECKSUM));
         scheduler.addReport(
-                topology, new CheckpointReport(1, 0, TIMESTAMP, 0, new BlobId(1, 1), List.of(), CHECKSUM, 0));
+                topology,
+                new CheckpointReport(1, 0, TIMESTAMP, 0, new BlobId(1, 1), List.of(), List.of(), CHECKSUM, 0));
         assertThat(scheduler.takeCompleteCheckpoint(topology, layout)).isNull();
 
         scheduler.addVote(peer, new CheckpointVote(1, 0, TIMESTAMP, isEqual ? CHECKSUM : new OutputChecksum(1, 8)));
