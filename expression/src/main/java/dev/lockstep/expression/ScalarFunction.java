@@ -81,7 +81,7 @@ public enum ScalarFunction {
     RIGHT("right"),
     /** Takes the text first and the substring second. */
     STRPOS("strpos", "position"),
-    BTRIM("btrim", "trim"),
+    BTRIM("btrim"),
     LTRIM("ltrim"),
     RTRIM("rtrim"),
     LPAD("lpad"),
@@ -99,7 +99,7 @@ public enum ScalarFunction {
     TO_HEX("to_hex"),
     /** Takes the text, the pattern and optionally the escape character. */
     LIKE("~~", "like"),
-    ILIKE("~~*", "ilike"),
+    ILIKE("~~*"),
     REGEXP_LIKE("~", "regexp_like"),
     REGEXP_ILIKE("~*"),
     REGEXP_REPLACE("regexp_replace"),
@@ -142,7 +142,9 @@ public enum ScalarFunction {
     INVERT_TO_LOCAL,
     INVERT_TO_UTC,
     /** Whether the operand is an error. Unlike any function of SQL, it does not pass that error on. */
-    IS_ERROR;
+    IS_ERROR,
+    /** A function as release 0.1.0 computed it; see {@code ReleasedFunctions}. */
+    RELEASED;
 
     private static final Map<String, ScalarFunction> BY_SQL_NAME = indexBySqlName();
 

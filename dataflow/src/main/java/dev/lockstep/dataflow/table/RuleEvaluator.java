@@ -1,5 +1,6 @@
 package dev.lockstep.dataflow.table;
 
+import dev.lockstep.expression.function.ReleasedFunctions;
 import dev.lockstep.change.RowRule;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.TableDefinition;
@@ -27,18 +28,17 @@ final class RuleEvaluator {
     private final long[] results;
 
     RuleEvaluator(RowRule rule, TableDefinition table, ValuePool pool, ApplyContext context) {
-        long timestamp = context.timestamp();
         List<RowRule.Assignment> assignments = rule.assignments();
         this.table = table;
         this.pool = pool;
         this.context = context;
-        this.boundPredicate = Expressions.bindNow(rule.predicate(), timestamp);
+        this.boundPredicate = bindExpression(rule.predicate(), context);
         this.predicate = Evaluator.create(boundPredicate, pool);
         this.columns =
                 assignments.stream().mapToInt(RowRule.Assignment::columnIndex).toArray();
         this.values = new Evaluator[columns.length];
         this.results = new long[columns.length];
-        Arrays.setAll(values, index -> createEvaluator(assignments.get(index).value(), pool, timestamp));
+        Arrays.setAll(values, index -> Evaluator.create(bindExpression(assignments.get(index).value(), context), pool));
     }
 
     /** Returns a selector of the rows that the rule may change, among {@code rowCount} that are scanned. */
@@ -72,7 +72,9 @@ final class RuleEvaluator {
         return isChanged;
     }
 
-    private static Evaluator createEvaluator(Expression expression, ValuePool pool, long timestamp) {
-        return Evaluator.create(Expressions.bindNow(expression, timestamp), pool);
+    /** Only the segments of release 0.1.0 have permanent overflows. */
+    private static Expression bindExpression(Expression expression, ApplyContext context) {
+        Expression bound = Expressions.bindNow(expression, context.timestamp());
+        return context.hasPermanentOverflows() ? ReleasedFunctions.substituteCalls(bound) : bound;
     }
 }

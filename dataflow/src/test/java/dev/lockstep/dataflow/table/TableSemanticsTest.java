@@ -1,5 +1,8 @@
 package dev.lockstep.dataflow.table;
 
+import dev.lockstep.testing.KnownBug;
+import org.junit.jupiter.params.provider.CsvSource;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Bytes;
@@ -34,6 +37,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class TableSemanticsTest {
+    private static final Expression TEXT_COLUMN = new Expression.ColumnReference(1, DataType.TEXT);
+
     private final ChangeSegmentBuilder builder = new ChangeSegmentBuilder();
 
     @AutoClose
@@ -196,6 +201,42 @@ class TableSemanticsTest {
         assertThat(cluster.scan(table)).hasSize(2);
         commitStep(5_100);
         assertThat(cluster.scan(table)).isEmpty();
+    }
+
+    /** Release 0.1.0 never finished the second match, and stored the other texts. */
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            ~*;             MÜLLER;         müller;             true
+            ~*;             é;              [À-ỹ];              true
+            regexp_replace; ref4711paid;    (.*?)(\\d+)(.*);     4711
+            to_date;        26-03-01;       YYYY-MM-DD;         INVALID_DATETIME_FORMAT
+            """)
+    void replaysAWriteOfTheFirstReleaseWithItsFunctions(String name, String text, String pattern, String expectedText) {
+        List<Expression> arguments = new ArrayList<>(List.of(TEXT_COLUMN, new Expression.Literal(pattern, DataType.TEXT)));
+        if (name.equals("regexp_replace")) {
+            arguments.add(new Expression.Literal("\\2", DataType.TEXT));
+        }
+        assertThat(replayAssignment(text, Calls.bindFunction(name, arguments))).isEqualTo(expectedText);
+    }
+
+    @Test
+    @KnownBug(id = "L18", failure = "NUMERIC_OUT_OF_RANGE")
+    void replaysAnExtremeArgumentAsTheFirstReleaseDid() {
+        Expression position = new Expression.Literal(Integer.MAX_VALUE, DataType.INTEGER);
+        Expression overlay = Calls.bind(ScalarFunction.OVERLAY, TEXT_COLUMN, TEXT_COLUMN, position);
+
+        assertThat(replayAssignment("ab", overlay)).isEqualTo("abab");
+    }
+
+    /** Returns the cell that held {@code text} before a write of format version 1 assigned {@code value} to it. */
+    private String replayAssignment(String text, Expression value) {
+        createTable(DataType.BIGINT, new Column("value", DataType.TEXT, true), true);
+        insert(1, text);
+        commitStep(1);
+        RowRule.Assignment assignment = new RowRule.Assignment(1, new Expression.Cast(value, DataType.TEXT));
+        builder.addChange(ChangeShape.forUpdateWhere(table, new RowRule(List.of(assignment), Expressions.TRUE)));
+        replayStep(2);
+        return cluster.scan(table).iterator().next().getLast().toString();
     }
 
     private void createTable(DataType keyType, Column value, boolean isKeyed) {

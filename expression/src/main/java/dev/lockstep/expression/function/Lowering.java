@@ -50,6 +50,7 @@ public final class Lowering {
             case INVERT_TRUNCATION -> invokeClockBounds("invertTruncation", call);
             case INVERT_TO_LOCAL -> invokeClockBounds("invertToLocal", call);
             case INVERT_TO_UTC -> invokeClockBounds("invertToUtc", call);
+            case RELEASED -> ReleasedFunctions.lowerCall(call);
             case DATE_TRUNC -> lowerFixedLengthTruncation(call).orElseGet(() -> invokeOverload(call));
             default -> FixedPointLowering.lowerCall(call).orElseGet(() -> invokeOverload(call));
         };

@@ -4,14 +4,14 @@ import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 
 /** Bounds what one call of a text function can allocate, whatever a row holds. */
-final class TextLimits {
+public final class TextLimits {
     private static final int MAX_RESULT_LENGTH = 1 << 24;
     private static final int MAX_TEMPLATE_LENGTH = 10_000;
 
     private TextLimits() {}
 
     /** Throws unless a function may return {@code length} UTF-16 code units. Call it before allocating them. */
-    static void checkResultLength(long length) {
+    public static void checkResultLength(long length) {
         checkLength("text", length, MAX_RESULT_LENGTH);
     }
 
