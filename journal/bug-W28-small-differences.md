@@ -14,6 +14,9 @@ were written, and a key that other keys determine is refused with `0A000` if it 
 alone. Giving PostgreSQL's answer would need the syntax to survive in every bound expression. A frame with an offset that can
 overflow gets a `CASE` that saturates its bound. No runtime function changed, so logged writes replay as before.
 
-**Cost.** The refusal above. A stored view with such a grouping reports `0A000` after the upgrade.
+A plain view kept the `generate_series` of its creator's zone for every reader. It now stores each value that depends on the zone, and
+a reader in whose zone one differs gets `0A000`. [T3](bug-T3-scalar-comparison-tolerance.md) covers the differences in what is accepted.
 
-**Tests.** `ScriptTest` with `frame-and-scale-edges.sql`.
+**Cost.** The refusals above. A stored view with such a grouping reports `0A000` after the upgrade.
+
+**Tests.** `ScriptTest` with `frame-and-scale-edges.sql` and `series-in-plain-views.sql`.

@@ -38,7 +38,11 @@ final class RandomScenario {
     RandomScenario(String workloadName, long seed) {
         this.name = workloadName + "-" + seed;
         this.choices = new Choices(seed, seed);
-        this.workload = workloadName.equals("star") ? new StarWorkload(choices) : new GeneralWorkload(choices);
+        this.workload = switch (workloadName) {
+            case "star" -> new StarWorkload(choices);
+            case "shortcuts" -> new ShortcutWorkload(choices);
+            default -> new GeneralWorkload(choices);
+        };
     }
 
     /** Runs the scenario. After a failure, its statements are in {@code target/WORKLOAD-SEED.sql}. */
@@ -47,7 +51,9 @@ final class RandomScenario {
         int nonemptyQueryCount = 0;
         try (ViewComparison comparison =
                 new ViewComparison(choices.pickNumber(2, 5), choices.pickElement(List.of(2, 64, 2048)))) {
-            comparison.ignoreScales();
+            if (workload.choosesAmongEqualNumerics()) {
+                comparison.ignoreScales();
+            }
             runSteps(comparison);
             comparison.getMismatches().forEach(mismatch -> failures.add(name + " " + mismatch));
             nonemptyQueryCount = comparison.getNonemptyQueryCount();

@@ -11,6 +11,11 @@ interface Workload {
 
     String formatSchema();
 
+    /** Returns whether a query may show either of two equal values such as 1.0 and 1.00, so that scales cannot be compared. */
+    default boolean choosesAmongEqualNumerics() {
+        return true;
+    }
+
     /** Returns a transaction; with {@code isLoad} it mostly inserts. {@code time} is the current time. */
     String generateTransaction(boolean isLoad, Instant time);
 

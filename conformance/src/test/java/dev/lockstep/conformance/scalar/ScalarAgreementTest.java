@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.lockstep.conformance.random.Choices;
 import dev.lockstep.core.DataType;
 import dev.lockstep.expression.ScalarFunction;
+import dev.lockstep.expression.value.SqlTimeZone;
 import dev.lockstep.expression.value.TimeZoneNames;
+import dev.lockstep.testing.KnownBug;
 import dev.lockstep.testing.PostgresServer;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -20,6 +22,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -86,6 +89,27 @@ class ScalarAgreementTest {
     @MethodSource("listCastTargets")
     void castsAgree(DataType target) throws SQLException {
         compareCases(target.toString(), generator -> generator.generateCast(target));
+    }
+
+    /** {@link Agreement} tolerates these kinds of difference, although SQL does not leave them open. */
+    @Test
+    @KnownBug(id = "T3", failure = "results of invalid or rare input")
+    void rejectsExactlyWhatPostgresRejects() throws SQLException {
+        List<String> expected = new ArrayList<>();
+        List<String> actual = new ArrayList<>();
+        for (String expression : List.of(
+                "'13/02/2024'::date", "1 < ALL (ARRAY['2'])", "trunc('1')", "'2024-01-01 10:00 MSK'::timestamptz")) {
+            ScalarCase scalarCase = new ScalarCase(expression, List.of(), List.of());
+            try (PreparedStatement statement = connection.prepareStatement("SELECT describe_result(?, 'UTC')")) {
+                statement.setString(1, scalarCase.toQuery());
+                ResultSet results = statement.executeQuery();
+                results.next();
+                expected.add(expression + " fails: " + results.getString(1).startsWith("error"));
+            }
+            actual.add(expression + " fails: "
+                    + scalarCase.evaluate(SqlTimeZone.UTC, false).startsWith("error"));
+        }
+        assertThat(actual).as("results of invalid or rare input").isEqualTo(expected);
     }
 
     private static void compareCases(String subject, Function<ScalarCaseGenerator, ScalarCase> generate)

@@ -1,6 +1,5 @@
 package dev.lockstep.dataflow.table;
 
-import dev.lockstep.expression.function.ReleasedFunctions;
 import dev.lockstep.change.RowRule;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.TableDefinition;
@@ -9,6 +8,7 @@ import dev.lockstep.core.Words;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.expression.evaluation.Evaluator;
+import dev.lockstep.expression.function.ReleasedFunctions;
 import java.util.Arrays;
 import java.util.List;
 
@@ -38,7 +38,9 @@ final class RuleEvaluator {
                 assignments.stream().mapToInt(RowRule.Assignment::columnIndex).toArray();
         this.values = new Evaluator[columns.length];
         this.results = new long[columns.length];
-        Arrays.setAll(values, index -> Evaluator.create(bindExpression(assignments.get(index).value(), context), pool));
+        Arrays.setAll(
+                values,
+                index -> Evaluator.create(bindExpression(assignments.get(index).value(), context), pool));
     }
 
     /** Returns a selector of the rows that the rule may change, among {@code rowCount} that are scanned. */

@@ -1,8 +1,5 @@
 package dev.lockstep.dataflow.table;
 
-import dev.lockstep.testing.KnownBug;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Bytes;
@@ -23,9 +20,11 @@ import dev.lockstep.expression.ScalarFunction;
 import dev.lockstep.expression.binding.Calls;
 import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.plan.catalog.TableRetention;
+import dev.lockstep.testing.KnownBug;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -33,6 +32,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -212,7 +212,8 @@ class TableSemanticsTest {
             to_date;        26-03-01;       YYYY-MM-DD;         INVALID_DATETIME_FORMAT
             """)
     void replaysAWriteOfTheFirstReleaseWithItsFunctions(String name, String text, String pattern, String expectedText) {
-        List<Expression> arguments = new ArrayList<>(List.of(TEXT_COLUMN, new Expression.Literal(pattern, DataType.TEXT)));
+        List<Expression> arguments =
+                new ArrayList<>(List.of(TEXT_COLUMN, new Expression.Literal(pattern, DataType.TEXT)));
         if (name.equals("regexp_replace")) {
             arguments.add(new Expression.Literal("\\2", DataType.TEXT));
         }

@@ -43,6 +43,9 @@ public final class Calls {
             case String _ when name.equals("concat_ws") && count > 1 -> bindConcatWithSeparator(arguments);
             case String _ when name.equals("substr") && count > 1 -> bindSubstr(arguments);
             case String _
+            when (name.equals("log10") && count != 1) || (name.equals("like") && count != 2) ->
+                throw OverloadResolver.createUndefinedError(name, Coercions.getTypes(arguments));
+            case String _
             when name.equals("date") && count == 1 ->
                 Coercions.coerce(arguments.getFirst(), DataType.DATE, CoercionContext.EXPLICIT);
             case String _
@@ -224,6 +227,12 @@ public final class Calls {
     /** Unlike {@code substring}, {@code substr} takes no pattern. */
     private static Expression bindSubstr(List<Expression> arguments) {
         List<Expression> converted = new ArrayList<>(arguments);
+        if (!arguments.stream()
+                .skip(1)
+                .allMatch(
+                        argument -> Coercions.canCoerce(argument.type(), DataType.INTEGER, CoercionContext.IMPLICIT))) {
+            throw OverloadResolver.createUndefinedError("substr", Coercions.getTypes(arguments));
+        }
         converted.set(1, Coercions.coerce(arguments.get(1), DataType.INTEGER, CoercionContext.IMPLICIT));
         return bind(ScalarFunction.SUBSTRING, converted);
     }

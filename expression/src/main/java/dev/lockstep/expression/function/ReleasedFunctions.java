@@ -51,20 +51,29 @@ public final class ReleasedFunctions {
                 return node;
             }
             Stream<Expression> name = Stream.of(new Literal(implementation.name(), DataType.TEXT));
-            return new Call(ScalarFunction.RELEASED, Stream.concat(name, node.getChildren().stream()).toList(), node.type());
+            return new Call(
+                    ScalarFunction.RELEASED,
+                    Stream.concat(name, node.getChildren().stream()).toList(),
+                    node.type());
         });
     }
 
     static Invocation lowerCall(Call call) {
         List<Expression> arguments = call.arguments();
-        Implementation implementation = Implementation.valueOf(Objects.toString(((Literal) arguments.getFirst()).value()));
+        Implementation implementation =
+                Implementation.valueOf(Objects.toString(((Literal) arguments.getFirst()).value()));
         return Invocation.create(
-                        implementation.declaringClass, implementation.methodName, call.type(), arguments.subList(1, arguments.size()))
+                        implementation.declaringClass,
+                        implementation.methodName,
+                        call.type(),
+                        arguments.subList(1, arguments.size()))
                 .withFallible(true);
     }
 
     private static @Nullable Implementation findImplementation(Expression node) {
-        if (node instanceof Cast cast && cast.operand().type().isText() && cast.type().kind() == TypeKind.INTERVAL) {
+        if (node instanceof Cast cast
+                && cast.operand().type().isText()
+                && cast.type().kind() == TypeKind.INTERVAL) {
             return Implementation.PARSE_INTERVAL;
         }
         if (!(node instanceof Call call)) {
@@ -74,7 +83,8 @@ public final class ReleasedFunctions {
         return switch (call.function()) {
             case REGEXP_LIKE -> Implementation.MATCH;
             case REGEXP_ILIKE -> Implementation.MATCH_IGNORING_CASE;
-            case REGEXP_REPLACE -> argumentCount == 3 ? Implementation.REPLACE_FIRST : Implementation.REPLACE_WITH_FLAGS;
+            case REGEXP_REPLACE ->
+                argumentCount == 3 ? Implementation.REPLACE_FIRST : Implementation.REPLACE_WITH_FLAGS;
             case TO_CHAR -> isTimestamp(call.arguments().getFirst()) ? Implementation.FORMAT_TIMESTAMP : null;
             case TO_DATE -> Implementation.PARSE_DATE;
             case TO_TIMESTAMP -> argumentCount == 2 ? Implementation.PARSE_TIMESTAMP : null;
@@ -83,6 +93,7 @@ public final class ReleasedFunctions {
     }
 
     private static boolean isTimestamp(Expression expression) {
-        return expression.type().kind() == TypeKind.TIMESTAMP || expression.type().kind() == TypeKind.TIMESTAMPTZ;
+        return expression.type().kind() == TypeKind.TIMESTAMP
+                || expression.type().kind() == TypeKind.TIMESTAMPTZ;
     }
 }

@@ -1,7 +1,6 @@
 package dev.lockstep.expression.released;
 
 import com.google.common.base.Ascii;
-import dev.lockstep.core.DataType;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.Interval;
 import dev.lockstep.core.LockstepException;

@@ -1,15 +1,14 @@
 package dev.lockstep.expression.released;
 
-import dev.lockstep.expression.function.TextLimits;
-import dev.lockstep.expression.function.PatternFunctions;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
-import com.google.common.base.Ascii;
 import com.google.re2j.Matcher;
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.expression.function.PatternFunctions;
+import dev.lockstep.expression.function.TextLimits;
 import java.util.Objects;
 
 /** The regular expressions of release 0.1.0, which fold the case of all letters and divide a match among groups as Perl does. */
@@ -25,8 +24,8 @@ public final class ReleasedPatterns {
 
     private static final Pattern LAZY_QUANTIFIER = Pattern.compile("(?:^|[^\\\\])[*+?}]\\?");
     /** RE2/J never finishes folding the case of U+1C80 to U+1C88, so release 0.1.0 has no result for a pattern that includes one. */
-    private static final Pattern UNFOLDABLE_CHARACTER = Pattern.compile(
-            "[\\x{1C80}-\\x{1C88}]|[\\x00-\\x{1C7F}]-(?:[^\\x00-\\x{1C7F}]|\\\\x\\{)|\\\\x\\{0*1[cC]8");
+    private static final Pattern UNFOLDABLE_CHARACTER =
+            Pattern.compile("[\\x{1C80}-\\x{1C88}]|[\\x00-\\x{1C7F}]-(?:[^\\x00-\\x{1C7F}]|\\\\x\\{)|\\\\x\\{0*1[cC]8");
 
     private record RegularExpression(String source, boolean ignoresCase) {}
 

@@ -1,7 +1,5 @@
 package dev.lockstep.expression.released;
 
-import dev.lockstep.expression.function.StringFunctions;
-import dev.lockstep.expression.function.TemporalConstructors;
 import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
 import dev.lockstep.core.ErrorCode;
@@ -9,6 +7,8 @@ import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TextWords;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Words;
+import dev.lockstep.expression.function.StringFunctions;
+import dev.lockstep.expression.function.TemporalConstructors;
 import dev.lockstep.expression.value.DateTimes;
 import java.text.ParsePosition;
 import java.time.LocalDateTime;

@@ -32,6 +32,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Expands {@code generate_series} over constant numbers or timestamps into its rows. */
 final class SeriesBinder {
@@ -65,13 +66,52 @@ final class SeriesBinder {
         }
         boolean hasInstants =
                 operands.stream().anyMatch(operand -> Expressions.containsNode(operand, SessionZones::isInstant));
-        return createRows(operands, hasInstants ? scope.context().getZone() : SqlTimeZone.UTC);
+        SqlTimeZone zone = hasInstants ? scope.context().getZone() : SqlTimeZone.UTC;
+        ConstantRows rows = createRows(operands, zone);
+        return hasInstants && scope.context().defersZone() ? checkReaderZone(rows, operands, zone) : rows;
     }
 
-    private static LogicalPlan createRows(List<Expression> arguments, SqlTimeZone zone) {
-        List<Expression> operands = arguments.stream()
-                .map(argument -> Expressions.transform(argument, node -> SessionZones.applyZone(node, zone)))
+    /** A plain view stores the rows of its creator's {@code zone}, so it refuses a reader in whose zone the series differs. */
+    private static LogicalPlan checkReaderZone(ConstantRows series, List<Expression> operands, SqlTimeZone zone) {
+        Expression value = Plans.getColumns(series).getFirst();
+        Expression successor = Calls.bind(ScalarFunction.ADD, value, operands.getLast());
+        List<Expression> zonedValues = Stream.concat(operands.stream(), Stream.of(successor))
+                .filter(expression -> Expressions.containsNode(expression, SessionZones::needsZone))
                 .toList();
+        if (zonedValues.isEmpty()) {
+            return series;
+        }
+        // Each row gets the values that depend on the zone, as the creator computes them.
+        List<List<Expression>> rows = series.rows().stream()
+                .map(row -> Plans.concatenate(
+                        row,
+                        zonedValues.stream()
+                                .map(zoned -> applyZone(Expressions.substituteColumns(zoned, row), zone))
+                                .toList()))
+                .toList();
+        LogicalPlan stored = new ConstantRows(
+                rows,
+                Stream.concat(Stream.of(value), zonedValues.stream())
+                        .map(Expression::type)
+                        .toList());
+        Expression agrees = Expressions.and(
+                Plans.matchIdentical(zonedValues, Plans.getColumns(stored, 1, stored.getColumnCount())));
+        Expression check = Calls.bindCase(
+                List.of(new Expression.When(agrees, Expressions.TRUE)),
+                new Expression.Failure(ErrorCode.FEATURE_NOT_SUPPORTED, DataType.BOOLEAN));
+        // Below a limit, no condition of a reader can drop a row before it fails.
+        LogicalPlan checked =
+                new LogicalPlan.TopK(new LogicalPlan.Filter(stored, check), List.of(), List.of(), 0, rows.size());
+        return Plans.keepLeadingColumns(checked, 1);
+    }
+
+    private static Expression applyZone(Expression expression, SqlTimeZone zone) {
+        return Expressions.transform(expression, node -> SessionZones.applyZone(node, zone));
+    }
+
+    private static ConstantRows createRows(List<Expression> arguments, SqlTimeZone zone) {
+        List<Expression> operands =
+                arguments.stream().map(argument -> applyZone(argument, zone)).toList();
         DataType type = operands.getFirst().type();
         // A parameter has no value while the statement is only described.
         if (operands.stream().anyMatch(operand -> Expressions.containsNode(operand, Parameter.class::isInstance))) {
