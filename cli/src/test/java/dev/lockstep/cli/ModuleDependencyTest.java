@@ -36,7 +36,7 @@ final class ModuleDependencyTest {
                     .put("query", List.of("sql", "optimizer", "dataflow"))
                     .put("client", List.of("change"))
                     .put("gateway", List.of("query", "worker", "client"))
-                    .put("pgwire", List.of("query"))
+                    .put("pgwire", List.of("query", "transport"))
                     .put("connectors", List.of("gateway"))
                     .put("server", List.of("gateway", "pgwire", "connectors"))
                     .put("benchmarks", List.of("query", "client"))
