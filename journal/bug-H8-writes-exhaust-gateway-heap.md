@@ -11,6 +11,9 @@ with 24 concurrent `COPY` statements of long rows.
 **Fix.** The segment builder counts rules, with the fix of H7. The end of a transaction always sweeps the pool. The sample ends after 64 KiB, and the
 row buffer and the open changes are reserved as they grow.
 
+A batch of 40 MB was then still refused, because a long literal made its statement count as expensive, and the gateway had to keep and evaluate
+all of it. An assigned literal is now checked once, and counts as cheap.
+
 **Cost.** A file of long rows has fewer rows from which to detect its layout.
 
-**Test.** `WriteLimitsTest.freesTheValuesOfAnInsertThatFailsInItsFirstRow`, `CopyMemoryTest`.
+**Test.** `WriteLimitsTest.freesTheValuesOfAnInsertThatFailsInItsFirstRow`, `commitsGuardedUpdatesOfLongLiteralsBeyondTheMemoryForPredictions`, `CopyMemoryTest`.

@@ -2,6 +2,8 @@ package dev.lockstep.change;
 
 import dev.lockstep.core.ByteReader;
 import dev.lockstep.core.ByteWriter;
+import java.util.BitSet;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,14 +14,18 @@ import org.jspecify.annotations.Nullable;
  * @param reportedOffsets the row counts of those statements
  * @param maxGrowthBytes the limit on the memory of the values that the timestamp's statements compute
  * @param rowCheck null unless the transaction has also run a query
+ * @param locks null unless a query has followed a statement that changed rows
+ * @param inputLimit null unless the gateway has metered statements
  */
 public record CommitConditions(
         int formatVersion,
         int reportedStatementCount,
         RowCountOffsets reportedOffsets,
         long maxGrowthBytes,
-        @Nullable RowCheck rowCheck) {
-    /** The version without a row check, whose transactions are decided as if an aborted TRUNCATE had emptied its table. */
+        @Nullable RowCheck rowCheck,
+        @Nullable Locks locks,
+        @Nullable InputLimit inputLimit) {
+    /** The version without the nullable components, whose transactions are decided as if an aborted TRUNCATE had emptied its table. */
     public static final int FIRST_VERSION = 2;
 
     public static final int CURRENT_VERSION = 3;
@@ -41,8 +47,46 @@ public record CommitConditions(
         }
     }
 
+    /**
+     * Orders the transactions that use a row as a lock, which need not change its values.
+     *
+     * @param checkedIds the locks that no other transaction may have acquired after {@code readTimestamp}
+     * @param acquiredIds the locks that the commit acquires
+     */
+    public record Locks(long readTimestamp, List<Long> checkedIds, List<Long> acquiredIds) {
+        void writeTo(ByteWriter writer) {
+            writer.writeVarint(readTimestamp)
+                    .writeList(checkedIds, (id, _) -> writer.writeLong(id))
+                    .writeList(acquiredIds, (id, _) -> writer.writeLong(id));
+        }
+
+        static Locks readFrom(ByteReader reader) {
+            return new Locks(
+                    reader.readVarint(), reader.readList(ByteReader::readLong), reader.readList(ByteReader::readLong));
+        }
+    }
+
+    /**
+     * Bounds the rows that expensive statements may meet, beyond those on which the gateway has metered their work.
+     *
+     * @param costlyStatements the indexes of the statements whose rule has no bounded cost
+     * @param costlyPredicates those among them whose predicate has none
+     */
+    public record InputLimit(BitSet costlyStatements, BitSet costlyPredicates, long maxUnits) {
+        void writeTo(ByteWriter writer) {
+            writer.writeBytes(costlyStatements.toByteArray())
+                    .writeBytes(costlyPredicates.toByteArray())
+                    .writeVarint(maxUnits);
+        }
+
+        static InputLimit readFrom(ByteReader reader) {
+            return new InputLimit(
+                    BitSet.valueOf(reader.readBytes()), BitSet.valueOf(reader.readBytes()), reader.readVarint());
+        }
+    }
+
     public CommitConditions(int reportedStatementCount, RowCountOffsets reportedOffsets, long maxGrowthBytes) {
-        this(CURRENT_VERSION, reportedStatementCount, reportedOffsets, maxGrowthBytes, null);
+        this(CURRENT_VERSION, reportedStatementCount, reportedOffsets, maxGrowthBytes, null, null, null);
     }
 
     /** Writes all but {@link #formatVersion}. */
@@ -50,7 +94,9 @@ public record CommitConditions(
         reportedOffsets.writeTo(writer.writeVarint(reportedStatementCount));
         writer.writeVarint(maxGrowthBytes);
         if (formatVersion > FIRST_VERSION) {
-            writer.writeNullable(rowCheck, RowCheck::writeTo);
+            writer.writeNullable(rowCheck, RowCheck::writeTo)
+                    .writeNullable(locks, Locks::writeTo)
+                    .writeNullable(inputLimit, InputLimit::writeTo);
         }
     }
 
@@ -60,6 +106,8 @@ public record CommitConditions(
                 reader.readVarintAsInt(),
                 RowCountOffsets.readFrom(reader),
                 reader.readVarint(),
-                formatVersion > FIRST_VERSION ? reader.readNullable(RowCheck::readFrom) : null);
+                formatVersion > FIRST_VERSION ? reader.readNullable(RowCheck::readFrom) : null,
+                formatVersion > FIRST_VERSION ? reader.readNullable(Locks::readFrom) : null,
+                formatVersion > FIRST_VERSION ? reader.readNullable(InputLimit::readFrom) : null);
     }
 }

@@ -19,10 +19,13 @@ public record RowRule(List<Assignment> assignments, Expression predicate) {
         assignments = List.copyOf(assignments);
     }
 
-    /** Returns whether evaluating the rule costs, for every row, about as much as reading that row. */
+    /** Returns whether evaluating the rule costs, for every row, about as much as reading that row. All rows share an assigned literal. */
     public boolean hasBoundedCost() {
         return ExpressionCosts.hasBoundedCost(predicate)
-                && assignments.stream().map(Assignment::value).allMatch(ExpressionCosts::hasBoundedCost);
+                && assignments.stream()
+                        .map(Assignment::value)
+                        .allMatch(
+                                value -> value instanceof Expression.Literal || ExpressionCosts.hasBoundedCost(value));
     }
 
     byte[] encode() {

@@ -113,7 +113,7 @@ public final class SegmentValidator {
         Violation first = null;
         for (int index = 0; index < wordColumns.size(); index++) {
             Violation violation = checkColumn(
-                    new ValueChecker(table, wordColumns.get(index)),
+                    ValueChecker.forChange(shape.getKind(), table, wordColumns.get(index)),
                     group.words().getColumn(index),
                     first == null ? group.words().getRowCount() : first.row(),
                     index >= firstAddendIndex);

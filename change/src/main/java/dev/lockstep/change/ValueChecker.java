@@ -37,9 +37,22 @@ public final class ValueChecker {
     private final long maxWord;
 
     public ValueChecker(TableDefinition table, int columnIndex) {
+        this(table, columnIndex, table.columns().get(columnIndex).type());
+    }
+
+    /**
+     * Returns the checker for a word of a change. An update by a rule may name a key that the column cannot hold, so that it is
+     * recorded as a missed update.
+     */
+    public static ValueChecker forChange(ChangeKind kind, TableDefinition table, int columnIndex) {
+        DataType type = table.columns().get(columnIndex).type();
+        return new ValueChecker(table, columnIndex, kind == ChangeKind.UPDATE_BY_RULE ? type.removeBounds() : type);
+    }
+
+    private ValueChecker(TableDefinition table, int columnIndex, DataType type) {
         tableName = table.name();
         column = table.columns().get(columnIndex);
-        type = column.type();
+        this.type = type;
         isNullable = column.nullable() && !table.primaryKey().contains(columnIndex);
         maxWord = computeMaxWord(type);
         minWord = computeMinWord(type, maxWord);

@@ -74,4 +74,12 @@ public record DataType(TypeKind kind, int precision, int scale) {
         }
         return kind.getSqlName() + "(" + precision + (scale == UNSPECIFIED ? "" : "," + scale) + ")";
     }
+
+    /** Returns the type that has the same words, without a limit on the length or the integer digits. */
+    public DataType removeBounds() {
+        if (isText()) {
+            return TEXT;
+        }
+        return isFixedPoint() ? numericWithScale(isInteger() ? 0 : scale) : this;
+    }
 }

@@ -361,7 +361,7 @@ public final class Shard implements AutoCloseable {
 
     public ShardStatistics getStatistics() {
         checkBetweenSteps();
-        return ShardStatistics.collect(store, tables, plans, control.collectViewUsage());
+        return ShardStatistics.collect(store, tables, plans, control);
     }
 
     /** Frees the native memory. */
@@ -404,7 +404,8 @@ public final class Shard implements AutoCloseable {
 
     private WriteVote openVote() {
         if (vote == null) {
-            vote = new WriteVote(tables, store.getPool(), configuration.shardIndex());
+            vote = new WriteVote(
+                    tables, store.getPool(), configuration.shardIndex(), control.getLockHistory(), getTimestamp());
         }
         return vote;
     }

@@ -25,6 +25,7 @@ import dev.lockstep.dataflow.runtime.ResourceLimitException;
 import dev.lockstep.dataflow.runtime.ShardContext;
 import dev.lockstep.dataflow.runtime.StreamOperator;
 import dev.lockstep.dataflow.table.TableDelta;
+import dev.lockstep.dataflow.write.LockHistory;
 import dev.lockstep.state.RowTable;
 import java.util.HashSet;
 import java.util.List;
@@ -52,6 +53,12 @@ public final class ShardControl {
     /** By view id, the usage of a failed view before its state was freed. */
     private final Map<Integer, ViewUsage> usageAtFailure = new TreeMap<>();
 
+    private final LockHistory lockHistory;
+
+    /** By table id, the timestamp of the last delta since {@link #startTimestamp}. */
+    private final Map<Integer, Long> changeTimestamps = new TreeMap<>();
+
+    private final long startTimestamp;
     private SemanticsVersion semantics;
     private long stepCount;
     private boolean areSemanticsChecked;
@@ -67,6 +74,8 @@ public final class ShardControl {
         this.backfills = new BackfillScheduler(shard.shardIndex(), backfillRowsPerStep, plans);
         this.activationCheck = new ActivationCheck(shard, plans, proposer);
         this.semantics = state.semantics();
+        this.startTimestamp = shard.store().getTimestamp();
+        this.lockHistory = state.lockHistory().copy();
     }
 
     /** Leaves all decisions to a cluster. The caller must then pass each stage's payloads to {@link #completeStage}. */
@@ -146,13 +155,23 @@ public final class ShardControl {
                 && activationCheck.finishStage(outbox);
     }
 
+    /** Returns a timestamp after which this shard's rows of a table have not changed. */
+    long getChangeTimestamp(int tableId) {
+        return changeTimestamps.getOrDefault(tableId, startTimestamp);
+    }
+
+    LockHistory getLockHistory() {
+        return lockHistory;
+    }
+
     ControlState getState() {
         return new ControlState(
                 semantics,
                 plans.getBackfillTimestamp(),
                 failures.getLoggedId(),
                 plans.getFailedViews(),
-                failures.getUnloggedFailures());
+                failures.getUnloggedFailures(),
+                lockHistory);
     }
 
     private boolean hasControlRecords() {
@@ -197,6 +216,9 @@ public final class ShardControl {
             plans.beginChange(input.catalog());
             failures.stopOperators();
         }
+        if (input.catalog() != null) {
+            changeTimestamps.keySet().removeIf(tableId -> input.catalog().findRelation(tableId) == null);
+        }
         areSemanticsChecked &= input.catalog() == null && control.equals(ControlRecord.NONE);
         checkSemantics();
     }
@@ -217,6 +239,7 @@ public final class ShardControl {
         if (limiter != null) {
             limiter.countTableRows(delta.getRows().getRowCount());
         }
+        changeTimestamps.put(delta.getTableId(), shard.store().getTimestamp());
         plans.pushTableDelta(delta);
     }
 

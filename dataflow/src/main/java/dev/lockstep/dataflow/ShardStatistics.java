@@ -19,12 +19,22 @@ import java.util.TreeMap;
  * @param sizeBytes all native memory of tables, plus the pooled values
  * @param relationSizeBytes by table or view id; a view's size includes the operators that it shares with other views
  * @param operators the operators of the active plan and of a running backfill
+ * @param timestamp the last that the shard has completed
+ * @param tables by table id
  */
 public record ShardStatistics(
         long sizeBytes,
         Map<Integer, Long> relationSizeBytes,
         List<OperatorStatistics> operators,
-        Map<Integer, ViewUsage> usageByView) {
+        Map<Integer, ViewUsage> usageByView,
+        long timestamp,
+        Map<Integer, TableStatistics> tables) {
+    /**
+     * @param changeTimestamp a timestamp after which the rows have not changed
+     * @param lockTimestamp a timestamp after which no transaction has locked any
+     */
+    public record TableStatistics(long rowCount, long changeTimestamp, long lockTimestamp) {}
+
     /**
      * The state of one operator.
      *
@@ -44,11 +54,17 @@ public record ShardStatistics(
         }
     }
 
-    static ShardStatistics collect(
-            StateStore store, BaseTables tables, PlanManager plans, Map<Integer, ViewUsage> usageByView) {
+    static ShardStatistics collect(StateStore store, BaseTables tables, PlanManager plans, ShardControl control) {
         Map<Integer, Long> relationSizes = new TreeMap<>();
+        Map<Integer, TableStatistics> tableStatistics = new TreeMap<>();
         for (CatalogTable table : plans.getLatestCatalog().getTables()) {
             relationSizes.put(table.id(), tables.getTable(table.id()).getSizeBytes());
+            tableStatistics.put(
+                    table.id(),
+                    new TableStatistics(
+                            tables.getTable(table.id()).getRowCount(),
+                            control.getChangeTimestamp(table.id()),
+                            control.getLockHistory().getLockTimestamp(table.id())));
         }
         List<OperatorStatistics> operators = new ArrayList<>();
         for (Graph graph : plans.getGraphs()) {
@@ -60,6 +76,11 @@ public record ShardStatistics(
             }
         }
         return new ShardStatistics(
-                store.getSizeBytes() + store.getPool().getSizeBytes(), relationSizes, operators, usageByView);
+                store.getSizeBytes() + store.getPool().getSizeBytes(),
+                relationSizes,
+                operators,
+                control.collectViewUsage(),
+                store.getTimestamp(),
+                tableStatistics);
     }
 }

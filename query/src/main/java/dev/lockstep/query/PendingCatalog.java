@@ -3,6 +3,8 @@ package dev.lockstep.query;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TableDefinition;
+import dev.lockstep.dataflow.ShardStatistics;
+import dev.lockstep.dataflow.ShardStatistics.TableStatistics;
 import dev.lockstep.dataflow.write.WriteFailure;
 import dev.lockstep.optimizer.Optimizer;
 import dev.lockstep.plan.catalog.Catalog;
@@ -13,16 +15,22 @@ import dev.lockstep.query.write.PendingWrites;
 import dev.lockstep.sql.statement.Statement.ChangeCatalog;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** The DDL of an open transaction, which commits as one catalog version. */
 final class PendingCatalog {
     private static final int MAX_ATTEMPT_COUNT = 100;
 
-    /** A check that outlasts the pause of all input this often is too slow to succeed. */
+    /** A check that outlasts the pause of all input this often is too slow for the rate at which its tables change. */
     private static final int MAX_EXPIRED_PAUSE_COUNT = 3;
+
+    private static final long POLL_INTERVAL_MILLIS = 5;
 
     private static final DefinitionLimits DEFINITION_LIMITS = new DefinitionLimits();
 
@@ -32,6 +40,9 @@ final class PendingCatalog {
     private final List<Function<Catalog, ChangeCatalog>> statements = new ArrayList<>();
     private Catalog base;
     private Catalog catalog;
+
+    /** The snapshot at which the outcomes of the transaction's writes were last checked. */
+    private @Nullable Snapshot checkedSnapshot;
 
     PendingCatalog(Backend backend, Waiter waiter) {
         this.backend = backend;
@@ -88,7 +99,7 @@ final class PendingCatalog {
     }
 
     /** Commits the DDL and {@code writes} in one record, waits until the DDL is active, and returns the timestamp. {@code accessCheck} authorizes the writes against a committed catalog. */
-    long commitWithWrites(PendingWrites writes, Consumer<Catalog> accessCheck) {
+    long commitWithWrites(PendingWrites writes, Consumer<Catalog> accessCheck, @Nullable Snapshot readSnapshot) {
         List<TableDefinition> tables = writes.getWrittenTableIds().stream()
                 .map(id -> catalog.getTable(id).definition())
                 .toList();
@@ -100,7 +111,7 @@ final class PendingCatalog {
                     boolean readsExpiringRows = tables.stream()
                             .anyMatch(table -> base.findRelation(table.id()) instanceof CatalogTable stored
                                     && stored.retention() != null);
-                    return commitCheckedWrites(writes, prepared, next, readsExpiringRows);
+                    return commitCheckedWrites(writes, prepared, next, readsExpiringRows, readSnapshot);
                 }));
         waiter.awaitCommit(backend.awaitCatalogVersion(base.getVersion() + 1));
         return timestamp;
@@ -151,7 +162,11 @@ final class PendingCatalog {
      * nothing else was written since.
      */
     private long commitCheckedWrites(
-            PendingWrites writes, TransactionWriter.PreparedWrites prepared, Catalog next, boolean readsExpiringRows) {
+            PendingWrites writes,
+            TransactionWriter.PreparedWrites prepared,
+            Catalog next,
+            boolean readsExpiringRows,
+            @Nullable Snapshot readSnapshot) {
         if (!writes.hasPreconditions(base)) {
             writes.checkPreconditions(new Snapshot(0, base));
             return waiter.awaitCommit(prepared.commit(new CatalogCommit(next)));
@@ -164,11 +179,45 @@ final class PendingCatalog {
             if (snapshot.catalog().getVersion() != base.getVersion()) {
                 throw commit.createConflictError();
             }
-            writes.checkPreconditions(snapshot);
+            // The vote cannot check the locks of single rows, because it must not abort.
+            if (readSnapshot != null
+                    && !areTablesOlder(
+                            writes.getLockedTableIds(), snapshot, TableStatistics::lockTimestamp, readSnapshot)) {
+                throw WriteFailure.ROW_CONFLICT.toException();
+            }
+            // A check that has outlasted its pause still holds if its tables have not changed.
+            if (checkedSnapshot == null
+                    || checkedSnapshot.catalog().getVersion() != base.getVersion()
+                    || !areTablesOlder(
+                            writes.getWrittenTableIds(), snapshot, TableStatistics::changeTimestamp, checkedSnapshot)) {
+                writes.checkPreconditions(snapshot);
+            }
+            checkedSnapshot = snapshot;
             return waiter.awaitCommit(prepared.commit(commit));
         } finally {
             pause.thenAccept(Runnable::run);
         }
+    }
+
+    /** Returns whether, as of {@code snapshot}, each committed table's {@code eventTimestamp} is at most that of {@code earlier}. */
+    private boolean areTablesOlder(
+            Set<Integer> tableIds,
+            Snapshot snapshot,
+            ToLongFunction<TableStatistics> eventTimestamp,
+            Snapshot earlier) {
+        if (tableIds.isEmpty()) {
+            return true;
+        }
+        List<ShardStatistics> shards = waiter.await(backend.fetchStatistics());
+        while (shards.stream().anyMatch(shard -> shard.timestamp() < snapshot.timestamp())) {
+            waiter.await(new CompletableFuture<Boolean>()
+                    .completeOnTimeout(true, POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS));
+            shards = waiter.await(backend.fetchStatistics());
+        }
+        return shards.stream()
+                .flatMap(shard ->
+                        tableIds.stream().filter(id -> !isUncommitted(id)).map(shard.tables()::get))
+                .allMatch(table -> table != null && eventTimestamp.applyAsLong(table) <= earlier.timestamp());
     }
 
     private ChangeCatalog bind(Function<Catalog, ChangeCatalog> statement) {

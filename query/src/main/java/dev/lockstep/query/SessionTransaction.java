@@ -201,7 +201,8 @@ final class SessionTransaction implements WriteContext {
         if (pendingCatalog != null && pendingCatalog.hasChanges()) {
             writes.resolveStatements();
             if (hasWrites) {
-                return OptionalLong.of(pendingCatalog.commitWithWrites(writes, this::checkWriteGrants));
+                return OptionalLong.of(
+                        pendingCatalog.commitWithWrites(writes, this::checkWriteGrants, findReadSnapshot()));
             }
             pendingCatalog.commit();
         }

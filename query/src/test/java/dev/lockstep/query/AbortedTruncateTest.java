@@ -83,7 +83,8 @@ final class AbortedTruncateTest {
                 header.transactionId(),
                 header.firstStatementIndex(),
                 header.changeCounts(),
-                new CommitConditions(formatVersion, 0, header.conditions().reportedOffsets(), Long.MAX_VALUE, null)));
+                new CommitConditions(
+                        formatVersion, 0, header.conditions().reportedOffsets(), Long.MAX_VALUE, null, null, null)));
         assertThat(converted.getBytes()[0]).isEqualTo((byte) formatVersion);
         return converted;
     }

@@ -5,8 +5,11 @@ import static dev.lockstep.query.Scripts.runScript;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.reflect.Reflection;
 import dev.lockstep.sql.parser.SqlParser;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -105,6 +108,34 @@ final class PendingCatalogTest {
         runScript(other, concurrentScript);
 
         assertThat(findOutcome(clerk, script)).isEqualTo(expectedOutcome);
+    }
+
+    /** Each of the check's reads takes so long that the pause of input expires, and another session writes. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            INSERT INTO heartbeats VALUES (1)                       | ok
+            INSERT INTO rates VALUES (2, 0) ON CONFLICT DO NOTHING  | 40001
+            """)
+    void keepsASlowCheckOfWritesWhoseTablesHaveNotChanged(String concurrentScript, String expectedOutcome) {
+        runScript(other, "CREATE TABLE heartbeats (id integer)");
+        AtomicBoolean isPaused = new AtomicBoolean();
+        Backend slow = Reflection.newProxy(Backend.class, (_, method, arguments) -> {
+            Object result = method.invoke(backend, arguments);
+            if (method.getName().equals("pauseInput")) {
+                isPaused.set(true);
+            } else if (method.getName().equals("openScan") && isPaused.getAndSet(false)) {
+                RowScan.Result pages = ((RowScan) result).fetchPages().join();
+                runScript(other, concurrentScript);
+                return (RowScan) () -> CompletableFuture.completedFuture(pages);
+            }
+            return result;
+        });
+        SqlSession session = new SqlSession(slow, EmbeddedBackend.USER_NAME);
+
+        assertThat(findOutcome(session, "DROP VIEW scratch; INSERT INTO rates VALUES (2, 20)"))
+                .isEqualTo(expectedOutcome);
+        assertThat(runScript(other, "SELECT count(*) FROM pg_views WHERE viewname = 'scratch'"))
+                .containsExactly(expectedOutcome.equals("ok") ? "0" : "1");
     }
 
     @Test

@@ -80,6 +80,45 @@ final class RowConflictTest {
         assertThat(findOutcome(block, QUERY + "; COMMIT")).isEqualTo(expectedOutcome);
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "id = 1, id = 1, 40001",
+        "id = 1, id = 2, ok",
+        "id = 1, id > 0, 40001",
+        "id > 0, id = 1, 40001",
+        "id > 0, id > 1, 40001"
+    })
+    void ordersBlocksThatLockARowWithoutChangingIt(String condition, String otherCondition, String expectedOutcome) {
+        runScript(other, "INSERT INTO accounts SELECT id, 0 FROM generate_series(3, 100) id");
+        runScript(block, "BEGIN; " + formatWithdrawal(condition));
+        runScript(other, formatWithdrawal(otherCondition));
+
+        assertThat(findOutcome(block, "COMMIT")).isEqualTo(expectedOutcome);
+        assertThat(findOutcome(block, formatWithdrawal(condition))).isEqualTo("ok");
+    }
+
+    @Test
+    void ordersABlockWithDdlThatLocksARowWithoutChangingIt() {
+        runScript(block, "BEGIN; CREATE TABLE audit (id integer); " + formatWithdrawal("id = 1"));
+        runScript(other, formatWithdrawal("id = 1"));
+
+        assertThat(findOutcome(block, "COMMIT")).isEqualTo("40001");
+    }
+
+    @Test
+    void commitsOneOfTheBlocksThatLockARowAtOneTimestamp() {
+        String withdrawal = formatWithdrawal("id = 1");
+        backend.runStep(
+                1,
+                List.of(
+                        InterceptedSessions.captureCommit(backend, withdrawal + "; INSERT INTO accounts VALUES (2)"),
+                        InterceptedSessions.captureCommit(backend, withdrawal),
+                        InterceptedSessions.captureCommit(backend, withdrawal)),
+                null);
+
+        assertThat(runScript(other, "SELECT count(*) FROM postings")).containsExactly("1");
+    }
+
     @Test
     void commitsAChangeOfARowWithAnOverflowedCell() {
         runScript(
@@ -114,6 +153,11 @@ final class RowConflictTest {
 
         assertThat(session.executeScript("DELETE FROM postings WHERE amount > 0; TRUNCATE payments", _ -> {}))
                 .containsExactly(1L);
+    }
+
+    private static String formatWithdrawal(String condition) {
+        return "UPDATE accounts SET balance = balance WHERE %s; %s; INSERT INTO postings VALUES (-100)"
+                .formatted(condition, QUERY);
     }
 
     private static String expandScript(String script) {

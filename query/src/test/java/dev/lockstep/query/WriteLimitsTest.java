@@ -3,6 +3,7 @@ package dev.lockstep.query;
 import static dev.lockstep.query.Scripts.findOutcome;
 import static dev.lockstep.query.Scripts.runScript;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
 import dev.lockstep.query.budget.QueryResources;
@@ -11,6 +12,8 @@ import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The memory and the work of write statements. */
 final class WriteLimitsTest {
@@ -53,5 +56,65 @@ final class WriteLimitsTest {
         }
 
         assertThat(runScript(session, "COMMIT; SELECT length(body) FROM notes")).containsExactly("1030");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "UPDATE notes SET body = md5(repeat(body, 100000))",
+                "DELETE FROM notes WHERE md5(repeat(body, 100000)) = body"
+            })
+    void refusesAnExpensiveStatementWhoseRowsArriveAfterItsCheck(String statement) {
+        SqlSession session = openSessionWithConcurrentInsert(1000);
+
+        assertThatThrownBy(() -> runScript(session, statement)).hasMessageContaining("max_write_work=");
+    }
+
+    @Test
+    void commitsACheapStatementWhoseRowsArriveAfterItsCheck() {
+        runScript(backend.openSession(), "CREATE TABLE copies (id integer)");
+        SqlSession session = openSessionWithConcurrentInsert(5000);
+
+        assertThat(session.executeScript(
+                        "INSERT INTO copies SELECT * FROM generate_series(1, 20000); UPDATE notes SET body = body || 'x'",
+                        _ -> {}))
+                .containsExactly(20000L, 5000L);
+        assertThat(runScript(session, "SELECT count(*) FROM copies; SELECT DISTINCT length(body) FROM notes"))
+                .containsExactly("20000", "33");
+    }
+
+    @Test
+    void refusesManyScansOfALargeTableWhateverTheyMatch() {
+        String scans = "DELETE FROM notes WHERE body = '';".repeat(3000);
+        SqlSession session = openSessionWithConcurrentInsert(60_000);
+
+        assertThatThrownBy(() -> runScript(session, scans)).hasMessageContaining("3000 statements that each scan");
+        assertThat(findOutcome(session, "TRUNCATE notes; " + scans)).isEqualTo("ok");
+    }
+
+    @Test
+    void commitsGuardedUpdatesOfLongLiteralsBeyondTheMemoryForPredictions() {
+        SqlSession session =
+                new SqlSession(backend, EmbeddedBackend.USER_NAME, QueryResources.create(8 << 20, 64 << 20, 4));
+        runScript(session, "INSERT INTO notes SELECT '', id FROM generate_series(1, 300) id");
+        for (int id = 1; id <= 300; id++) {
+            String update =
+                    "UPDATE notes SET body = '%s' WHERE id = %d AND body = ''".formatted(id + "x".repeat(40_000), id);
+            session.execute(SqlParser.parse(update).getFirst(), List.of());
+        }
+        session.sync();
+
+        assertThat(runScript(session, "SELECT count(*) FROM notes WHERE body > ''"))
+                .containsExactly("300");
+    }
+
+    /** Returns a session whose first commit is preceded by another session's insert. */
+    private SqlSession openSessionWithConcurrentInsert(int rowCount) {
+        return InterceptedSessions.openSession(
+                backend,
+                _ -> runScript(
+                        backend.openSession(),
+                        "INSERT INTO notes SELECT md5('note'), id FROM generate_series(1, %d) id ON CONFLICT DO NOTHING"
+                                .formatted(rowCount)));
     }
 }

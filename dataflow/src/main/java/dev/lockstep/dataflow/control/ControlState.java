@@ -3,6 +3,7 @@ package dev.lockstep.dataflow.control;
 import com.google.common.collect.ImmutableMap;
 import dev.lockstep.core.ByteReader;
 import dev.lockstep.core.ByteWriter;
+import dev.lockstep.dataflow.write.LockHistory;
 import java.util.List;
 import java.util.Map;
 
@@ -13,14 +14,17 @@ import java.util.Map;
  * @param loggedFailureId the id of the newest failure that a control record has had
  * @param failedViews the views of the logged failures, by id
  * @param unloggedFailures the other failures that the shard knew of
+ * @param lockHistory the locks of the conditional transactions, since format version 3
  */
 public record ControlState(
         SemanticsVersion semantics,
         long backfillTimestamp,
         long loggedFailureId,
         Map<Integer, FailureCause> failedViews,
-        List<ViewFailure> unloggedFailures) {
-    public static final ControlState INITIAL = new ControlState(SemanticsVersion.UNLOGGED, 0, 0, Map.of(), List.of());
+        List<ViewFailure> unloggedFailures,
+        LockHistory lockHistory) {
+    public static final ControlState INITIAL =
+            new ControlState(SemanticsVersion.UNLOGGED, 0, 0, Map.of(), List.of(), new LockHistory());
 
     public void writeTo(ByteWriter writer) {
         writer.writeVarint(semantics.revision())
@@ -31,15 +35,17 @@ public record ControlState(
                         List.copyOf(failedViews.entrySet()),
                         (view, views) -> view.getValue().writeTo(views.writeVarint(view.getKey())))
                 .writeList(unloggedFailures, ViewFailure::writeTo);
+        lockHistory.writeTo(writer);
     }
 
-    public static ControlState readFrom(ByteReader reader) {
+    public static ControlState readFrom(ByteReader reader, int formatVersion) {
         return new ControlState(
                 new SemanticsVersion(reader.readVarintAsInt(), reader.readString()),
                 reader.readVarint(),
                 reader.readVarint(),
                 ImmutableMap.copyOf(
                         reader.readList(_ -> Map.entry(reader.readVarintAsInt(), FailureCause.readFrom(reader)))),
-                reader.readList(ViewFailure::readFrom));
+                reader.readList(ViewFailure::readFrom),
+                formatVersion < 3 ? new LockHistory() : LockHistory.readFrom(reader));
     }
 }

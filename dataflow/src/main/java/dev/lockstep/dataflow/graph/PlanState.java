@@ -19,7 +19,7 @@ public record PlanState(
         Catalog activeCatalog, @Nullable Catalog pendingCatalog, List<Long> cursors, ControlState control) {
     public static final PlanState EMPTY = new PlanState(Catalog.EMPTY, null, List.of(), ControlState.INITIAL);
 
-    private static final int FORMAT_VERSION = 2;
+    private static final int FORMAT_VERSION = 3;
 
     /** Encodes the state; {@code archive} has encoded the active catalogs of the shard's earlier checkpoints. */
     public byte[] encode(CatalogArchive archive) {
@@ -45,6 +45,6 @@ public record PlanState(
                 reader.readList(ByteReader::readLong),
                 formatVersion == 1
                         ? ControlState.INITIAL
-                        : requireNonNull(reader.readNullable(ControlState::readFrom)));
+                        : requireNonNull(reader.readNullable(_ -> ControlState.readFrom(reader, formatVersion))));
     }
 }

@@ -20,6 +20,7 @@ import dev.lockstep.expression.value.FixedPoint;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +39,11 @@ final class ChangeEvaluator {
     private final boolean updatesOnConflict;
     private final BitSet readColumns = new BitSet();
     private final List<Assignment> assignments = new ArrayList<>();
+
+    /** The assignments of a literal, which may be long, and those whose literal has been found valid. */
+    private final BitSet literals = new BitSet();
+
+    private final BitSet checkedLiterals = new BitSet();
     private final long[] ruleInput;
     private final long[] results;
 
@@ -66,12 +72,21 @@ final class ChangeEvaluator {
         results = new long[assignments.size()];
     }
 
-    /** Applies a change to {@code row}, and records its row count or its failure in {@code transaction}. */
-    void applyChange(TransactionEvaluation transaction, int statementIndex, OverlayRow row, long[] changeWords) {
+    /** Applies a change to {@code row}, and records its row count or its failure in {@code transaction}.
+     *
+     * @param isInterruptible whether to leave a row that exceeds the input limit unevaluated. That needs an order of the rows
+     *     which all replicas share.
+     */
+    void applyChange(
+            TransactionEvaluation transaction,
+            int statementIndex,
+            OverlayRow row,
+            long[] changeWords,
+            boolean isInterruptible) {
         row.beginRead(transaction);
         boolean isCounted = kind.isInsert()
                 ? insertRow(transaction, statementIndex, row, changeWords)
-                : row.isPresent && editRow(transaction, statementIndex, row, changeWords);
+                : row.isPresent && editRow(transaction, statementIndex, row, changeWords, isInterruptible);
         if (isCounted == kind.isBroadcast() && kind != ChangeKind.TRUNCATE) {
             transaction.getOffsets().addOffset(statementIndex, isCounted ? 1 : -1);
         }
@@ -107,16 +122,28 @@ final class ChangeEvaluator {
             return false;
         }
         System.arraycopy(changeWords, 0, row.words, row.width, row.width);
-        return editRow(transaction, statementIndex, row, changeWords);
+        return editRow(transaction, statementIndex, row, changeWords, true);
     }
 
-    private boolean editRow(TransactionEvaluation transaction, int statementIndex, OverlayRow row, long[] changeWords) {
+    private boolean editRow(
+            TransactionEvaluation transaction,
+            int statementIndex,
+            OverlayRow row,
+            long[] changeWords,
+            boolean isInterruptible) {
         loadRuleInput(row);
+        InputMeter meter = transaction.getInputMeter();
+        boolean hasCostlyPredicate = meter.hasCostlyPredicate(statementIndex);
+        if (hasCostlyPredicate && !admitRow(meter, isInterruptible)) {
+            return false;
+        }
         long condition = predicate == null ? Words.TRUE : predicate.evaluate(ruleInput);
         if (Words.isError(condition)) {
             transaction.recordFailure(statementIndex, hashRow(row), () -> describeError(condition, row, ""));
         }
-        if (condition != Words.TRUE || !computeResults(transaction, statementIndex, row, changeWords)) {
+        if (condition != Words.TRUE
+                || (meter.isCostly(statementIndex) && !hasCostlyPredicate && !admitRow(meter, isInterruptible))
+                || !computeResults(transaction, statementIndex, row, changeWords)) {
             return false;
         }
         RowDigests digests = transaction.findDigests();
@@ -136,6 +163,21 @@ final class ChangeEvaluator {
             row.words[assignment.column] = results[index];
         }
         return true;
+    }
+
+    /** Returns the size of the values that the rule reads, given the word of each column. */
+    long measureInput(IntToLongFunction words, ValuePool wordPool) {
+        return readColumns.stream()
+                .mapToLong(words)
+                .filter(Words::isHandle)
+                .map(wordPool::getByteCount)
+                .sum();
+    }
+
+    /** Counts {@link #ruleInput}, and returns whether to evaluate it. */
+    private boolean admitRow(InputMeter meter, boolean isInterruptible) {
+        meter.addCostlyRow(measureInput(column -> ruleInput[column], pool));
+        return !isInterruptible || !meter.exceedsLimit();
     }
 
     /** Fills {@link #results}, and returns false if an assignment fails. */
@@ -159,7 +201,10 @@ final class ChangeEvaluator {
                 return false;
             }
             try {
-                assignment.checker.checkWord(word, false, pool);
+                if (!checkedLiterals.get(index)) {
+                    assignment.checker.checkWord(word, false, pool);
+                    checkedLiterals.set(index, literals.get(index));
+                }
             } catch (LockstepException violation) {
                 transaction.recordFailure(statementIndex, hashRow(row), () -> violation);
                 return false;
@@ -215,6 +260,7 @@ final class ChangeEvaluator {
         Evaluator evaluator = createEvaluator(value);
         boolean isComputed = !(value instanceof Expression.ColumnReference)
                 && !Expressions.getReferencedColumns(value).isEmpty();
+        literals.set(assignments.size(), value instanceof Expression.Literal);
         addAssignment(assignment.columnIndex(), (_, _) -> evaluator.evaluate(ruleInput), isComputed);
     }
 

@@ -3,6 +3,7 @@ package dev.lockstep.dataflow.write;
 import dev.lockstep.change.CommitConditions.RowCheck;
 import dev.lockstep.core.ByteReader;
 import dev.lockstep.core.ByteWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The two digests of a {@link RowCheck}. Each is the sum of one {@link RowHasher} hash for every row that a statement in its
@@ -13,6 +14,7 @@ public final class RowDigests {
     private final int lockedToIndex;
     private final int laterFromIndex;
     private final int laterToIndex;
+    private @Nullable LockSet changedRows;
     private long lockedDigest;
     private long laterDigest;
 
@@ -23,9 +25,11 @@ public final class RowDigests {
         this.laterToIndex = laterToIndex;
     }
 
-    /** Computes both digests of the statements from {@code fromIndex} on, since a query may or may not follow them. */
-    public static RowDigests forPrediction(int fromIndex) {
-        return new RowDigests(fromIndex, Integer.MAX_VALUE, fromIndex, Integer.MAX_VALUE);
+    /** Computes both digests of the statements from {@code fromIndex} on, since a query may or may not follow them, and adds their rows to {@code changedRows}. */
+    public static RowDigests forPrediction(int fromIndex, LockSet changedRows) {
+        RowDigests digests = new RowDigests(fromIndex, Integer.MAX_VALUE, fromIndex, Integer.MAX_VALUE);
+        digests.changedRows = changedRows;
+        return digests;
     }
 
     public static RowDigests forCheck(RowCheck check, int reportedStatementCount) {
@@ -48,6 +52,9 @@ public final class RowDigests {
     void addRow(int statementIndex, OverlayRow row, RowHasher hasher) {
         if (statementIndex >= lockedFromIndex && statementIndex < lockedToIndex) {
             lockedDigest += hasher.hashWholeRow(statementIndex, row);
+            if (changedRows != null) {
+                hasher.lockRow(row, changedRows);
+            }
         }
         if (statementIndex >= laterFromIndex && statementIndex < laterToIndex) {
             laterDigest += hasher.hashOverwrittenColumns(statementIndex, row);

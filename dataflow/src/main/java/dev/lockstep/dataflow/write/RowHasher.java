@@ -23,6 +23,7 @@ final class RowHasher {
     private final TableDefinition table;
     private final ValuePool pool;
     private final BitSet allColumns = new BitSet();
+    private final BitSet keyColumns = new BitSet();
 
     /** What identifies a row, and the columns whose concurrent change does not commute with the shape's. */
     private final BitSet overwrittenColumns = new BitSet();
@@ -48,12 +49,18 @@ final class RowHasher {
                 overwrittenColumns.set(column);
             }
         }
-        table.primaryKey().forEach(overwrittenColumns::set);
+        table.primaryKey().forEach(keyColumns::set);
+        overwrittenColumns.or(keyColumns);
         if (shape.getKind().isDelete() || !table.hasPrimaryKey()) {
             allColumns.stream()
                     .filter(column -> !incrementedColumns.get(column))
                     .forEach(overwrittenColumns::set);
         }
+    }
+
+    /** Adds the row by its key, or without one by all its values. */
+    void lockRow(OverlayRow row, LockSet locks) {
+        locks.addRow(table.id(), hashColumns(0, row, table.hasPrimaryKey() ? keyColumns : allColumns));
     }
 
     long hashWholeRow(int statementIndex, OverlayRow row) {

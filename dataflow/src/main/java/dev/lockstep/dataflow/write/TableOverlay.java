@@ -48,8 +48,13 @@ public final class TableOverlay {
     private int finishedRuleCount;
     private long sweptPoolBytes;
 
+    /** @param scanIndex the number of earlier rules of the same transaction */
     private record Rule(
-            TransactionEvaluation transaction, int statementIndex, ChangeShape shape, ChangeEvaluator evaluator) {}
+            TransactionEvaluation transaction,
+            int statementIndex,
+            int scanIndex,
+            ChangeShape shape,
+            ChangeEvaluator evaluator) {}
 
     /** @param keepsValues whether any change will {@linkplain ChangeKind#readsRows read rows}; otherwise only keys are held */
     public TableOverlay(TableDefinition table, StoredRows storedRows, boolean keepsValues) {
@@ -92,13 +97,16 @@ public final class TableOverlay {
                 ChangeList.Group group = statement.getGroup(index);
                 ChangeEvaluator evaluator = getEvaluator(group.shape());
                 if (group.shape().getKind().isBroadcast()) {
-                    rules.add(new Rule(transaction, statement.statementIndex(), group.shape(), evaluator));
-                } else if (!transaction.exceedsGrowthLimit()) {
+                    int scanIndex = !rules.isEmpty() && rules.getLast().transaction == transaction
+                            ? rules.getLast().scanIndex + 1
+                            : 0;
+                    rules.add(new Rule(transaction, statement.statementIndex(), scanIndex, group.shape(), evaluator));
+                } else if (!transaction.exceedsLimit()) {
                     int entry = entries == null ? store.addEntry() : entries[keyCount++];
                     store.loadRow(entry, row);
                     applyNewRules();
                     loadChangeWords(group, statement.rows()[index], changePool);
-                    evaluator.applyChange(transaction, statement.statementIndex(), row, changeWords);
+                    evaluator.applyChange(transaction, statement.statementIndex(), row, changeWords, true);
                     store.storeRow(entry, row);
                     finishRow();
                 }
@@ -151,32 +159,55 @@ public final class TableOverlay {
      * order the rows of a batch differently, so a rule is dropped only between batches.
      */
     private boolean scanRows(List<Rule> scanningRules, RuleSelector selector, Batch rows, ValuePool rowPool) {
+        for (Rule rule : scanningRules) {
+            if (!rule.transaction.exceedsLimit()) {
+                meterBatch(rule, selector, rows, rowPool);
+            }
+        }
         List<Rule> activeRules = scanningRules.stream()
-                .filter(rule -> !rule.transaction.exceedsGrowthLimit())
+                .filter(rule -> !rule.transaction.exceedsLimit())
                 .toList();
         BitSet candidates = new BitSet();
         activeRules.forEach(rule -> selector.selectRows(rule.shape, rows, rowPool, candidates));
         for (int index = candidates.nextSetBit(0); index >= 0; index = candidates.nextSetBit(index + 1)) {
             row.loadStoredRow(rows, index, rowPool, pool);
             if (store.findEntry(row) == OverlayStore.ABSENT) {
-                activeRules.forEach(this::applyRule);
+                activeRules.forEach(rule -> applyRule(rule, false));
             }
             finishRow();
         }
         return !activeRules.isEmpty();
     }
 
+    /** Counts a batch before its evaluation, which cannot be interrupted. */
+    private static void meterBatch(Rule rule, RuleSelector selector, Batch rows, ValuePool rowPool) {
+        InputMeter meter = rule.transaction.getInputMeter();
+        meter.addScannedRows(rule.scanIndex, rows.getRowCount());
+        if (!meter.isCostly(rule.statementIndex)) {
+            return;
+        }
+        BitSet costlyRows = new BitSet();
+        if (meter.hasCostlyPredicate(rule.statementIndex)) {
+            costlyRows.set(0, rows.getRowCount());
+        } else {
+            selector.selectRows(rule.shape, rows, rowPool, costlyRows);
+        }
+        costlyRows.stream()
+                .forEach(index -> meter.addCostlyRow(rule.evaluator.measureInput(
+                        column -> column < rows.getColumnCount() ? rows.getWord(column, index) : Words.NULL, rowPool)));
+    }
+
     private void applyNewRules() {
         while (row.appliedRuleCount < rules.size()) {
             Rule rule = rules.get(row.appliedRuleCount++);
-            if (!rule.transaction.exceedsGrowthLimit()) {
-                applyRule(rule);
+            if (!rule.transaction.exceedsLimit()) {
+                applyRule(rule, true);
             }
         }
     }
 
-    private void applyRule(Rule rule) {
-        rule.evaluator.applyChange(rule.transaction, rule.statementIndex, row, NO_WORDS);
+    private void applyRule(Rule rule, boolean isHeld) {
+        rule.evaluator.applyChange(rule.transaction, rule.statementIndex, row, NO_WORDS, isHeld);
     }
 
     private ChangeEvaluator getEvaluator(ChangeShape shape) {

@@ -17,6 +17,7 @@ public final class TransactionEvaluation {
     private boolean isDiscarded;
     private @Nullable RowDigests digests;
     private int firstNewStatementIndex;
+    private InputMeter input = InputMeter.createUnlimited();
 
     /** Scans stop evaluating the transaction once it has computed values of over {@code maxGrowthBytes}. */
     public TransactionEvaluation(long maxGrowthBytes) {
@@ -42,6 +43,15 @@ public final class TransactionEvaluation {
         return digests;
     }
 
+    /** Scans also stop evaluating the transaction once {@code meter} exceeds its limit. */
+    public void setInputMeter(InputMeter meter) {
+        input = meter;
+    }
+
+    InputMeter getInputMeter() {
+        return input;
+    }
+
     public RowCountOffsets getOffsets() {
         return offsets;
     }
@@ -52,13 +62,16 @@ public final class TransactionEvaluation {
      * @param earlierGrowthBytes the growth of the transactions that commit before it in its timestamp
      */
     public @Nullable WriteFailure findFailure(long earlierGrowthBytes) {
+        if (input.exceedsLimit()) {
+            return WriteFailure.INPUT_CONFLICT;
+        }
         if (growthBytes == 0 || earlierGrowthBytes + growthBytes <= maxGrowthBytes) {
             return failure;
         }
         return new WriteFailure(
                 WriteFailure.COMMIT_INDEX,
                 0,
-                exceedsGrowthLimit() ? ErrorCode.LIMIT_EXCEEDED : ErrorCode.OVERLOADED,
+                growthBytes > maxGrowthBytes ? ErrorCode.LIMIT_EXCEEDED : ErrorCode.OVERLOADED,
                 "the values that the transaction computes exceed the workers' free memory of maxGrowthBytes=%d; change fewer rows, delete data or add workers"
                         .formatted(maxGrowthBytes));
     }
@@ -71,12 +84,12 @@ public final class TransactionEvaluation {
         growthBytes += sizeBytes;
     }
 
-    boolean exceedsGrowthLimit() {
-        return growthBytes > maxGrowthBytes;
+    boolean exceedsLimit() {
+        return growthBytes > maxGrowthBytes || input.exceedsLimit();
     }
 
     boolean hasFailed() {
-        return failure != null || exceedsGrowthLimit();
+        return failure != null || exceedsLimit();
     }
 
     /** Keeps the failure with the lowest statement index and row hash. {@code errorFactory} runs only for that. */
@@ -102,12 +115,14 @@ public final class TransactionEvaluation {
     boolean isEmpty() {
         return failure == null
                 && growthBytes == 0
+                && input.getUnits() == 0
                 && (digests == null || digests.isEmpty())
                 && offsets.offsetsByStatement().isEmpty();
     }
 
     void writeVote(ByteWriter writer) {
         offsets.writeTo(writer);
+        input.writeVote(writer);
         writer.writeVarint(growthBytes).writeNullable(failure, WriteFailure::writeTo);
         if (digests != null) {
             digests.writeVote(writer);
@@ -117,6 +132,7 @@ public final class TransactionEvaluation {
     /** Adds the findings that another shard has written with {@link #writeVote}. */
     void addVote(ByteReader reader) {
         offsets.addOffsets(RowCountOffsets.readFrom(reader));
+        input.addVote(reader);
         growthBytes += reader.readVarint();
         WriteFailure other = reader.readNullable(WriteFailure::readFrom);
         if (other != null) {

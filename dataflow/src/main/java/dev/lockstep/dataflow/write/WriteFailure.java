@@ -22,6 +22,10 @@ public record WriteFailure(int statementIndex, long rowHash, ErrorCode code, Str
     public static final WriteFailure ROW_CONFLICT =
             forConflict("a row that the transaction has changed was changed again");
 
+    /** The failure of a transaction whose expensive statements meet far more than its gateway has metered. */
+    public static final WriteFailure INPUT_CONFLICT =
+            forConflict("the rows of an expensive statement have grown since max_write_work was checked");
+
     /** Returns the conflict of a transaction in which the id of a written table no longer means that table. */
     public static WriteFailure forCatalogConflict(String tableName) {
         return forConflict("a concurrent transaction has changed the catalog under table \"%s\"".formatted(tableName));

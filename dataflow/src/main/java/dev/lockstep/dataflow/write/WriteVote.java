@@ -23,6 +23,7 @@ import dev.lockstep.dataflow.table.BaseTables;
 import dev.lockstep.state.memory.Allocator;
 import dev.lockstep.state.memory.NativePoolMemory;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -45,6 +46,8 @@ public final class WriteVote {
     private final BaseTables tables;
     private final ValuePool shardPool;
     private final int shardIndex;
+    private final LockHistory lockHistory;
+    private final long timestamp;
     private final List<Transaction> transactions = new ArrayList<>();
     private final List<StatementShare> shares = new ArrayList<>();
     private final Set<Long> idsWithDroppedTable = new HashSet<>();
@@ -74,6 +77,9 @@ public final class WriteVote {
             if (conditions.rowCheck() != null) {
                 created.setDigests(RowDigests.forCheck(conditions.rowCheck(), conditions.reportedStatementCount()));
             }
+            if (conditions.inputLimit() != null) {
+                created.setInputMeter(new InputMeter(conditions.inputLimit()));
+            }
             return created;
         }
 
@@ -94,7 +100,9 @@ public final class WriteVote {
         }
     }
 
-    public WriteVote(BaseTables tables, ValuePool shardPool, int shardIndex) {
+    public WriteVote(BaseTables tables, ValuePool shardPool, int shardIndex, LockHistory lockHistory, long timestamp) {
+        this.lockHistory = lockHistory;
+        this.timestamp = timestamp;
         this.tables = tables;
         this.shardPool = shardPool;
         this.shardIndex = shardIndex;
@@ -175,7 +183,7 @@ public final class WriteVote {
         if (decidedCount == transactions.size()) {
             transactions.stream()
                     .filter(transaction -> transaction.failure == null)
-                    .forEach(transaction -> transaction.shares.forEach(share -> tables.addChanges(share.changes())));
+                    .forEach(this::commitTransaction);
             return true;
         }
         try (Allocator allocator = new Allocator(tables.getMemoryBudget())) {
@@ -192,6 +200,13 @@ public final class WriteVote {
                 .map(transaction ->
                         new WriteOutcome(transaction.id, transaction.evaluation.getOffsets(), transaction.failure))
                 .toList());
+    }
+
+    private void commitTransaction(Transaction transaction) {
+        transaction.shares.forEach(share -> tables.addChanges(share.changes()));
+        if (transaction.conditions.locks() != null) {
+            lockHistory.recordCommit(transaction.conditions.locks(), timestamp);
+        }
     }
 
     private void assignShares() {
@@ -276,16 +291,27 @@ public final class WriteVote {
 
     private void countVotes() {
         long growthBytes = 0;
+        Set<Long> acquiredLockIds = new HashSet<>();
         boolean areAssumptionsRight = true;
         for (int index = 0; index < transactions.size(); index++) {
             Transaction transaction = transactions.get(index);
+            CommitConditions.Locks locks = transaction.conditions.locks();
             if (index >= decidedCount) {
                 WriteFailure failure = transaction.findFailure(growthBytes);
+                if (failure == null
+                        && locks != null
+                        && (lockHistory.hasConflict(locks)
+                                || !Collections.disjoint(acquiredLockIds, locks.checkedIds()))) {
+                    failure = WriteFailure.ROW_CONFLICT;
+                }
                 decidedCount += areAssumptionsRight ? 1 : 0;
                 areAssumptionsRight &= (failure == null) == (transaction.failure == null);
                 transaction.failure = failure;
             }
             growthBytes += transaction.failure == null ? transaction.evaluation.getGrowthBytes() : 0;
+            if (transaction.failure == null && locks != null) {
+                acquiredLockIds.addAll(locks.acquiredIds());
+            }
         }
     }
 }

@@ -13,6 +13,8 @@ import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.core.ValuePool;
+import dev.lockstep.dataflow.ShardStatistics.TableStatistics;
+import dev.lockstep.dataflow.write.InputMeter;
 import dev.lockstep.dataflow.write.TableOverlay;
 import dev.lockstep.dataflow.write.TransactionEvaluation;
 import dev.lockstep.query.Backend;
@@ -22,7 +24,9 @@ import dev.lockstep.query.budget.QueryMemory;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -65,6 +69,15 @@ final class OutcomePredictor implements AutoCloseable {
         boolean readsRows;
         boolean hasUnboundedCost;
         int scanCount;
+        boolean isTruncated;
+
+        /** The scanning statements that precede any TRUNCATE, and so pass over the stored rows. */
+        int storedScanCount;
+
+        long scanUnits;
+
+        @Nullable
+        LongSummaryStatistics shardRowCounts;
 
         /** Whether chunks with changes of the table have been discarded, so that it cannot be evaluated. */
         boolean isDiscarded;
@@ -78,6 +91,7 @@ final class OutcomePredictor implements AutoCloseable {
 
         void dropOverlay() {
             overlay = null;
+            shardRowCounts = null;
             evaluatedChangeCount = 0;
         }
     }
@@ -101,9 +115,11 @@ final class OutcomePredictor implements AutoCloseable {
     /** Notes that the transaction has a change of {@code kind}, which must precede its chunk. */
     void registerChange(TableDefinition table, ChangeKind kind) {
         TableState state = tables.computeIfAbsent(table.id(), _ -> new TableState(table));
-        if (kind.isBroadcast() && ++state.scanCount > WorkLimit.MAX_UNMETERED_SCAN_COUNT) {
+        if (kind.isBroadcast() && ++state.scanCount > InputMeter.FREE_SCAN_COUNT) {
             state.hasUnboundedCost = true;
         }
+        state.isTruncated |= kind == ChangeKind.TRUNCATE;
+        state.storedScanCount += kind.isBroadcast() && !state.isTruncated ? 1 : 0;
         if (kind.readsRows() && !state.readsRows) {
             state.readsRows = true;
             state.dropOverlay();
@@ -159,8 +175,35 @@ final class OutcomePredictor implements AutoCloseable {
             ValuePool openPool) {
         snapshots = newSnapshots;
         TableState state = requireNonNull(tables.get(table.id()));
+        if (state.storedScanCount > InputMeter.FREE_SCAN_COUNT && !context.get().isUncommitted(table.id())) {
+            if (state.shardRowCounts == null) {
+                state.shardRowCounts = fetchShardRowCounts(table);
+            }
+            state.scanUnits = WorkLimit.checkScans(table, state.storedScanCount, state.shardRowCounts);
+        }
         Supplier<Boolean> task = () -> tryEvaluateChanges(state, openStatements, openPool);
         return state.hasUnboundedCost ? workLimit.runEvaluation(waiter, table, task) : task.get();
+    }
+
+    /** Returns the {@link InputMeter} units of the evaluated scans, most of whose rows the workers have filtered out. */
+    long getScanUnits() {
+        return tables.values().stream().mapToLong(state -> state.scanUnits).sum();
+    }
+
+    /** Returns the chunks so far, or null if some have been discarded. */
+    @Nullable
+    List<ChangeSegment> findChunks() {
+        return tables.values().stream().anyMatch(state -> state.isDiscarded)
+                ? null
+                : chunks.stream().map(Chunk::segment).toList();
+    }
+
+    private LongSummaryStatistics fetchShardRowCounts(TableDefinition table) {
+        return waiter.await(backend.fetchStatistics()).stream()
+                .map(shard -> shard.tables().get(table.id()))
+                .filter(Objects::nonNull)
+                .mapToLong(TableStatistics::rowCount)
+                .summaryStatistics();
     }
 
     private boolean tryEvaluateChanges(TableState state, List<StatementChanges> openStatements, ValuePool openPool) {

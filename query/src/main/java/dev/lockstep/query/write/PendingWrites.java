@@ -15,6 +15,7 @@ import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.core.ValuePool;
+import dev.lockstep.dataflow.write.InputMeter;
 import dev.lockstep.dataflow.write.WriteFailure;
 import dev.lockstep.dataflow.write.WriteOutcome;
 import dev.lockstep.plan.catalog.Catalog;
@@ -43,6 +44,11 @@ import org.jspecify.annotations.Nullable;
 public final class PendingWrites {
     private static final long MAX_HELD_BYTES = 256L << 20;
     private static final long RESERVATION_STEP_BYTES = 8 << 10;
+    private static final int MAX_ATTEMPT_COUNT = 6;
+
+    /** The {@link InputMeter} units of a few dozen rows under an expensive statement. Each attempt allows four times more. */
+    private static final long FIRST_SLACK_UNITS = 16 << 20;
+
     private static final int MAX_CACHED_DRAFT_COUNT = 64;
 
     private final Backend backend;
@@ -78,6 +84,11 @@ public final class PendingWrites {
 
     public Set<Integer> getWrittenTableIds() {
         return writtenTables.keySet();
+    }
+
+    /** Returns the tables of the rows that were changed before a query. */
+    public Set<Integer> getLockedTableIds() {
+        return outcomes.getLockedTableIds();
     }
 
     /** Keeps chunks in memory until the commit, because they may name tables that the backend does not know yet. */
@@ -137,18 +148,41 @@ public final class PendingWrites {
             waiter.await(getWriter().appendChunk(chunk));
         }
         boolean isConditional = hasChunks || outcomes.isConditional();
-        CommitConditions conditions = outcomes.beginCommit();
-        int changeCount = builder.getChangeCount();
-        ChangeSegment lastChunk = isConditional ? buildChunk(conditions) : builder.buildChunk();
-        if (isConditional && outcomes.isCheckedForCommit()) {
-            outcomes.addChunk(lastChunk, changeCount);
+        for (int attempt = 0; ; attempt++) {
+            CommitConditions conditions = outcomes.beginCommit(FIRST_SLACK_UNITS << 2 * attempt);
+            int changeCount = builder.getChangeCount();
+            ChangeSegment lastChunk = isConditional ? buildChunk(conditions) : builder.buildChunk();
+            if (isConditional && outcomes.isCheckedForCommit()) {
+                outcomes.addChunk(lastChunk, changeCount);
+            }
+            long timestamp = lastChunkCommitter.applyAsLong(lastChunk);
+            WriteOutcome outcome = isConditional
+                    ? waiter.awaitCommit(backend.fetchWriteOutcome(timestamp, transactionId))
+                    : new WriteOutcome(transactionId, new RowCountOffsets(), null);
+            if (!WriteFailure.INPUT_CONFLICT.equals(outcome.failure())
+                    || attempt + 1 == MAX_ATTEMPT_COUNT
+                    || !tryUploadAgain(lastChunk, changeCount)) {
+                outcomes.finishCommit(outcome);
+                return timestamp;
+            }
         }
-        long timestamp = lastChunkCommitter.applyAsLong(lastChunk);
-        outcomes.finishCommit(
-                isConditional
-                        ? waiter.awaitCommit(backend.fetchWriteOutcome(timestamp, transactionId))
-                        : new WriteOutcome(transactionId, new RowCountOffsets(), null));
-        return timestamp;
+    }
+
+    /** Uploads the chunks of an aborted attempt to a new writer, so that only an empty last chunk remains. */
+    private boolean tryUploadAgain(ChangeSegment lastChunk, int changeCount) {
+        StatementHeader header = requireNonNull(lastChunk.findHeader());
+        outcomes.addChunk(
+                lastChunk.withHeader(
+                        new StatementHeader(transactionId, header.firstStatementIndex(), header.changeCounts(), null)),
+                changeCount);
+        List<ChangeSegment> chunks = outcomes.findChunks();
+        if (chunks == null) {
+            return false;
+        }
+        writer = null;
+        heldChunks.clear();
+        chunks.forEach(chunk -> waiter.await(getWriter().appendChunk(chunk)));
+        return true;
     }
 
     /** Discards whatever is not committed. */
@@ -215,7 +249,7 @@ public final class PendingWrites {
         builder.addChange(shape, words);
         finishChange(shape.getKind());
         if (isFirst && shape.getKind().hasRule() && !shape.getRule().hasBoundedCost()) {
-            outcomes.markUnboundedCost(statement.table);
+            outcomes.markUnboundedCost(statement, shape.getRule());
         }
     }
 

@@ -1,8 +1,12 @@
 package dev.lockstep.query.write;
 
+import dev.lockstep.change.CommitConditions.Locks;
 import dev.lockstep.change.CommitConditions.RowCheck;
+import dev.lockstep.dataflow.write.LockSet;
 import dev.lockstep.dataflow.write.RowDigests;
 import dev.lockstep.dataflow.write.WriteFailure;
+import dev.lockstep.query.Snapshot;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,8 +24,15 @@ final class RowChecks {
 
     private long laterDigest;
     private boolean hasRowNewerThanQueries;
+    private final LockSet lockedRows = new LockSet();
+    private final LockSet laterRows = new LockSet();
 
-    void addPrediction(RowDigests digests) {
+    /** Returns the digests for a prediction of the statements from {@code fromIndex} on. */
+    RowDigests beginPrediction(int fromIndex) {
+        return RowDigests.forPrediction(fromIndex, laterRows);
+    }
+
+    void finishPrediction(RowDigests digests) {
         nextLockedDigest += digests.getLockedDigest();
         laterDigest += digests.getLaterDigest();
     }
@@ -43,10 +54,23 @@ final class RowChecks {
         lockedDigest += nextLockedDigest;
         nextLockedDigest = 0;
         laterDigest = 0;
+        lockedRows.takeRows(laterRows);
     }
 
     @Nullable
     RowCheck findCheck() {
         return hasQuery ? new RowCheck(lockedStatementCount, lockedDigest, laterDigest) : null;
+    }
+
+    Set<Integer> getLockedTableIds() {
+        return lockedRows.getTableIds();
+    }
+
+    /** {@code readSnapshot} is that of the queries. */
+    @Nullable
+    Locks findLocks(@Nullable Snapshot readSnapshot) {
+        return readSnapshot == null || getLockedTableIds().isEmpty()
+                ? null
+                : lockedRows.createLocks(readSnapshot.timestamp());
     }
 }

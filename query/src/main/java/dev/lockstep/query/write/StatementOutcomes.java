@@ -4,15 +4,20 @@ import com.google.common.base.Suppliers;
 import dev.lockstep.change.ChangeKind;
 import dev.lockstep.change.ChangeSegment;
 import dev.lockstep.change.CommitConditions;
+import dev.lockstep.change.CommitConditions.InputLimit;
+import dev.lockstep.change.CommitConditions.Locks;
 import dev.lockstep.change.CommitConditions.RowCheck;
 import dev.lockstep.change.RowCountOffsets;
+import dev.lockstep.change.RowRule;
 import dev.lockstep.change.StatementChanges;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.core.ValuePool;
+import dev.lockstep.dataflow.write.InputMeter;
 import dev.lockstep.dataflow.write.RowDigests;
 import dev.lockstep.dataflow.write.TransactionEvaluation;
 import dev.lockstep.dataflow.write.WriteFailure;
 import dev.lockstep.dataflow.write.WriteOutcome;
+import dev.lockstep.expression.ExpressionCosts;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.query.Backend;
 import dev.lockstep.query.Snapshot;
@@ -43,6 +48,8 @@ final class StatementOutcomes implements AutoCloseable {
     /** The reported inserts that were too large to be checked for duplicate keys before the commit. */
     private final BitSet uncheckedStatements = new BitSet();
 
+    private final BitSet costlyStatements = new BitSet();
+    private final BitSet costlyPredicates = new BitSet();
     private int reportedCount;
     private boolean isCheckedForCommit;
     private boolean isResolvable = true;
@@ -71,8 +78,11 @@ final class StatementOutcomes implements AutoCloseable {
         }
     }
 
-    void markUnboundedCost(TableDefinition table) {
-        predictor.markUnboundedCost(table);
+    /** Notes a statement whose rule has no bounded cost. */
+    void markUnboundedCost(PendingStatement statement, RowRule rule) {
+        predictor.markUnboundedCost(statement.table);
+        costlyStatements.set(statement.index);
+        costlyPredicates.set(statement.index, !ExpressionCosts.hasBoundedCost(rule.predicate()));
     }
 
     void keepAllChunks() {
@@ -86,6 +96,10 @@ final class StatementOutcomes implements AutoCloseable {
     /** Adds a statement that has all its changes. */
     void addStatement(PendingStatement statement) {
         openStatements.add(statement);
+    }
+
+    Set<Integer> getLockedTableIds() {
+        return rowChecks.getLockedTableIds();
     }
 
     boolean isConditional() {
@@ -115,11 +129,11 @@ final class StatementOutcomes implements AutoCloseable {
             return;
         }
         isResolvable = false;
-        RowDigests digests = RowDigests.forPrediction(reportedCount);
+        RowDigests digests = rowChecks.beginPrediction(reportedCount);
         predictor.getEvaluation().setDigests(digests);
         predictor.getEvaluation().setFirstNewStatement(reportedCount);
         evaluateOpenStatements();
-        rowChecks.addPrediction(digests);
+        rowChecks.finishPrediction(digests);
         reportOutcomes(
                 predictor.getEvaluation().getOffsets(),
                 predictor.getEvaluation().findFailure(0));
@@ -169,15 +183,27 @@ final class StatementOutcomes implements AutoCloseable {
         }
     }
 
-    /** Checks the {@link WorkLimit} and the growth of costly statements, leaves the open statements to the workers, and returns the conditions under which they may commit. */
-    CommitConditions beginCommit() {
+    /** Checks the {@link WorkLimit} and the growth of costly statements, leaves the open statements to the workers, and returns the conditions under which they may commit. The workers accept twice the metered input, plus {@code slackUnits}. */
+    CommitConditions beginCommit(long slackUnits) {
         isResolvable = false;
         predictor.stopComparingReads();
+        Locks locks = rowChecks.findLocks(context.get().findReadSnapshot());
         if (isCheckedForCommit) {
-            return new CommitConditions(reportedCount, reportedOffsets, Long.MAX_VALUE);
+            Locks acquired = locks == null ? null : new Locks(locks.readTimestamp(), List.of(), locks.acquiredIds());
+            return new CommitConditions(
+                    CommitConditions.CURRENT_VERSION,
+                    reportedCount,
+                    reportedOffsets,
+                    Long.MAX_VALUE,
+                    null,
+                    acquired,
+                    null);
         }
         predictor.restartEvaluation();
-        evaluateTables(predictor.listTablesWithUnboundedCost(), createSnapshotSupplier());
+        InputMeter meter = new InputMeter(new InputLimit(costlyStatements, costlyPredicates, Long.MAX_VALUE));
+        predictor.getEvaluation().setInputMeter(meter);
+        List<TableDefinition> meteredTables = predictor.listTablesWithUnboundedCost();
+        evaluateTables(meteredTables, createSnapshotSupplier());
         WriteFailure failure = predictor.getEvaluation().findFailure(0);
         if (failure != null && failure.statementIndex() == WriteFailure.COMMIT_INDEX) {
             throw failure.toException();
@@ -187,7 +213,20 @@ final class StatementOutcomes implements AutoCloseable {
                 reportedCount,
                 reportedOffsets,
                 backend.getWriteHeadroomBytes(),
-                rowChecks.findCheck());
+                rowChecks.findCheck(),
+                locks,
+                meteredTables.isEmpty()
+                        ? null
+                        : new InputLimit(
+                                costlyStatements,
+                                costlyPredicates,
+                                2 * (meter.getUnits() + predictor.getScanUnits()) + slackUnits));
+    }
+
+    /** Returns the chunks so far, or null if they have exceeded the memory. */
+    @Nullable
+    List<ChangeSegment> findChunks() {
+        return predictor.findChunks();
     }
 
     /** Resolves the open statements by the workers' outcome, and throws if they have aborted the transaction. */

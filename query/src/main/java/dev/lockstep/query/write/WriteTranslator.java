@@ -114,7 +114,8 @@ public record WriteTranslator(PendingWrites writes, LongSupplier nowTimestamp) {
         long[] words = new long[values.size()];
         for (int index = 0; index < words.length; index++) {
             words[index] = evaluate(values.get(index));
-            new ValueChecker(table, columns.get(index)).checkWord(words[index], false, writes.getPool());
+            ValueChecker.forChange(shape.getKind(), table, columns.get(index))
+                    .checkWord(words[index], false, writes.getPool());
         }
         writes.addChange(shape, words);
     }

@@ -32,16 +32,22 @@ final class KeyExtractor {
     private static final long MAX_COMBINATION_COUNT = 250_000;
 
     private final List<Integer> primaryKey;
+    private final boolean keepsImpossibleKeys;
     private long combinationCount;
     private boolean isExact = true;
 
-    private KeyExtractor(List<Integer> primaryKey) {
+    private KeyExtractor(List<Integer> primaryKey, boolean keepsImpossibleKeys) {
+        this.keepsImpossibleKeys = keepsImpossibleKeys;
         this.primaryKey = primaryKey;
     }
 
-    /** Returns null unless {@code predicate} restricts every column of {@code primaryKey} to constants. */
-    static @Nullable KeySelection extractKeys(List<Integer> primaryKey, Expression predicate) {
-        KeyExtractor extractor = new KeyExtractor(primaryKey);
+    /** Returns null unless {@code predicate} restricts every column of {@code primaryKey} to constants.
+     *
+     * @param keepsImpossibleKeys whether a key may exceed its column's length or range; the selection is then not exact
+     */
+    static @Nullable KeySelection extractKeys(
+            List<Integer> primaryKey, Expression predicate, boolean keepsImpossibleKeys) {
+        KeyExtractor extractor = new KeyExtractor(primaryKey, keepsImpossibleKeys);
         Set<Map<Integer, Literal>> partialKeys = extractor.reduceCondition(predicate);
         if (partialKeys == null) {
             return null;
@@ -107,12 +113,32 @@ final class KeyExtractor {
 
     private @Nullable Set<Map<Integer, Literal>> reduceEquality(List<Expression> arguments) {
         for (int side = 0; side < 2; side++) {
-            if (arguments.get(side) instanceof ColumnReference column && primaryKey.contains(column.index())) {
+            if (stripWideningCasts(arguments.get(side)) instanceof ColumnReference column
+                    && primaryKey.contains(column.index())) {
                 Literal value = convertExactly(arguments.get(1 - side), column.type());
+                if (value == null && keepsImpossibleKeys) {
+                    isExact = false;
+                    value = convertExactly(
+                            arguments.get(1 - side), column.type().removeBounds());
+                }
                 return value == null ? null : Set.of(Map.of(column.index(), value));
             }
         }
         return null;
+    }
+
+    /** Removes the casts of an exact number that keep each of its values. */
+    private static Expression stripWideningCasts(Expression operand) {
+        if (operand instanceof Expression.Cast(Expression source, DataType type)
+                && source.type().isFixedPoint()) {
+            boolean isWidening = type.equals(DataType.NUMERIC)
+                    || (type.equals(DataType.BIGINT) && source.type().isInteger())
+                    || (type.isFixedPoint()
+                            && type.equals(type.removeBounds())
+                            && type.scale() >= source.type().scale());
+            return isWidening ? stripWideningCasts(source) : operand;
+        }
+        return operand;
     }
 
     /** Returns the unions of the pairs that agree on their common columns. */

@@ -79,7 +79,7 @@ final class WriteBinder {
                 table,
                 assignments,
                 predicate,
-                KeyExtractor.extractKeys(table.definition().primaryKey(), predicate));
+                KeyExtractor.extractKeys(table.definition().primaryKey(), predicate, true));
     }
 
     Statement bindDelete(DeleteSyntax delete) {
@@ -89,7 +89,7 @@ final class WriteBinder {
                 .bindPredicate(delete.where());
         requireReadAccess(table, predicate);
         return new Statement.Delete(
-                table, predicate, KeyExtractor.extractKeys(table.definition().primaryKey(), predicate));
+                table, predicate, KeyExtractor.extractKeys(table.definition().primaryKey(), predicate, false));
     }
 
     private Statement.@Nullable ConflictAction bindConflict(CatalogTable table, String alias, ConflictSyntax conflict) {
