@@ -27,6 +27,7 @@ import dev.lockstep.sql.parser.SqlParser;
 import dev.lockstep.sql.statement.Statement;
 import dev.lockstep.sql.statement.Statement.Select;
 import dev.lockstep.sql.statement.StatementDescription;
+import dev.lockstep.sql.syntax.StatementSyntax;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -46,6 +47,9 @@ import org.jspecify.annotations.Nullable;
 public final class SqlSession {
     /** A transaction keeps the syntax tree and the bound form of its DDL. */
     private static final long DDL_BYTES_PER_CHARACTER = 64;
+
+    /** A text up to this length, such as a ROLLBACK, is parsed without a timeout. */
+    private static final int MAX_UNTIMED_TEXT_LENGTH = 256;
 
     private final Backend backend;
     private final Login login;
@@ -142,17 +146,20 @@ public final class SqlSession {
 
     /** Parses a text under the limits of a statement. The caller reserves the memory of what it keeps. */
     public ParsedScript parseScript(String text) {
-        return runPreparation(() -> new ParsedScript(SqlParser.parse(text), WorkBudget.getCurrentRetainedBytes()));
+        Supplier<ParsedScript> parser =
+                () -> new ParsedScript(SqlParser.parse(text), WorkBudget.getCurrentRetainedBytes());
+        return text.length() <= MAX_UNTIMED_TEXT_LENGTH ? runWithoutTimeout(parser) : runPreparation(parser);
     }
 
     /** Resolves parameter types and result columns. A declared type of UNKNOWN is inferred. */
     public PreparedStatement prepare(ParsedStatement parsed, List<DataType> declaredTypes) {
-        return runPreparation(() -> {
+        Supplier<PreparedStatement> describer = () -> {
             openTransaction().refreshCatalog(parsed);
             StatementDescription description =
                     binder.describe(openTransaction().findPendingCatalog(), parsed, declaredTypes);
             return new PreparedStatement(parsed, description.parameterTypes(), description.resultColumns());
-        });
+        };
+        return isPlainRollback(parsed) ? runWithoutTimeout(describer) : runPreparation(describer);
     }
 
     public StatementResult execute(PreparedStatement prepared, List<Literal> values) {
@@ -166,7 +173,8 @@ public final class SqlSession {
     }
 
     public StatementResult execute(ParsedStatement parsed, List<Literal> values) {
-        return runStatement(() -> dispatch(parsed, values));
+        Supplier<StatementResult> action = () -> dispatch(parsed, values);
+        return isPlainRollback(parsed) ? runWithoutTimeout(action) : runStatement(action);
     }
 
     /** Runs the query of a cursor or of a COPY TO, as {@link StatementResult.Protocol} returned it. */
@@ -313,6 +321,21 @@ public final class SqlSession {
 
     private <T> T runStatement(Supplier<T> action) {
         restartStatementTimer();
+        return runAction(action);
+    }
+
+    private <T> T runWithoutTimeout(Supplier<T> action) {
+        waiter.beginStatement(0);
+        return runAction(action);
+    }
+
+    /** Returns whether the statement is a ROLLBACK that need not wait for the outcomes of earlier writes. */
+    private boolean isPlainRollback(ParsedStatement parsed) {
+        return parsed.syntax() instanceof StatementSyntax.SessionCommand(Statement.Rollback _)
+                && !writes.hasOpenStatements();
+    }
+
+    private <T> T runAction(Supplier<T> action) {
         isPreparing = false;
         try {
             return waiter.runStatement(action);

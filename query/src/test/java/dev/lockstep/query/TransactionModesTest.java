@@ -5,8 +5,12 @@ import static dev.lockstep.query.Scripts.runScript;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.dataflow.LocalEngine;
+import dev.lockstep.sql.parser.ParsedStatement;
+import dev.lockstep.sql.parser.SqlParser;
+import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -58,5 +62,18 @@ final class TransactionModesTest {
 
         assertThat(runScript(session, "SELECT DISTINCT (extract(epoch FROM created) * 1000)::bigint FROM events"))
                 .containsExactly(Long.toString(timestamp));
+    }
+
+    @Test
+    void rollsBackHoweverLongTheGatewayIsDelayed() throws InterruptedException {
+        ParsedStatement rollback = SqlParser.parse("ROLLBACK").getFirst();
+        runScript(session, "BEGIN");
+        session.execute(SqlParser.parse("SET LOCAL statement_timeout = 1").getFirst(), List.of());
+        PreparedStatement prepared = session.prepare(rollback, List.of());
+        Thread.sleep(5);
+
+        session.execute(prepared, List.of());
+
+        assertThat(session.getTransactionStatus()).isEqualTo(TransactionStatus.IDLE);
     }
 }

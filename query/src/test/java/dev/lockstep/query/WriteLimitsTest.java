@@ -31,13 +31,13 @@ final class WriteLimitsTest {
         SqlSession session = new SqlSession(backend, EmbeddedBackend.USER_NAME, resources);
         for (int index = 0; index < 20; index++) {
             assertThat(findOutcome(
-                            session, "INSERT INTO notes VALUES (repeat('x', 200000) || %d, NULL)".formatted(index)))
+                            session, "INSERT INTO notes VALUES (repeat('x', 10000) || %d, NULL)".formatted(index)))
                     .isEqualTo("23502");
         }
 
         session.execute(SqlParser.parse("INSERT INTO notes VALUES ('', 1)").getFirst(), List.of());
 
-        assertThat(resources.heap().getUsedBytes()).isLessThan(1 << 20);
+        assertThat(resources.heap().getUsedBytes()).isLessThan(50_000);
     }
 
     @Test

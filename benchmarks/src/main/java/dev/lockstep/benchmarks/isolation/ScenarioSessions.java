@@ -1,7 +1,6 @@
 package dev.lockstep.benchmarks.isolation;
 
 import com.google.common.base.Ascii;
-import dev.lockstep.core.ErrorCode;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -116,19 +115,7 @@ final class ScenarioSessions {
             violationHandler.accept("%s in statement %s".formatted(message, quoted));
         }
         if (isQuery) {
-            rollBack(statement.getConnection());
-        }
-    }
-
-    /** Repeats a ROLLBACK that meets the statement timeout, as any statement can on an overloaded machine. */
-    private static void rollBack(Connection connection) throws SQLException {
-        try {
-            connection.rollback();
-        } catch (SQLException failure) {
-            if (!ErrorCode.QUERY_CANCELED.getSqlState().equals(failure.getSQLState())) {
-                throw failure;
-            }
-            rollBack(connection);
+            statement.getConnection().rollback();
         }
     }
 

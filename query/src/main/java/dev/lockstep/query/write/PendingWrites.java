@@ -101,6 +101,11 @@ public final class PendingWrites {
         outcomes.resolveStatements();
     }
 
+    /** Returns whether {@link #resolveStatements} has work. */
+    public boolean hasOpenStatements() {
+        return outcomes.hasOpenStatements();
+    }
+
     /** Notes a query of committed rows, which must follow {@link #resolveStatements}. It may throw a conflict. */
     public void addQuery() {
         hasQuery = true;
@@ -149,7 +154,7 @@ public final class PendingWrites {
         }
         boolean isConditional = hasChunks || outcomes.isConditional();
         for (int attempt = 0; ; attempt++) {
-            CommitConditions conditions = outcomes.beginCommit(FIRST_SLACK_UNITS << 2 * attempt);
+            CommitConditions conditions = outcomes.beginCommit(FIRST_SLACK_UNITS << (2 * attempt));
             int changeCount = builder.getChangeCount();
             ChangeSegment lastChunk = isConditional ? buildChunk(conditions) : builder.buildChunk();
             if (isConditional && outcomes.isCheckedForCommit()) {

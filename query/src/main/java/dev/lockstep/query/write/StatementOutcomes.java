@@ -119,6 +119,10 @@ final class StatementOutcomes implements AutoCloseable {
         return isCheckedForCommit;
     }
 
+    boolean hasOpenStatements() {
+        return !openStatements.isEmpty();
+    }
+
     boolean hasFailedStatement() {
         return hasFailedStatement;
     }

@@ -35,7 +35,7 @@ final class WorkLimit {
      * {@link InputMeter} units.
      */
     static long checkScans(TableDefinition table, int scanCount, LongSummaryStatistics shardRowCounts) {
-        long extraCount = scanCount - InputMeter.FREE_SCAN_COUNT;
+        long extraCount = (long) scanCount - InputMeter.FREE_SCAN_COUNT;
         if (extraCount * Math.max(0, shardRowCounts.getMax()) > MAX_SHARD_SCAN_UNITS) {
             throw LockstepException.format(
                     ErrorCode.LIMIT_EXCEEDED,
