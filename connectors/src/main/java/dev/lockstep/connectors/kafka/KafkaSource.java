@@ -2,6 +2,7 @@ package dev.lockstep.connectors.kafka;
 
 import dev.lockstep.connectors.runtime.Connector;
 import dev.lockstep.connectors.runtime.ConnectorContext;
+import dev.lockstep.connectors.runtime.ConnectorException;
 import dev.lockstep.connectors.runtime.IntervalTimer;
 import dev.lockstep.connectors.source.SourceState;
 import dev.lockstep.connectors.source.SourceWriter;
@@ -21,6 +22,11 @@ public final class KafkaSource implements Connector {
     private static final Duration PROGRESS_INTERVAL = Duration.ofMillis(100);
     private static final Duration LEADER_CHANGE_DELAY = Duration.ofMillis(50);
 
+    /** The attempt fails after this many changes in a row, each within {@link #STABLE_INTERVAL} of the previous one. */
+    private static final int MAX_LEADER_CHANGE_COUNT = 10;
+
+    private static final Duration STABLE_INTERVAL = Duration.ofSeconds(5);
+
     private final ConnectorContext context;
 
     /** The end offsets of the partitions, read after {@code timestamp} was published. */
@@ -35,7 +41,9 @@ public final class KafkaSource implements Connector {
         try (SourceWriter writer = SourceWriter.open(context)) {
             String configuredServers = context.getOption("bootstrap_servers");
             String servers = configuredServers;
+            int changeCount = 0;
             while (!Thread.currentThread().isInterrupted()) {
+                IntervalTimer stableTimer = new IntervalTimer(STABLE_INTERVAL);
                 try {
                     readFromLeaders(servers, writer);
                 } catch (LeaderChangeException change) {
@@ -43,6 +51,11 @@ public final class KafkaSource implements Connector {
                     servers = broker == null ? configuredServers : Utils.formatAddress(broker.host(), broker.port());
                     writer.rollBackTransaction();
                     writer.saveCommitted();
+                    changeCount = stableTimer.restartIfElapsed() ? 1 : changeCount + 1;
+                    if (changeCount == MAX_LEADER_CHANGE_COUNT) {
+                        throw ConnectorException.createTransient(
+                                "the brokers do not agree on the leaders of topic \"%s\"", context.getOption("topic"));
+                    }
                     Thread.sleep(LEADER_CHANGE_DELAY);
                 }
             }

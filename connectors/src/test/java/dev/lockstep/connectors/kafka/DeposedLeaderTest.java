@@ -37,6 +37,13 @@ final class DeposedLeaderTest extends KafkaFixture {
         waitForState("lagging");
     }
 
+    @Test
+    void reportsBrokersThatKeepDisagreeing() {
+        follower.setState(new FakeBroker.State(List.of(leader, follower), 1, listRecords(2)));
+
+        waitForState("retrying");
+    }
+
     private void electNewLeader(int recordCount) {
         follower.setState(new FakeBroker.State(List.of(follower), 1, listRecords(recordCount)));
     }

@@ -26,6 +26,10 @@ import org.jspecify.annotations.Nullable;
 final class ChangeBuffer {
     private static final int ROW_OVERHEAD_BYTES = 96;
     private static final int MAX_RUN_COUNT = 64;
+
+    /** A merge holds one row of each run, so wide rows allow fewer runs. */
+    private static final int MAX_MERGE_BYTES = 32 << 20;
+
     private static final Comparator<Change> ROW_ORDER = Comparator.comparing(Change::row);
 
     /** {@code row} is in COPY's text format, with a tab after each value. */
@@ -39,6 +43,7 @@ final class ChangeBuffer {
     private final List<FileBackedOutputStream> runs = new ArrayList<>();
     private Map<String, Long> weightsByRow = new HashMap<>();
     private long memoryBytes;
+    private int maxRowLength = 1;
 
     long getMemoryBytes() {
         return memoryBytes;
@@ -49,6 +54,7 @@ final class ChangeBuffer {
     }
 
     void addChange(String row, long weight) {
+        maxRowLength = Math.max(maxRowLength, row.length());
         int previousRowCount = weightsByRow.size();
         weightsByRow.merge(row, weight, (left, right) -> left + right == 0 ? null : left + right);
         memoryBytes += (long) (weightsByRow.size() - previousRowCount) * (row.length() + ROW_OVERHEAD_BYTES);
@@ -58,7 +64,7 @@ final class ChangeBuffer {
     void spillChanges() throws IOException, SQLException {
         FileBackedOutputStream run = new FileBackedOutputStream(0);
         try {
-            if (runs.size() < MAX_RUN_COUNT) {
+            if (runs.size() < Math.clamp(MAX_MERGE_BYTES / maxRowLength, 2, MAX_RUN_COUNT)) {
                 writeRun(sortMemory(), run);
                 clearMemory();
             } else {

@@ -82,8 +82,7 @@ record InitialSnapshot(
             long generation = writer.getSequence();
             state.hideTables(REASON, false);
             writer.putPosition(Positions.SYSTEM_IDENTIFIER, ReplicationSlots.fetchSystemIdentifier(replication));
-            writer.putPosition(
-                    Positions.PUBLICATION, Positions.hashText(database.context().getOption("publication")));
+            writer.putPosition(Positions.PUBLICATION, Positions.hashPublication(database.context()));
             writer.commitTransaction(Positions.SLOT_GENERATION, generation);
             writer.saveCommitted();
             slots.dropSlots(obsoleteGenerations);

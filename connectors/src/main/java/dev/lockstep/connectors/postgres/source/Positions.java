@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Ascii;
 import com.google.common.hash.Hashing;
+import dev.lockstep.connectors.runtime.ConnectorContext;
 import dev.lockstep.connectors.source.SourceWriter;
 import java.util.HashMap;
 import java.util.List;
@@ -66,6 +67,10 @@ final class Positions {
 
     static long hashText(String text) {
         return Hashing.sha256().hashString(text, UTF_8).asLong();
+    }
+
+    static long hashPublication(ConnectorContext context) {
+        return hashText(context.getOption("publication"));
     }
 
     /** Returns a committed value, or 0 if there is none. */

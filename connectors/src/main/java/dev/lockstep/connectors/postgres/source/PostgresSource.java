@@ -90,6 +90,9 @@ public final class PostgresSource implements Connector {
             }
             CatalogVerifier catalog = new CatalogVerifier(database, connection, publication, writer);
             catalog.verifyCatalog(false);
+            if (writer.getPosition(Positions.PUBLICATION) == null) {
+                writer.commitTransaction(Positions.PUBLICATION, Positions.hashPublication(context));
+            }
             new ChangeStream(context, connection, writer, catalog, history)
                     .copyChanges(replication, slots.getSlotName(generation), stallTimeout);
         } catch (DivergenceException divergence) {
@@ -109,7 +112,7 @@ public final class PostgresSource implements Connector {
     /** Another publication repeats other transactions, so it cannot verify the history. */
     private boolean hasSamePublication(SourceWriter writer) {
         Long savedHash = writer.getPosition(Positions.PUBLICATION);
-        return savedHash == null || savedHash == Positions.hashText(context.getOption("publication"));
+        return savedHash == null || savedHash == Positions.hashPublication(context);
     }
 
     private static void checkIdentity(SourceWriter writer, long systemIdentifier) {
