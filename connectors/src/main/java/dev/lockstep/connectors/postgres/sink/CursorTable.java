@@ -13,17 +13,17 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
-/** The table {@code lockstep_cursors}, with a row for each target table: the sink that owns it, and its timestamp. */
+/** The table {@code lockstep_cursors}, with a row for each target table: the sink that owns it, and the timestamp of its rows. */
 final class CursorTable {
+    /** The cursor of tables that await a snapshot. Only their owner says so, since readers still need the old rows' timestamp. */
     static final long NO_CURSOR = 0;
 
     private final ConnectorContext context;
     private final Connection connection;
     private final String name;
     private final String[] targetNames;
-
-    /** As stored with the cursor. */
-    private SinkIdentity identity;
+    private final SinkIdentity identity;
+    private SinkIdentity storedOwner;
 
     private record Claim(String tableName, String sinkName, SinkIdentity owner, long cursor) {}
 
@@ -32,6 +32,7 @@ final class CursorTable {
         this.connection = connection;
         this.name = database.qualifyName("lockstep_cursors");
         this.identity = SinkIdentity.fetchIdentity(context);
+        this.storedOwner = identity;
         this.targetNames = queryRows(
                         connection, "SELECT DISTINCT unnest(?::text[])::name", row -> row.getString(1), (Object)
                                 viewNames.toArray(String[]::new))
@@ -76,40 +77,43 @@ final class CursorTable {
         // Checked under the locks, so that a dropped sink cannot take the rows back from its successor.
         context.checkActive(context.getCluster().fetchCatalog());
         long cursor = cursors.size() == 1 ? cursors.iterator().next() : NO_CURSOR;
-        identity = identity.withEpoch(
-                cursor == NO_CURSOR ? 0 : claims.getFirst().owner.epochId());
+        storedOwner = cursor == NO_CURSOR
+                ? identity.withPendingSnapshot()
+                : identity.withEpoch(claims.getFirst().owner.epochId());
         executeUpdate(
                 connection,
-                "UPDATE %s SET instance_id = ?, cursor_timestamp = ? WHERE table_name = ANY (?)".formatted(name),
-                identity.formatText(),
-                cursor,
+                "UPDATE %s SET instance_id = ? WHERE table_name = ANY (?)".formatted(name),
+                storedOwner.formatText(),
                 targetNames);
         return cursor;
     }
 
     /** Returns whether the stored cursor was issued by another epoch than the one that has its number here. */
     boolean isForeign(long cursor) {
-        return cursor != NO_CURSOR && identity.epochId() != 0 && identity.epochId() != findEpochId(cursor);
+        return cursor != NO_CURSOR && storedOwner.epochId() != 0 && storedOwner.epochId() != findEpochId(cursor);
     }
 
     /** Throws unless the cursor is expectedTimestamp. The rows stay locked until the transaction ends. */
     void compareAndSet(long expectedTimestamp, long newTimestamp) throws SQLException {
-        SinkIdentity newIdentity = identity.withEpoch(findEpochId(newTimestamp));
+        SinkIdentity newOwner = newTimestamp == NO_CURSOR
+                ? identity.withPendingSnapshot()
+                : identity.withEpoch(findEpochId(newTimestamp));
         long rowCount = executeUpdate(
                 connection,
-                "UPDATE %s SET instance_id = ?, cursor_timestamp = ? WHERE table_name = ANY (?) AND instance_id = ? AND cursor_timestamp = ?"
-                        .formatted(name),
-                newIdentity.formatText(),
+                """
+                UPDATE %s SET instance_id = ?, cursor_timestamp = coalesce(nullif(?, 0), cursor_timestamp)
+                WHERE table_name = ANY (?) AND instance_id = ? AND ? IN (0, cursor_timestamp)""".formatted(name),
+                newOwner.formatText(),
                 newTimestamp,
                 targetNames,
-                identity.formatText(),
+                storedOwner.formatText(),
                 expectedTimestamp);
         if (rowCount != targetNames.length) {
             throw ConnectorException.createTransient(
                     "the cursor is no longer at timestamp=%d: another gateway, or a copy of the cluster, has run the sink",
                     expectedTimestamp);
         }
-        identity = newIdentity;
+        storedOwner = newOwner;
     }
 
     /** Returns the epoch in which timestamp lies, or 0 if it precedes the listed ones. */

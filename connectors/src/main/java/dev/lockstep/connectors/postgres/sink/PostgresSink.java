@@ -50,6 +50,8 @@ public final class PostgresSink implements Connector {
                 throw resetCursor(
                         connection, writer, "the cursor is from a discarded history or a copy of this cluster");
             }
+            // The database may have been replaced or restored since the last report.
+            context.reportCurrentAsOf(writer.getCursor());
             boolean needsSnapshot = writer.getCursor() == CursorTable.NO_CURSOR;
             holdHistory(needsSnapshot ? cluster.gateway().getPublishedTimestamp() : writer.getCursor());
             if (needsSnapshot) {

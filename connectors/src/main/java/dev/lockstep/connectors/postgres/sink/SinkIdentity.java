@@ -7,7 +7,7 @@ import dev.lockstep.plan.catalog.CatalogConnector;
 /**
  * The owner of a target table.
  *
- * @param snapshotRevision the revision of the sink's last RESNAPSHOT
+ * @param snapshotRevision the revision of the sink's last RESNAPSHOT, or -1 while the tables await a snapshot
  * @param epochId the cluster's epoch that issued the cursor, or 0 if it is unknown. Copies of a cluster differ only in this.
  */
 record SinkIdentity(String instanceId, String clusterId, int sinkId, long snapshotRevision, long epochId) {
@@ -36,6 +36,11 @@ record SinkIdentity(String instanceId, String clusterId, int sinkId, long snapsh
 
     String formatText() {
         return "%s/%s/%d/%d/%d".formatted(instanceId, clusterId, sinkId, snapshotRevision, epochId);
+    }
+
+    /** Returns an owner whose cursor no sink continues. */
+    SinkIdentity withPendingSnapshot() {
+        return new SinkIdentity(instanceId, clusterId, sinkId, -1, 0);
     }
 
     SinkIdentity withEpoch(long newEpochId) {

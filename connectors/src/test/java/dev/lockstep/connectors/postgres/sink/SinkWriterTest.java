@@ -4,6 +4,7 @@ import static dev.lockstep.connectors.ConnectorCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.SQLException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 final class SinkWriterTest extends SinkFixture {
@@ -70,6 +71,26 @@ final class SinkWriterTest extends SinkFixture {
         CLUSTER.execute(expandName("ALTER SINK $v RESNAPSHOT"));
 
         waitForValue("1");
+    }
+
+    @Test
+    void keepsTheTimestampOfItsOldRowsUntilASnapshotCommits() throws SQLException {
+        CLUSTER.execute(expandName("CREATE TABLE $v_divisors (divisor int)"));
+        CLUSTER.execute(expandName("INSERT INTO $v_divisors VALUES (3)"));
+        createViewAndSink(CLUSTER, "(SELECT sum(12 / divisor) FROM $v_divisors)");
+        waitForValue("4");
+        CLUSTER.execute(expandName("UPDATE $v_divisors SET divisor = 0"));
+        waitForFailure(CLUSTER, "division by zero");
+        List<String> cursors = queryTarget("SELECT cursor_timestamp FROM lockstep_cursors");
+
+        CLUSTER.execute(expandName("ALTER SINK $v RESNAPSHOT"));
+        waitUntil(() -> assertThat(
+                        CLUSTER.queryRows(expandName("SELECT lag_ms FROM lockstep.connectors WHERE name = '$v'")))
+                .containsExactly("null"));
+        assertThat(queryTarget("SELECT cursor_timestamp FROM lockstep_cursors")).isEqualTo(cursors);
+
+        CLUSTER.execute(expandName("UPDATE $v_divisors SET divisor = 2"));
+        waitForValue("6");
     }
 
     private void createLargeView() {
