@@ -15,6 +15,8 @@ and the source stayed `running`. Writes to a mirrored table while it was briefly
 - The proof is deleted. A new partition must have been created as one, or be empty when the source sees it.
 - pgoutput describes a partition before its first change. If that is a mirrored table or one of its partitions, and the change has
   another table's OID, the source takes a snapshot.
+- A mirrored partition's `TRUNCATE` is not sent while the publication has its root, if only briefly. Under
+  `publish_via_partition_root`, its new file therefore needs the same evidence as that of a table that may have been `UNLOGGED`.
 
 ## Alternatives
 
@@ -28,3 +30,4 @@ An empty table that is attached and written before the next read of the catalog 
 
 `UnreportedChangeTest.copiesAnAttachedPartitionWhoseFirstSlotIsReused` and `noticesWritesWhileATableIsBrieflyAPartition`.
 `needsNoSnapshotForNewPartitions` no longer writes a partition in the transaction that adds it, since that now needs a snapshot.
+`noticesChangesWhileAPartitionsRootIsBrieflyPublished` covers the changed publication.

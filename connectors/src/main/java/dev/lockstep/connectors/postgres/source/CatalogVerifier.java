@@ -275,12 +275,16 @@ final class CatalogVerifier {
         return false;
     }
 
-    /** SET UNLOGGED and SET LOGGED rewrite the table, and the writes between them are not in the log. */
+    /**
+     * SET UNLOGGED and SET LOGGED rewrite the table, and the writes between them are not in the log. An unreported TRUNCATE also
+     * leaves a new file.
+     */
     private boolean checkPersistence(TableMapping mapping, boolean canWait) throws SQLException {
         SourceTable source = mapping.source();
-        if (source.isListed()
-                || !hasChanged(TableValue.FILE, mapping)
-                || (source.toastOid() != 0 && !hasChanged(TableValue.TOAST, mapping))
+        boolean hasStayedLogged =
+                source.isListed() || (source.toastOid() != 0 && !hasChanged(TableValue.TOAST, mapping));
+        if (!hasChanged(TableValue.FILE, mapping)
+                || (hasStayedLogged && !source.mayPublishViaAncestor())
                 || getPartitionVerifier(source.name())
                         .hasOnlyLoggedWrites(
                                 source.getRootPartition(),
@@ -288,7 +292,10 @@ final class CatalogVerifier {
                                 isCaughtUp(List.of(source.getRootPartition())))) {
             return true;
         }
-        checkCanWait(mapping, canWait, "was rewritten, and may have been written while it was UNLOGGED");
+        checkCanWait(
+                mapping,
+                canWait,
+                "was rewritten, and may have been changed while it was UNLOGGED or published via an ancestor");
         return false;
     }
 

@@ -18,6 +18,7 @@ import java.util.stream.Collectors;
  * @param keyOid the key's constraint, which REINDEX CONCURRENTLY keeps, else its index, else 0
  * @param keyColumnCount the number of the key's columns, including generated ones, which {@code columns} omits
  * @param isListed whether the publication names the table itself, which prevents SET UNLOGGED
+ * @param mayPublishViaAncestor whether it is a partition whose TRUNCATE is not reported while the publication has an ancestor
  * @param partitions the partitions at every level, in the order of their attachment
  * @param enumColumns the copied columns whose type is an enum or an array of one
  * @param labels the labels of the enums in the copied columns, in the order of their creation
@@ -29,6 +30,7 @@ record SourceTable(
         boolean isPartitioned,
         boolean isLogged,
         boolean isListed,
+        boolean mayPublishViaAncestor,
         boolean hasChildren,
         List<SourceColumn> columns,
         String structure,

@@ -41,7 +41,7 @@ LATERAL (
             SELECT rngsubtype, 0::oid, 0::smallint FROM pg_range r
             WHERE typtype IN ('r', 'm') AND t.oid IN (rngtypid, (to_jsonb(r) ->> 'rngmultitypid')::oid)) AS part(oid)
         WHERE part.oid <> 0),
-    publication AS (SELECT oid, xmin FROM pg_publication WHERE pubname = ?),
+    publication AS (SELECT oid, xmin, pubviaroot FROM pg_publication WHERE pubname = ?),
     memberships AS (
         SELECT member.objid::text AS version, attachment = '' AS is_direct,
             (listed.refclassid, listed.refobjid) = ('pg_class'::regclass, root.oid) AS is_listed
@@ -60,6 +60,7 @@ LATERAL (
         'isPartitioned', root.relkind = 'p',
         'isLogged', root.relpersistence = 'p',
         'isListed', EXISTS (SELECT FROM memberships WHERE is_listed),
+        'mayPublishViaAncestor', root.relispartition AND EXISTS (SELECT FROM publication WHERE pubviaroot),
         'hasChildren', root.relkind <> 'p' AND EXISTS (SELECT FROM pg_inherits WHERE inhparent = root.oid OFFSET 0),
         'columns', ARRAY(
             SELECT json_build_object(

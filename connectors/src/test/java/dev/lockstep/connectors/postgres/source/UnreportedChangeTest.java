@@ -172,6 +172,22 @@ final class UnreportedChangeTest extends MirrorFixture {
         waitForEquality();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"UPDATE $t SET amount = 6", "TRUNCATE $t"})
+    void noticesChangesWhileAPartitionsRootIsBrieflyPublished(String change) throws Exception {
+        createTables(
+                KEYED_TABLE,
+                "CREATE TABLE parent (LIKE $t INCLUDING ALL) PARTITION BY LIST (id); ALTER TABLE parent ATTACH PARTITION $t DEFAULT",
+                "INSERT INTO $t VALUES (1, 5)");
+        createSource();
+        waitForStreaming();
+
+        executeWhileDisconnected(
+                "ALTER PUBLICATION $t ADD TABLE parent", change, "ALTER PUBLICATION $t DROP TABLE parent");
+
+        waitForEquality();
+    }
+
     @Test
     void refusesATableWithInheritanceChildren() throws Exception {
         createTables(KEYED_TABLE, "INSERT INTO $t VALUES (1, 5)");
