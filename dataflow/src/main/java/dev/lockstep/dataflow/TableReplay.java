@@ -33,13 +33,14 @@ import org.jspecify.annotations.Nullable;
  * are not on the same shards as in the live dataflow, so a scan must read all shards from replays of one checkpoint.
  *
  * <p>One thread passes the bytes of {@link #getParts} to {@link #acceptPart}, calls {@link #finishRestore}, and then
- * alternates {@link #applyTimestamp} and {@link #read}.
+ * calls {@link #beginTimestamp}, {@link #addSegments} and {@link #finishTimestamp} for each timestamp. It may {@link #read} finished
+ * timestamps between any two of these calls.
  */
 public final class TableReplay implements AutoCloseable {
     private final ShardConfiguration configuration;
     private final int tableId;
     private final StateStore store;
-    private final PlanState planState;
+    private Catalog latestCatalog;
 
     private @Nullable CheckpointRestorer restorer;
     private @Nullable BaseTables tables;
@@ -50,9 +51,10 @@ public final class TableReplay implements AutoCloseable {
         this.configuration = configuration;
         this.tableId = tableId;
         this.store = new StateStore(configuration.memoryBudget());
-        this.planState = manifests.isEmpty()
+        PlanState planState = manifests.isEmpty()
                 ? PlanState.EMPTY
                 : PlanState.decode(manifests.getFirst().metadata());
+        this.latestCatalog = Objects.requireNonNullElse(planState.pendingCatalog(), planState.activeCatalog());
         if (!manifests.isEmpty()) {
             restorer = new CheckpointRestorer(
                     store,
@@ -82,22 +84,32 @@ public final class TableReplay implements AutoCloseable {
     public void finishRestore() {
         tables = new BaseTables(store, configuration.shardIndex(), configuration.shardCount());
         reader = new ShardReader(store, tables);
-        applyCatalog(Objects.requireNonNullElse(planState.pendingCatalog(), planState.activeCatalog()));
+        applyCatalog(latestCatalog);
     }
 
-    /** Applies the next timestamp. {@code input} holds the segments of all shards, and {@code outcomes} those of its conditional transactions. */
-    public void applyTimestamp(StepInput input, Map<Long, WriteOutcome> outcomes) {
-        store.beginStep(input.timestamp());
-        if (input.catalog() != null) {
-            applyCatalog(input.catalog());
+    /** Starts the next timestamp, at which {@code catalog} is set unless it is null. */
+    public void beginTimestamp(long timestamp, @Nullable Catalog catalog) {
+        store.beginStep(timestamp);
+        if (catalog != null) {
+            applyCatalog(catalog);
+            addSegments(UnavailableTables.addNewMirrors(new StepInput(timestamp, List.of(), catalog), latestCatalog), Map.of());
+            latestCatalog = catalog;
         }
-        for (InputSegment segment : input.segments()) {
+    }
+
+    /**
+     * Adds some of the timestamp's segments, from those of all shards. The table's changes wait outside the heap.
+     *
+     * @param outcomes those of the timestamp's conditional transactions
+     */
+    public void addSegments(List<InputSegment> segments, Map<Long, WriteOutcome> outcomes) {
+        for (InputSegment segment : segments) {
             StatementHeader header = segment.segment().findHeader();
             if (header != null
                     && requireNonNull(outcomes.get(header.transactionId())).failure() != null) {
                 continue;
             }
-            long hash = Hashing.combine(Hashing.combine(Hashing.SEED, input.timestamp()), segment.order());
+            long hash = Hashing.combine(Hashing.combine(Hashing.SEED, store.getTimestamp()), segment.order());
             getTables()
                     .keepOwnChanges(
                             header == null ? segment.order() : RoutedChanges.CONDITIONAL_ORDER,
@@ -105,6 +117,9 @@ public final class TableReplay implements AutoCloseable {
                             segment.skipCount(),
                             Hashing.getRangeIndex(hash, configuration.shardCount()));
         }
+    }
+
+    public void finishTimestamp() {
         getTables().apply(_ -> {});
         requireNonNull(reader).recordErrors(List.of());
         store.getPool().sweep();

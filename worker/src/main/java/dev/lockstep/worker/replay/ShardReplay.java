@@ -1,5 +1,11 @@
 package dev.lockstep.worker.replay;
 
+import dev.lockstep.dataflow.output.ViewDelta;
+import com.google.common.base.Suppliers;
+import java.util.function.BiConsumer;
+import java.util.Map;
+import java.util.Deque;
+import java.util.ArrayDeque;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.change.ChangeSegment;
@@ -43,11 +49,9 @@ final class ShardReplay {
     private static final Logger LOGGER = LoggerFactory.getLogger(ShardReplay.class);
     private static final int READ_AHEAD_PART_COUNT = 4;
     private static final int FETCH_RECORD_COUNT = 256;
-    private static final long MAX_BATCH_BYTES = 8 << 20;
 
-    /** A replay holds a timestamp's whole input on the heap, and each shard of a worker may have one. */
-    private static final long MAX_TIMESTAMP_BYTES =
-            Math.max(2 * MAX_BATCH_BYTES, Runtime.getRuntime().maxMemory() / 64);
+    /** The input that a replay holds on the heap at once, give or take a segment. Each shard of a worker may have a replay. */
+    private static final long MAX_BATCH_BYTES = 8 << 20;
 
     private static final Duration FETCH_RETRY_DELAY = Duration.ofMillis(500);
 
@@ -61,13 +65,15 @@ final class ShardReplay {
     private long appliedTimestamp;
     private long targetTimestamp;
     private long lastReadMillis;
-    private long oversizedTimestamp;
     private boolean isRestored;
     private boolean isApplying;
     private volatile boolean isClosed;
 
     /** Confined to {@link #executor}. */
     private @Nullable TableReplay table;
+
+    /** A unit of the replay, which may need a segment's bytes. */
+    private record Task(@Nullable BlobSlice slice, BiConsumer<TableReplay, byte[]> action) {}
 
     /** Starts restoring {@code base}. */
     ShardReplay(
@@ -98,14 +104,6 @@ final class ShardReplay {
     /** Returns a page, or throws UNAVAILABLE while the replay is on its way to the request's timestamp. */
     CompletableFuture<ReadPage> readPage(ReadRequest request) {
         lastReadMillis = environment.getClock().getMonotonicMillis();
-        if (oversizedTimestamp > 0 && request.timestamp() > targetTimestamp) {
-            throw LockstepException.format(
-                    ErrorCode.TIMESTAMP_COMPACTED,
-                    "the table cannot be rebuilt as of timestamp=%d after a recovery, because timestamp=%d has over %d bytes of input",
-                    request.timestamp(),
-                    oversizedTimestamp,
-                    MAX_TIMESTAMP_BYTES);
-        }
         targetTimestamp = Math.max(targetTimestamp, request.timestamp());
         fetchRecords();
         if (!isRestored || appliedTimestamp < request.timestamp()) {
@@ -181,7 +179,7 @@ final class ShardReplay {
                     sequencers.fetchRecords(appliedTimestamp, FETCH_RECORD_COUNT),
                     records -> environment.whenComplete(
                             outcomes.readOutcomes(appliedTimestamp),
-                            page -> readInput(selectBatch(records, page.throughTimestamp()), page),
+                            page -> applyRecords(records, page),
                             _ -> retryLater()),
                     _ -> retryLater());
         }
@@ -191,62 +189,61 @@ final class ShardReplay {
         environment.getScheduler().schedule(FETCH_RETRY_DELAY, () -> finishBatch(appliedTimestamp));
     }
 
-    /** Returns the leading records, through the one that reaches the target or the size limit. */
-    private List<TimestampRecord> selectBatch(List<TimestampRecord> records, long maxTimestamp) {
-        List<TimestampRecord> batch = new ArrayList<>();
-        long sizeBytes = 0;
-        for (TimestampRecord record : records) {
-            if (record.previousTimestamp() < targetTimestamp
-                    && record.timestamp() <= maxTimestamp
-                    && sizeBytes < MAX_BATCH_BYTES) {
-                long recordBytes = record.entries().stream()
-                        .mapToLong(InputEntry::getSizeBytes)
-                        .sum();
-                if (recordBytes > MAX_TIMESTAMP_BYTES) {
-                    oversizedTimestamp = record.timestamp();
-                    targetTimestamp = record.previousTimestamp();
-                    break;
-                }
-                batch.add(record);
-                sizeBytes += recordBytes;
-            }
-        }
-        return batch;
-    }
-
-    private void readInput(List<TimestampRecord> records, HistoryPage page) {
-        if (records.isEmpty()) {
+    private void applyRecords(List<TimestampRecord> records, HistoryPage page) {
+        List<TimestampRecord> batch = records.stream()
+                .filter(record ->
+                        record.previousTimestamp() < targetTimestamp && record.timestamp() <= page.throughTimestamp())
+                .toList();
+        if (batch.isEmpty()) {
             retryLater();
             return;
         }
-        Futures.collectAll(records.stream().map(this::readSegments).toList())
-                .thenAccept(inputs -> submitTask(() -> {
-                    for (int index = 0; index < inputs.size(); index++) {
-                        getTable()
-                                .applyTimestamp(
-                                        inputs.get(index).get(),
-                                        WriteOutcome.decodeOutcomes(
-                                                page.timestamps().get(index).deltas()));
-                    }
-                    return () -> finishBatch(records.getLast().timestamp());
-                }));
+        Deque<Task> tasks = new ArrayDeque<>();
+        for (int index = 0; index < batch.size(); index++) {
+            addTasks(batch.get(index), page.timestamps().get(index).deltas(), tasks);
+        }
+        runTasks(tasks, batch.getLast().timestamp());
     }
 
-    /** The supplier decodes the catalog, which is too slow for the event loop. */
-    private CompletableFuture<Supplier<StepInput>> readSegments(TimestampRecord record) {
-        List<CompletableFuture<InputSegment>> segments = new ArrayList<>();
+    /** The tasks decode the catalog and the outcomes, which is too slow for the event loop. */
+    private static void addTasks(TimestampRecord record, List<ViewDelta> encodedOutcomes, Deque<Task> tasks) {
+        StoredCatalog catalog = record.catalog();
+        Supplier<Map<Long, WriteOutcome>> outcomes = Suppliers.memoize(() -> WriteOutcome.decodeOutcomes(encodedOutcomes));
+        tasks.add(new Task(
+                null,
+                (replay, _) -> replay.beginTimestamp(
+                        record.timestamp(), catalog == null ? null : CatalogCodec.decode(catalog.bytes()))));
+        int segmentCount = 0;
         for (InputEntry entry : record.entries()) {
             for (BlobSlice slice : entry.chunks()) {
-                int order = segments.size();
-                segments.add(input.readSlice(slice)
-                        .thenApply(bytes -> new InputSegment(
-                                order, ChangeSegment.wrap(bytes, 0, bytes.length), entry.skipCount())));
+                int order = segmentCount++;
+                tasks.add(new Task(
+                        slice,
+                        (replay, bytes) -> replay.addSegments(
+                                List.of(new InputSegment(order, ChangeSegment.wrap(bytes), entry.skipCount())),
+                                outcomes.get())));
             }
         }
-        StoredCatalog catalog = record.catalog();
-        return Futures.collectAll(segments)
-                .thenApply(all -> () -> new StepInput(
-                        record.timestamp(), all, catalog == null ? null : CatalogCodec.decode(catalog.bytes())));
+        tasks.add(new Task(null, (replay, _) -> replay.finishTimestamp()));
+    }
+
+    /** Runs {@code tasks}, which end with {@code lastTimestamp}, in batches of bounded input. */
+    private void runTasks(Deque<Task> tasks, long lastTimestamp) {
+        List<Task> batch = new ArrayList<>();
+        List<CompletableFuture<byte[]>> reads = new ArrayList<>();
+        for (long sizeBytes = 0; !tasks.isEmpty() && sizeBytes < MAX_BATCH_BYTES; ) {
+            batch.add(tasks.removeFirst());
+            BlobSlice slice = batch.getLast().slice;
+            reads.add(slice == null ? CompletableFuture.completedFuture(new byte[0]) : input.readSlice(slice));
+            sizeBytes += slice == null ? 0 : slice.length();
+        }
+        Runnable continuation = tasks.isEmpty() ? () -> finishBatch(lastTimestamp) : () -> runTasks(tasks, lastTimestamp);
+        Futures.collectAll(reads).thenAccept(inputs -> submitTask(() -> {
+            for (int index = 0; index < batch.size(); index++) {
+                batch.get(index).action.accept(getTable(), inputs.get(index));
+            }
+            return continuation;
+        }));
     }
 
     private void finishBatch(long timestamp) {
