@@ -19,13 +19,13 @@ record ReplicaLeases(RangeSet<Long> checkpointTimestamps, long inputTimestamp) {
     /** A straggler loses its lease at this lag, because the sequencers refuse input once they retain too many records. */
     private static final long MAX_STRAGGLER_LAG_MILLIS = 600_000;
 
-    /** A worker that this leader has not heard from yet may need anything. */
+    /** A worker that this leader has not heard from yet, or that has yet to report its replica, may need anything. */
     static ReplicaLeases collectLeases(Layout serving, WorkerHealth health) {
         RangeSet<Long> checkpointTimestamps = TreeRangeSet.create();
         long inputTimestamp = Long.MAX_VALUE;
         for (Address worker : serving.getWorkers()) {
             ReplicaStatus replica = health.findRecentReplica(serving, worker);
-            if (health.isUnobserved(worker)) {
+            if (replica == null && !health.isDead(worker)) {
                 checkpointTimestamps.add(Range.all());
                 inputTimestamp = 0;
             } else if (replica != null

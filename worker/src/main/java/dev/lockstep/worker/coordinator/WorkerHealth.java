@@ -141,11 +141,6 @@ final class WorkerHealth {
         return status == null ? null : status.findReplica(layout.generation());
     }
 
-    /** Returns whether this node has no heartbeat of {@code worker}, and has not led for long enough to count it as dead. */
-    boolean isUnobserved(Address worker) {
-        return !recentWorkers.containsKey(worker) && !isDead(worker);
-    }
-
     boolean isDead(Address worker) {
         return !recentWorkers.containsKey(worker) && lastRefreshMillis - observedSinceMillis > failureTimeoutMillis;
     }
