@@ -92,7 +92,9 @@ public final class TableReplay implements AutoCloseable {
         store.beginStep(timestamp);
         if (catalog != null) {
             applyCatalog(catalog);
-            addSegments(UnavailableTables.addNewMirrors(new StepInput(timestamp, List.of(), catalog), latestCatalog), Map.of());
+            addSegments(
+                    UnavailableTables.addNewMirrors(new StepInput(timestamp, List.of(), catalog), latestCatalog),
+                    Map.of());
             latestCatalog = catalog;
         }
     }

@@ -19,8 +19,8 @@ final class ChangeTracker {
     private final RowStorage storage;
     private final ValuePool pool;
     private final int keyWidth;
-    private RowChanges unconfirmed = new RowChanges();
-    private RowChanges recent = new RowChanges();
+    private RowChanges unconfirmed;
+    private RowChanges recent;
 
     /** The rows that the capture has yet to copy, all of them unchanged since the mark. */
     private final RowBits pendingRows = new RowBits();
@@ -30,9 +30,11 @@ final class ChangeTracker {
     private boolean allowsPatches;
     private @Nullable TableCapture capture;
 
-    ChangeTracker(RowStorage storage, ValuePool pool, int keyWidth) {
+    ChangeTracker(RowStorage storage, StateStore store, int keyWidth) {
         this.storage = storage;
-        this.pool = pool;
+        this.pool = store.getPool();
+        this.unconfirmed = new RowChanges(store);
+        this.recent = new RowChanges(store);
         this.keyWidth = keyWidth;
         recent.needsFullCapture = true;
     }
@@ -131,6 +133,11 @@ final class ChangeTracker {
         }
     }
 
+    /** Forgets the rows that an abandoned capture has left, before the storage forgets their ids. */
+    void clearPendingRows() {
+        pendingRows.clear();
+    }
+
     void releaseRemovedKeys() {
         recent.releaseRemovedKeys(pool);
         unconfirmed.releaseRemovedKeys(pool);
@@ -140,7 +147,7 @@ final class ChangeTracker {
         for (int column = 0; column < keyWidth; column++) {
             long word = Memory.getWord(storage.getAddress(row), column);
             pool.retain(word);
-            recent.removedKeys.add(word);
+            recent.addRemovedWord(word);
         }
         if (keyWidth == 0 || exceedsRemovedKeyLimit(recent)) {
             requireFullCapture(recent);
@@ -149,7 +156,7 @@ final class ChangeTracker {
 
     /** Returns whether writing the remaining rows is cheaper than writing the removals. */
     private boolean exceedsRemovedKeyLimit(RowChanges changes) {
-        return changes.removedKeys.size() > (long) storage.getRowCount() * keyWidth;
+        return changes.removedWordCount > (long) storage.getRowCount() * keyWidth;
     }
 
     private void requireFullCapture(RowChanges changes) {

@@ -1,8 +1,8 @@
 package dev.lockstep.state;
 
 import dev.lockstep.core.ValuePool;
+import dev.lockstep.core.WordArray;
 import dev.lockstep.state.index.RowBits;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 
 /** What happened to a {@link RowTable} between two checkpoint marks. It may name rows that no longer exist. */
 final class RowChanges {
@@ -12,13 +12,24 @@ final class RowChanges {
     final RowBits insertedRows = new RowBits();
 
     /** The keys, back to back, of the removed rows that existed at a mark. Their handles are retained. */
-    LongArrayList removedKeys = new LongArrayList(0);
+    final WordArray removedKeys;
+
+    long removedWordCount;
 
     /** The columns that were updated in rows that existed at a mark, as bits numbered modulo 64. */
     long columnMask;
 
     /** Whether the changes are incomplete, so that only a full capture can express them. */
     boolean needsFullCapture;
+
+    RowChanges(StateStore store) {
+        removedKeys = store.createWordArray();
+    }
+
+    void addRemovedWord(long word) {
+        removedKeys.ensureCapacity(removedWordCount + 1);
+        removedKeys.setWord(removedWordCount++, word);
+    }
 
     void ensureCapacity(int rowLimit) {
         dirtyRows.ensureCapacity(rowLimit);
@@ -29,8 +40,10 @@ final class RowChanges {
     void absorb(RowChanges next, int rowLimit, ValuePool pool) {
         dirtyRows.addAll(next.dirtyRows, rowLimit);
         insertedRows.addAll(next.insertedRows, rowLimit);
-        removedKeys.addAll(next.removedKeys);
-        next.removedKeys.clear();
+        for (long index = 0; index < next.removedWordCount; index++) {
+            addRemovedWord(next.removedKeys.getWord(index));
+        }
+        next.removedWordCount = 0;
         columnMask |= next.columnMask;
         needsFullCapture |= next.needsFullCapture;
         next.clear(pool);
@@ -45,7 +58,10 @@ final class RowChanges {
     }
 
     void releaseRemovedKeys(ValuePool pool) {
-        removedKeys.forEach((long word) -> pool.release(word));
-        removedKeys = new LongArrayList(0);
+        for (long index = 0; index < removedWordCount; index++) {
+            pool.release(removedKeys.getWord(index));
+        }
+        removedWordCount = 0;
+        removedKeys.free();
     }
 }

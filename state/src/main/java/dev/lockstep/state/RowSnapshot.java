@@ -4,8 +4,6 @@ import dev.lockstep.core.Batch;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
-import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableSet;
@@ -15,58 +13,78 @@ import java.util.function.Predicate;
 
 /**
  * A versioned table as of an earlier timestamp: its current rows with the later undo entries applied in reverse. It is
- * used between steps, and stays correct across steps for as long as the timestamp is readable or pinned.
+ * used between steps, and stays correct across steps for as long as the timestamp is readable or pinned. Its
+ * indexes are in native memory until it is closed.
  */
-public final class RowSnapshot {
-    private static final int MAX_CATCH_UP_ENTRY_COUNT = 1 << 17;
+public final class RowSnapshot implements AutoCloseable {
+    private static final int MIN_SLICE_ENTRY_COUNT = 1 << 17;
 
-    private static final int ROW_BITS = Integer.SIZE - 1;
+    /** A slice grows up to this size while the snapshot is behind, so that it overtakes large steps. */
+    private static final int MAX_SLICE_ENTRY_COUNT = 1 << 20;
 
-    private final StateStore store;
+    /** A lookup of groups gives up if more of their rows than this have been removed. */
+    private static final int MAX_REMOVED_CANDIDATE_COUNT = 1 << 16;
+
     private final RowTable table;
     private final UndoLog undoLog;
     private final long timestamp;
-
-    private final UndoIndex undoIndex = new UndoIndex();
-
-    /** {@code position << ROW_BITS | row} of each removal since the timestamp. */
-    private final LongSortedSet removals = new LongAVLTreeSet();
-
-    private long indexedTimestamp;
+    private final UndoLog.Cursor cursor;
+    private final UndoIndex undoIndex;
+    private final RemovedRows removals;
+    private int sliceEntryCount = MIN_SLICE_ENTRY_COUNT;
 
     public RowSnapshot(StateStore store, RowTable table, long timestamp) {
-        this.store = store;
         this.table = table;
         this.undoLog = Objects.requireNonNull(table.getUndoLog(), "the table is not versioned");
         this.timestamp = timestamp;
-        this.indexedTimestamp = timestamp;
+        this.cursor = undoLog.openCursor(timestamp);
+        this.undoIndex = new UndoIndex(store);
+        this.removals = new RemovedRows(store, table.getStorage().getRowLimit());
     }
 
     /**
      * Appends the key and value columns of the rows, as of {@code timestamp}, whose key starts with one of {@code
      * prefixes}. These are all whole keys or all a group's columns, and there is at least one.
+     *
+     * @return false, with no rows appended, if the groups were too large for a lookup; always true for whole keys
      */
-    public static void lookUp(StateStore store, RowTable table, long timestamp, List<long[]> prefixes, Batch result) {
-        RowSnapshot snapshot = new RowSnapshot(store, table, timestamp);
+    public static boolean lookUp(
+            StateStore store, RowTable table, long timestamp, List<long[]> prefixes, Batch result) {
         int length = prefixes.getFirst().length;
         NavigableSet<long[]> selected =
                 new TreeSet<>((left, right) -> Arrays.compare(left, 0, length, right, 0, length));
         selected.addAll(prefixes);
-        IntSet candidates = snapshot.findCandidates(selected);
-        snapshot.undoLog.visitRowEntriesAfter(timestamp, candidates, snapshot::indexEntry);
-        snapshot.appendRows(candidates.toIntArray(), selected::contains, result);
+        try (RowSnapshot snapshot = new RowSnapshot(store, table, timestamp)) {
+            IntSet candidates = snapshot.findCandidates(selected);
+            long candidateLimit = length == table.getLayout().keyWidth()
+                    ? Long.MAX_VALUE
+                    : (long) candidates.size() + MAX_REMOVED_CANDIDATE_COUNT;
+            snapshot.addRemovedCandidates(selected, candidateLimit, candidates);
+            if (candidates.size() == candidateLimit) {
+                return false;
+            }
+            snapshot.undoLog.visitRowEntriesAfter(timestamp, candidates, snapshot.undoIndex::addEntry);
+            snapshot.appendRows(candidates.toIntArray(), selected::contains, result);
+            return true;
+        }
     }
 
     /** Indexes a bounded number of new undo entries, and returns whether {@link #readRange} may now be called. */
     public boolean catchUp() {
-        long visitedTimestamp = undoLog.visitEntriesAfter(indexedTimestamp, MAX_CATCH_UP_ENTRY_COUNT, this::indexEntry);
-        indexedTimestamp = Math.min(visitedTimestamp, store.getTimestamp());
-        return indexedTimestamp == store.getTimestamp();
+        boolean isCaughtUp = cursor.visitEntries(sliceEntryCount, this::indexEntry);
+        sliceEntryCount = isCaughtUp ? MIN_SLICE_ENTRY_COUNT : Math.min(MAX_SLICE_ENTRY_COUNT, 2 * sliceEntryCount);
+        return isCaughtUp;
     }
 
-    /** Returns the number of merged undo entries that this snapshot holds on the heap. */
+    /** Returns the number of merged undo entries that this snapshot holds. */
     public int getEntryCount() {
         return undoIndex.getLinkCount();
+    }
+
+    @Override
+    public void close() {
+        undoIndex.free();
+        removals.free();
     }
 
     /**
@@ -75,14 +93,13 @@ public final class RowSnapshot {
      * @return the position at which the next range starts
      */
     public long readRange(long fromPosition, int rowCount, Batch result) {
-        long width = RowTable.POSITION_LIMIT / (1L + table.getRowCount() + removals.size()) * rowCount;
+        long width = RowTable.POSITION_LIMIT / (1L + table.getRowCount() + removals.getSize()) * rowCount;
         long toPosition = Math.min(RowTable.POSITION_LIMIT, fromPosition + 1 + width);
         IntArrayList rows = new IntArrayList();
         table.scanRange(fromPosition, toPosition, rows);
-        LongSortedSet removed = removals.subSet(fromPosition << ROW_BITS, (toPosition << ROW_BITS) - 1);
-        if (!removed.isEmpty()) {
+        if (removals.getSize() > 0) {
             IntSet distinctRows = new IntOpenHashSet(rows);
-            removed.forEach((long removal) -> distinctRows.add((int) removal & Integer.MAX_VALUE));
+            removals.scanRange(fromPosition, toPosition, distinctRows::add);
             rows = new IntArrayList(distinctRows);
         }
         appendRows(
@@ -104,25 +121,28 @@ public final class RowSnapshot {
             }
         }
         candidates.remove(RowTable.ABSENT);
-        if (!undoLog.hasRemovalAfter(timestamp)) {
-            return candidates;
-        }
-        undoLog.visitEntriesAfter(timestamp, Long.MAX_VALUE, entry -> {
-            if (UndoLog.getCode(entry) == UndoLog.REMOVED
-                    && prefixes.contains(UndoLog.readRemovedWords(entry, new long[prefixes.getFirst().length]))) {
-                candidates.add(UndoLog.getRow(entry));
-            }
-        });
         return candidates;
     }
 
+    private void addRemovedCandidates(NavigableSet<long[]> prefixes, long candidateLimit, IntSet candidates) {
+        if (!undoLog.hasRemovalAfter(timestamp)) {
+            return;
+        }
+        long[] prefix = new long[prefixes.getFirst().length];
+        cursor.visitEntries(Long.MAX_VALUE, entry -> {
+            if (UndoLog.getCode(entry) == UndoLog.REMOVED
+                    && candidates.size() < candidateLimit
+                    && prefixes.contains(UndoLog.readRemovedWords(entry, prefix))) {
+                candidates.add(UndoLog.getRow(entry));
+            }
+        });
+    }
+
     private void indexEntry(long entry) {
-        int row = UndoLog.getRow(entry);
-        undoIndex.addEntry(entry);
-        if (UndoLog.getCode(entry) == UndoLog.REMOVED) {
+        if (undoIndex.addEntry(entry)) {
             long[] key =
                     UndoLog.readRemovedWords(entry, new long[table.getLayout().keyWidth()]);
-            removals.add(table.getPosition(key) << ROW_BITS | row);
+            removals.addRow(table.getPosition(key), UndoLog.getRow(entry));
         }
     }
 

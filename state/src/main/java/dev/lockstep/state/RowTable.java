@@ -64,7 +64,7 @@ public final class RowTable {
                         buffers,
                         linkColumn)
                 : null;
-        tracker = new ChangeTracker(storage, pool, layout.keyWidth());
+        tracker = new ChangeTracker(storage, store, layout.keyWidth());
         index.cacheSmallKeys();
     }
 
@@ -83,10 +83,7 @@ public final class RowTable {
 
     /** Returns the native memory of the rows, indexes and undo log. */
     public long getSizeBytes() {
-        return storage.getSizeBytes()
-                + index.getSlots().getSizeBytes()
-                + (groups == null ? 0 : groups.getHeads().getSlots().getSizeBytes())
-                + (undoLog == null ? 0 : undoLog.getSizeBytes());
+        return getRowAndIndexBytes() + (undoLog == null ? 0 : undoLog.getSizeBytes());
     }
 
     /** Prepares a table that is still empty for {@code rowCount} rows. */
@@ -371,6 +368,28 @@ public final class RowTable {
         undoLog = newUndoLog;
     }
 
+    /** Returns the share of the rows' and indexes' memory that removed rows have left to later ones. */
+    long getReusableBytes() {
+        int rowLimit = storage.getRowLimit();
+        return rowLimit == 0 ? 0 : (long) ((double) (rowLimit - getRowCount()) / rowLimit * getRowAndIndexBytes());
+    }
+
+    /** Frees the memory of a large table that has lost all rows, once no read or capture needs their ids. It must precede a step. */
+    void shrinkIfEmpty() {
+        if (getRowCount() == 0
+                && storage.getRowLimit() > 0
+                && storage.isLarge()
+                && (undoLog == null || undoLog.isEmpty())
+                && !tracker.isCapturing()) {
+            tracker.clearPendingRows();
+            storage.reset();
+            index.getSlots().reserveEntries(0);
+            if (groups != null) {
+                groups.getHeads().getSlots().reserveEntries(0);
+            }
+        }
+    }
+
     /** Releases the handles of a bounded number of rows of a dropped table, and returns whether it was then freed. */
     boolean freeSlice() {
         int limit = (int) Math.min(storage.getRowLimit(), (long) releasedRowLimit + FREE_SLICE_ROW_COUNT);
@@ -397,6 +416,12 @@ public final class RowTable {
         }
         index.getSlots().free();
         storage.free();
+    }
+
+    private long getRowAndIndexBytes() {
+        return storage.getSizeBytes()
+                + index.getSlots().getSizeBytes()
+                + (groups == null ? 0 : groups.getHeads().getSlots().getSizeBytes());
     }
 
     private void insertAbsent(long[][] keyColumns, int from, int to, int[] hashes, int[] rows) {

@@ -34,6 +34,7 @@ public final class StateStore implements AutoCloseable {
     /** How far back reads can go: the promised 60 s, plus the lead of a worker over the published timestamp. */
     public static final long HISTORY_MILLIS = 65_000;
 
+    private static final long RECLAIM_INTERVAL_MILLIS = 1000;
     private static final long NO_MARK = -1;
     private static final Cleaner CLEANER = Cleaner.create();
 
@@ -52,6 +53,7 @@ public final class StateStore implements AutoCloseable {
     private final List<RowTable> versionedTables = new ArrayList<>();
     private final List<DeferredFree> deferredFrees = new ArrayList<>();
     private final List<Pin> pins = new ArrayList<>();
+    private final HistoryClock clock = new HistoryClock();
     private long timestamp;
     private long horizon;
     private long dropHorizon;
@@ -115,6 +117,11 @@ public final class StateStore implements AutoCloseable {
         return timestamp;
     }
 
+    /** Returns the reading at a readable timestamp of the clock that measures the history, which leaves out the cluster's outages. */
+    public long getClockMillis(long readableTimestamp) {
+        return clock.getMillisAt(readableTimestamp);
+    }
+
     /** Returns the oldest timestamp that can be read or pinned. */
     public long getHorizon() {
         return horizon;
@@ -133,11 +140,14 @@ public final class StateStore implements AutoCloseable {
     /** Starts the writes of a timestamp, and frees the history that has become too old. */
     public void beginStep(long newTimestamp) {
         checkArgument(newTimestamp >= timestamp, "timestamp=%s is below the last one, %s", newTimestamp, timestamp);
-        long newHorizon = Math.min(timestamp, newTimestamp - HISTORY_MILLIS);
+        long newHorizon = Math.min(timestamp, clock.advanceTo(newTimestamp, HISTORY_MILLIS));
         for (Pin pin : pins) {
             newHorizon = Math.min(newHorizon, pin.pinnedTimestamp);
         }
         horizon = Math.max(horizon, newHorizon);
+        if (timestamp / RECLAIM_INTERVAL_MILLIS != newTimestamp / RECLAIM_INTERVAL_MILLIS) {
+            reclaimRemovedRows();
+        }
         timestamp = newTimestamp;
         allocator.rebalance();
         versionedTables.forEach(this::beginUndoStep);
@@ -331,6 +341,15 @@ public final class StateStore implements AutoCloseable {
 
     ProbeBuffers getProbeBuffers() {
         return probeBuffers;
+    }
+
+    private void reclaimRemovedRows() {
+        long reusableBytes = 0;
+        for (RowTable table : tables.values()) {
+            table.shrinkIfEmpty();
+            reusableBytes += table.getReusableBytes();
+        }
+        allocator.setReusableBytes(reusableBytes);
     }
 
     private void beginUndoStep(RowTable table) {

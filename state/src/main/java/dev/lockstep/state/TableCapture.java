@@ -2,7 +2,6 @@ package dev.lockstep.state;
 
 import dev.lockstep.state.index.KeyIndex;
 import dev.lockstep.state.index.RowBits;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,7 +13,7 @@ final class TableCapture implements RowCapture {
     private final TableSummary summary;
     private final boolean isFull;
     private final RowBits pendingRows;
-    private final LongArrayList removedKeys;
+    private final @Nullable RowChanges changes;
 
     /** The rows that are copied whole while the others are patches, or null if all are copied whole. */
     private final @Nullable RowBits insertedRows;
@@ -25,7 +24,7 @@ final class TableCapture implements RowCapture {
     private final int[] rows;
     private final long[] rowAddresses;
     private final long[] patchAddresses;
-    private int removedKeyOffset;
+    private long removedKeyOffset;
     private int nextRow;
 
     /** Scratch arrays, which the captures of one checkpoint share. */
@@ -50,7 +49,7 @@ final class TableCapture implements RowCapture {
         this.summary = table.getSummary();
         this.isFull = changes == null;
         this.pendingRows = pendingRows;
-        this.removedKeys = changes == null ? new LongArrayList(0) : changes.removedKeys;
+        this.changes = changes;
         this.insertedRows = changes != null && allowsPatches ? changes.insertedRows : null;
         this.keyBuffer = new BlockBuffer(encoder, layout, RowBlock.Kind.REMOVED_KEYS, 0);
         this.rowBuffer = new BlockBuffer(encoder, layout, RowBlock.Kind.ROWS, 0);
@@ -70,9 +69,12 @@ final class TableCapture implements RowCapture {
 
     @Override
     public @Nullable RowBlock readBlock() {
-        while (!keyBuffer.hasBlock() && removedKeyOffset < removedKeys.size()) {
-            keyBuffer.addRow(removedKeys.elements(), removedKeyOffset);
-            removedKeyOffset += summary.layout().keyWidth();
+        long[] key = new long[summary.layout().keyWidth()];
+        while (changes != null && !keyBuffer.hasBlock() && removedKeyOffset < changes.removedWordCount) {
+            for (int column = 0; column < key.length; column++) {
+                key[column] = changes.removedKeys.getWord(removedKeyOffset++);
+            }
+            keyBuffer.addRow(key, 0);
         }
         RowBlock block = keyBuffer.takeBlock();
         if (block != null) {
@@ -89,7 +91,7 @@ final class TableCapture implements RowCapture {
     public void close() {
         table.getTracker().endCapture(this);
         nextRow = -1;
-        removedKeyOffset = Integer.MAX_VALUE;
+        removedKeyOffset = Long.MAX_VALUE;
         keyBuffer.discard();
         rowBuffer.discard();
         patchBuffer.discard();

@@ -1,73 +1,116 @@
 package dev.lockstep.state;
 
-import it.unimi.dsi.fastutil.ints.Int2IntMap;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import dev.lockstep.core.WordArray;
+import dev.lockstep.state.index.HashIndex;
+import dev.lockstep.state.memory.Allocator;
+import it.unimi.dsi.fastutil.HashCommon;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The net effect, by row, of the undo entries after a timestamp. A row has a chain with at most one link for each updated
  * column and one for its first insertion or removal, so restoring it costs the same however often it has changed.
+ * It is in native memory under the budget, until {@link #free}.
  */
 final class UndoIndex {
     private static final int NO_LINK = -1;
 
-    private final Int2IntMap firstLinkByRow = new Int2IntOpenHashMap();
+    private final Allocator allocator;
 
     /** Two words for each link: its code and the next link, and then a difference or the address of a removal. */
-    private final LongArrayList links = new LongArrayList();
+    private final WordArray links;
 
-    UndoIndex() {
-        firstLinkByRow.defaultReturnValue(NO_LINK);
+    /** Each row's first link, under {@link #hashRow}. It is null until the first entry, which most lookups never meet. */
+    private @Nullable HashIndex firstLinks;
+
+    private int linkCount;
+
+    UndoIndex(StateStore store) {
+        allocator = store.getAllocator();
+        links = store.createWordArray();
     }
 
     int getLinkCount() {
-        return links.size() / 2;
+        return linkCount;
     }
 
     boolean hasChanged(int row) {
-        return firstLinkByRow.containsKey(row);
+        return findFirstLink(row) != NO_LINK;
     }
 
-    /** Adds the next entry. Those after a row's first insertion or removal concern another row with the same id. */
-    void addEntry(long entry) {
+    /**
+     * Adds the next entry, and returns whether it is the removal of a row that existed at the timestamp. The entries after a row's
+     * first insertion or removal concern another row with the same id.
+     */
+    boolean addEntry(long entry) {
         int row = UndoLog.getRow(entry);
         int code = UndoLog.getCode(entry);
-        int firstLink = firstLinkByRow.get(row);
+        int firstLink = findFirstLink(row);
         if (firstLink != NO_LINK && !isUpdate(getCode(firstLink))) {
-            return;
+            return false;
         }
         for (int link = firstLink; link != NO_LINK; link = getNextLink(link)) {
             if (getCode(link) == code) {
-                links.set(link + 1, links.getLong(link + 1) + UndoLog.getDifference(entry));
-                return;
+                links.setWord(2L * link + 1, getArgument(link) + UndoLog.getDifference(entry));
+                return false;
             }
         }
-        firstLinkByRow.put(row, links.size());
-        links.add((long) firstLink << Integer.SIZE | code);
-        links.add(isUpdate(code) ? UndoLog.getDifference(entry) : entry);
+        int link = linkCount;
+        linkCount = Math.incrementExact(linkCount);
+        links.ensureCapacity(2L * linkCount);
+        links.setWord(2L * link, (long) firstLink << Integer.SIZE | code);
+        links.setWord(2L * link + 1, isUpdate(code) ? UndoLog.getDifference(entry) : entry);
+        if (firstLinks == null) {
+            firstLinks = new HashIndex(allocator);
+        }
+        if (firstLink == NO_LINK) {
+            firstLinks.insertIfAbsent(hashRow(row), link, _ -> false);
+        } else {
+            firstLinks.replace(hashRow(row), firstLink, link);
+        }
+        return code == UndoLog.REMOVED;
     }
 
     /** Turns the current {@code words} of a row into those at the timestamp, and returns whether it existed then. */
     boolean restoreRow(int row, long[] words) {
-        for (int link = firstLinkByRow.get(row); link != NO_LINK; link = getNextLink(link)) {
+        for (int link = findFirstLink(row); link != NO_LINK; link = getNextLink(link)) {
             int code = getCode(link);
             if (code == UndoLog.INSERTED) {
                 return false;
             } else if (code == UndoLog.REMOVED) {
-                UndoLog.readRemovedWords(links.getLong(link + 1), words);
+                UndoLog.readRemovedWords(getArgument(link), words);
             } else {
-                words[code] += links.getLong(link + 1);
+                words[code] += getArgument(link);
             }
         }
         return true;
     }
 
+    void free() {
+        links.free();
+        if (firstLinks != null) {
+            firstLinks.free();
+        }
+    }
+
+    private int findFirstLink(int row) {
+        return firstLinks == null ? NO_LINK : firstLinks.findFirst(hashRow(row));
+    }
+
+    /** The function is a bijection, so a hash identifies its row. */
+    private static int hashRow(int row) {
+        return HashCommon.murmurHash3(row);
+    }
+
     private int getCode(int link) {
-        return (int) links.getLong(link);
+        return (int) links.getWord(2L * link);
     }
 
     private int getNextLink(int link) {
-        return (int) (links.getLong(link) >> Integer.SIZE);
+        return (int) (links.getWord(2L * link) >> Integer.SIZE);
+    }
+
+    private long getArgument(int link) {
+        return links.getWord(2L * link + 1);
     }
 
     private static boolean isUpdate(int code) {

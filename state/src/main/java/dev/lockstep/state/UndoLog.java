@@ -41,6 +41,7 @@ final class UndoLog {
     private final ValuePool pool;
     private final int width;
     private final List<Block> blocks = new ArrayList<>(0);
+    private long freedBlockCount;
     private long stepTimestamp;
     private long lastRemovalTimestamp;
     private int stepRowLimit;
@@ -79,6 +80,53 @@ final class UndoLog {
         void visit(long entryAddress);
     }
 
+    /** Visits the entries after a timestamp in slices, between steps, for as long as that timestamp is readable. */
+    final class Cursor {
+        private final long timestamp;
+
+        /** The block of {@link #entry}, counted from the first that the log ever had. */
+        private long blockNumber;
+
+        /** The address of the next entry, or 0 while the log has had none after the timestamp. */
+        private long entry;
+
+        private Cursor(long timestamp) {
+            this.timestamp = timestamp;
+        }
+
+        /** Visits the next entries, at most {@code entryLimit}, and returns whether none is left. */
+        boolean visitEntries(long entryLimit, EntryVisitor visitor) {
+            if (entry == 0 && !tryEnterBlock(findBlockAfter(timestamp))) {
+                return true;
+            }
+            long entryCount = 0;
+            int blockIndex;
+            do {
+                blockIndex = (int) (blockNumber - freedBlockCount);
+                for (long endAddress = getEndAddress(blocks.get(blockIndex));
+                        entry < endAddress;
+                        entry += getWordCount(entry) * Long.BYTES) {
+                    if (entryCount++ == entryLimit) {
+                        return false;
+                    }
+                    if (getCode(entry) != STEP) {
+                        visitor.visit(entry);
+                    }
+                }
+            } while (tryEnterBlock(blockIndex + 1));
+            return true;
+        }
+
+        private boolean tryEnterBlock(int blockIndex) {
+            if (blockIndex == blocks.size()) {
+                return false;
+            }
+            blockNumber = freedBlockCount + blockIndex;
+            entry = blocks.get(blockIndex).findStepAfter(timestamp);
+            return true;
+        }
+    }
+
     UndoLog(BlockHeap heap, ValuePool pool, int width) {
         this.heap = heap;
         this.pool = pool;
@@ -92,6 +140,7 @@ final class UndoLog {
         writeLimit = 0;
         while (!blocks.isEmpty() && blocks.getFirst().lastTimestamp <= horizon) {
             freeBlock(blocks.removeFirst());
+            freedBlockCount++;
         }
     }
 
@@ -158,30 +207,13 @@ final class UndoLog {
                 : getRow(blocks.get(blockIndex).findStepAfter(timestamp));
     }
 
-    /**
-     * Visits the entries of whole steps after {@code timestamp}, stopping once {@code entryLimit} is exceeded.
-     *
-     * @return the timestamp through which entries were visited, or {@link Long#MAX_VALUE} if all were
-     */
-    long visitEntriesAfter(long timestamp, long entryLimit, EntryVisitor visitor) {
-        long visitedTimestamp = timestamp;
-        long entryCount = 0;
-        for (Block block : blocks.subList(findBlockAfter(timestamp), blocks.size())) {
-            long endAddress = block == blocks.getLast() ? writeAddress : block.endAddress;
-            for (long entry = block.findStepAfter(timestamp);
-                    entry < endAddress;
-                    entry += getWordCount(entry) * Long.BYTES) {
-                if (getCode(entry) != STEP) {
-                    visitor.visit(entry);
-                    entryCount++;
-                } else if (entryCount > entryLimit && getStepTimestamp(entry) > visitedTimestamp) {
-                    return visitedTimestamp;
-                } else {
-                    visitedTimestamp = getStepTimestamp(entry);
-                }
-            }
-        }
-        return Long.MAX_VALUE;
+    Cursor openCursor(long timestamp) {
+        return new Cursor(timestamp);
+    }
+
+    /** Returns whether the table has not changed since the horizon. */
+    boolean isEmpty() {
+        return blocks.isEmpty();
     }
 
     /** Visits the entries after {@code timestamp} of {@code rows}. A bit filter rejects most other entries cheaply. */
@@ -190,7 +222,7 @@ final class UndoLog {
         int wordMask = filter.length - 1;
         rows.forEach((int row) -> filter[(row / Long.SIZE) & wordMask] |= 1L << row);
         for (Block block : blocks.subList(findBlockAfter(timestamp), blocks.size())) {
-            long endAddress = block == blocks.getLast() ? writeAddress : block.endAddress;
+            long endAddress = getEndAddress(block);
             for (long entry = block.findStepAfter(timestamp);
                     entry < endAddress;
                     entry += getWordCount(entry) * Long.BYTES) {
@@ -242,6 +274,10 @@ final class UndoLog {
 
     private static long getStepTimestamp(long entry) {
         return Memory.getWord(entry, 1);
+    }
+
+    private long getEndAddress(Block block) {
+        return block == blocks.getLast() ? writeAddress : block.endAddress;
     }
 
     private int findBlockAfter(long timestamp) {

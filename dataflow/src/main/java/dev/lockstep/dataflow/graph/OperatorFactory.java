@@ -26,6 +26,7 @@ import dev.lockstep.dataflow.runtime.StreamOperator;
 import dev.lockstep.dataflow.sink.SinkOperator;
 import dev.lockstep.dataflow.table.BaseTables;
 import dev.lockstep.dataflow.table.KeyedTable;
+import dev.lockstep.dataflow.table.KeylessTable;
 import dev.lockstep.plan.physical.Operator;
 import dev.lockstep.plan.physical.PhysicalNode;
 import dev.lockstep.plan.physical.PhysicalPlan;
@@ -79,8 +80,19 @@ public final class OperatorFactory {
             case Operator.Join join -> createJoin(plan, context, join);
             case Operator.TopK topK -> TopKOperator.create(context, topK);
             case Operator.Window window -> WindowOperator.create(context, window);
-            case Operator.TemporalFilter filter -> new TemporalFilterOperator(context, filter);
+            case Operator.TemporalFilter filter ->
+                new TemporalFilterOperator(context, filter, isDerivedFromKeylessRows(plan, node));
             case Operator.Sink sink -> new SinkOperator(context, sink, deltaCodec, tables != null);
+        };
+    }
+
+    /** Returns whether {@code node} maps the changes of keyless tables row by row. */
+    private boolean isDerivedFromKeylessRows(PhysicalPlan plan, PhysicalNode node) {
+        return switch (node.operator()) {
+            case Operator.Scan scan -> tables != null && tables.getTable(scan.tableId()) instanceof KeylessTable;
+            case Operator.Filter _, Operator.Project _, Operator.TemporalFilter _ ->
+                isDerivedFromKeylessRows(plan, plan.getInput(node, 0));
+            default -> false;
         };
     }
 

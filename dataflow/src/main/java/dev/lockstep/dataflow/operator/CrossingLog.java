@@ -3,7 +3,6 @@ package dev.lockstep.dataflow.operator;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.ByteReader;
 import dev.lockstep.core.ByteWriter;
-import dev.lockstep.core.ColumnCodec;
 import dev.lockstep.core.Hashing;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.dataflow.runtime.Batches;
@@ -32,21 +31,14 @@ final class CrossingLog {
     private final ShardContext shard;
     private final ValuePool pool;
     private final RowTable table;
-    private final ColumnCodec codec = new ColumnCodec();
-    private final ByteWriter writer = new ByteWriter();
-    private final Batch stepRows;
-    private final Batch crossingRows;
-    private final List<Run> runs = new ArrayList<>();
 
     /** A number that hashes to this shard, which is where a partitioned table's rows must be. */
     private final long origin;
 
-    /** Consecutive rows of {@link #stepRows} with one crossing. */
+    /** Consecutive rows with one crossing. */
     private record Run(long crossing, int from, int count) {}
 
     CrossingLog(OperatorContext context) {
-        stepRows = new Batch(context.getNode().valueTypes().size());
-        crossingRows = new Batch(stepRows.getColumnCount());
         shard = context.getShard();
         pool = shard.getPool();
         table = context.openTable(
@@ -66,15 +58,12 @@ final class CrossingLog {
         return table;
     }
 
-    /** Adds {@code count} rows that have one crossing, starting at {@code from}. */
-    void addRows(long crossing, Batch rows, int from, int count) {
-        runs.add(new Run(crossing, stepRows.getRowCount(), count));
-        Batches.appendRange(rows, from, count, stepRows);
-    }
-
-    /** Stores the rows that were added; it is called once per step. */
-    void storeStep() {
-        runs.sort(Comparator.comparingLong(Run::crossing));
+    /** Stores all of a step's rows, whose last column is the crossing. It is called at most once per step. */
+    void storeStep(Batch rowsWithCrossings) {
+        int valueCount = rowsWithCrossings.getColumnCount() - 1;
+        Batch stepRows = Batches.projectColumns(rowsWithCrossings, Batches.listRange(0, valueCount));
+        List<Run> runs = listRuns(rowsWithCrossings.getColumn(valueCount), stepRows.getRowCount());
+        Batch crossingRows = new Batch(valueCount);
         Scratch scratch = shard.scratch();
         Batch entries = scratch.allocateBatch(ROWS_COLUMN + 1);
         int[] rowIds = scratch.allocateIndexes();
@@ -82,8 +71,8 @@ final class CrossingLog {
             Run run = runs.get(index);
             Batches.appendRange(stepRows, run.from(), run.count(), crossingRows);
             if (index + 1 == runs.size() || runs.get(index + 1).crossing() != run.crossing()) {
-                writer.clear();
-                codec.encodeBatch(crossingRows, pool, writer);
+                ByteWriter writer = scratch.getEmptyWriter();
+                scratch.getCodec().encodeBatch(crossingRows, pool, writer);
                 crossingRows.clear();
                 long handle = pool.intern(writer.getArray(), 0, writer.getSize());
                 entries.appendRow(new long[] {run.crossing(), shard.store().getTimestamp(), origin, handle}, 1);
@@ -96,8 +85,19 @@ final class CrossingLog {
                 entries.clear();
             }
         }
-        runs.clear();
-        stepRows.clear();
+    }
+
+    /** Returns the runs in the order of their crossings. */
+    private static List<Run> listRuns(long[] crossings, int rowCount) {
+        List<Run> runs = new ArrayList<>();
+        for (int from = 0, to = 0; from < rowCount; from = to) {
+            while (to < rowCount && crossings[to] == crossings[from]) {
+                to++;
+            }
+            runs.add(new Run(crossings[from], from, to - from));
+        }
+        runs.sort(Comparator.comparingLong(Run::crossing));
+        return runs;
     }
 
     /**
@@ -121,7 +121,7 @@ final class CrossingLog {
             }
             pool.prefetchHandles(handles, 0, foundCount);
             for (int index = 0; index < foundCount; index++) {
-                codec.decodeBatch(new ByteReader(pool.getBytes(handles[index])), rows, pool);
+                shard.scratch().getCodec().decodeBatch(new ByteReader(pool.getBytes(handles[index])), rows, pool);
                 listener.run();
             }
             table.removeAll(rowIds, foundCount);

@@ -4,6 +4,7 @@ import dev.lockstep.core.Batch;
 import dev.lockstep.core.Words;
 import dev.lockstep.dataflow.runtime.Arrangement;
 import dev.lockstep.dataflow.runtime.ColumnEvaluator;
+import dev.lockstep.dataflow.runtime.HeapLedger;
 import dev.lockstep.dataflow.runtime.OperatorContext;
 import dev.lockstep.dataflow.runtime.Scratch;
 import dev.lockstep.dataflow.runtime.StreamOperator;
@@ -11,8 +12,6 @@ import dev.lockstep.dataflow.runtime.StreamShape;
 import dev.lockstep.expression.function.ClockBounds;
 import dev.lockstep.plan.physical.Operator;
 import dev.lockstep.state.RowTable;
-import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
-import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.util.Arrays;
 import java.util.List;
 
@@ -21,8 +20,9 @@ import java.util.List;
  * dOut = the rows of dIn that qualify now, plus or minus the stored rows whose crossing is reached. Only rows with a
  * future crossing are stored, grouped by it; a sorted set of the crossings is rebuilt from them after a restore.
  *
- * <p>Rows that may be on any shard and cross soon, as in a sliding window over events, wait in a {@link CrossingLog},
- * which is far smaller and faster. The others are indexed one by one, so that their updates do not pile up.
+ * <p>Rows of a keyless table that cross soon, as in a sliding window over events, wait in a {@link CrossingLog},
+ * which is far smaller and faster. The others are indexed one by one, so that their updates do not pile up. So are
+ * all rows of a step that is too large to be buffered for the log.
  *
  * <p>A bound that is a handle has several crossings; see {@link ClockBounds}. Its row is stored once for each, with
  * alternating signs.
@@ -31,6 +31,8 @@ public final class TemporalFilterOperator extends StreamOperator {
     private static final long MICROS_PER_MILLI = 1000;
 
     private static final long MAX_LOG_WAIT_MILLIS = 3_600_000;
+
+    private static final long MAX_LOG_STEP_BYTES = 8 << 20;
 
     private final ColumnEvaluator bound;
     private final Operator.Comparison comparison;
@@ -41,10 +43,20 @@ public final class TemporalFilterOperator extends StreamOperator {
 
     private final CrossingLog log;
     private final long logWaitMillis;
-    private final Batch crossedRows;
-    private final LongSortedSet crossings = new LongAVLTreeSet();
+    private final CrossingQueue crossings;
+    private final HeapLedger.Charge logCharge = scratch.getHeap().openCharge(this::discardLogRows);
 
-    public TemporalFilterOperator(OperatorContext context, Operator.TemporalFilter filter) {
+    /** This step's rows for the log, with the columns of {@link #pendingRows}. */
+    private Batch logRows;
+
+    /** The size of this step's rows that cross soon, values included. */
+    private long logStepBytes;
+
+    /**
+     * @param allowsLog whether the input may be on any shard, and has the same unconsolidated rows on all replicas. They must agree on
+     *     which steps are too large for the log, because either may write the next incremental checkpoint.
+     */
+    public TemporalFilterOperator(OperatorContext context, Operator.TemporalFilter filter, boolean allowsLog) {
         super(context);
         bound = new ColumnEvaluator(List.of(filter.bound()), context);
         comparison = filter.comparison();
@@ -54,11 +66,13 @@ public final class TemporalFilterOperator extends StreamOperator {
                 context.getInputShape(0).withValueCount(valueCount + 1).withoutUniqueKey();
         pendingRows = new Arrangement(context, "pending", shape, new int[] {valueCount}, false);
         log = new CrossingLog(context);
-        logWaitMillis = context.getInput(0).distribution().hashed() ? 0 : MAX_LOG_WAIT_MILLIS;
-        crossedRows = new Batch(valueCount);
+        logWaitMillis = allowsLog ? MAX_LOG_WAIT_MILLIS : 0;
+        logRows = new Batch(valueCount + 1);
+        crossings = new CrossingQueue(context.getShard().store());
+        context.addStateCleanup(crossings::free);
         for (RowTable table : List.of(pendingRows.getTable(), log.getTable())) {
             for (int row = table.getNextRow(0); row != RowTable.ABSENT; row = table.getNextRow(row + 1)) {
-                crossings.add(table.get(row, 0));
+                crossings.addCrossing(table.get(row, 0));
             }
         }
     }
@@ -92,32 +106,47 @@ public final class TemporalFilterOperator extends StreamOperator {
 
     @Override
     protected void flush() {
-        log.storeStep();
+        if (!logRows.isEmpty()) {
+            log.storeStep(logRows);
+            discardLogRows();
+        }
+        logStepBytes = 0;
+        if (hasDueCrossing()) {
+            emitDueRows();
+        }
+    }
+
+    private void discardLogRows() {
+        logRows = new Batch(valueCount + 1);
+        logCharge.releaseAll();
+    }
+
+    private void emitDueRows() {
+        Batch crossedRows = new Batch(valueCount);
         while (hasDueCrossing()) {
             long mark = scratch.getMark();
             long[] dueCrossings = scratch.allocateColumn();
             int count = 0;
             while (count < Scratch.CHUNK_ROWS && hasDueCrossing()) {
-                long crossing = crossings.firstLong();
-                crossings.remove(crossing);
+                long crossing = crossings.removeFirst();
                 dueCrossings[count++] = crossing;
-                while (pendingRows.getTable().getRowCount() > 0 && takeIndexedRows(crossing)) {
-                    emitCrossedRowsIfFull();
+                while (pendingRows.getTable().getRowCount() > 0 && takeIndexedRows(crossing, crossedRows)) {
+                    emitCrossedRowsIfFull(crossedRows);
                 }
             }
-            log.takeRows(dueCrossings, count, crossedRows, this::emitCrossedRowsIfFull);
+            log.takeRows(dueCrossings, count, crossedRows, () -> emitCrossedRowsIfFull(crossedRows));
             scratch.release(mark);
         }
-        emitCrossedRows();
+        emitCrossedRows(crossedRows);
     }
 
     private boolean hasDueCrossing() {
-        return !crossings.isEmpty() && crossings.firstLong() <= getTimestamp();
+        return crossings.hasDueCrossing(getTimestamp());
     }
 
-    private void emitCrossedRowsIfFull() {
+    private void emitCrossedRowsIfFull(Batch crossedRows) {
         if (crossedRows.getRowCount() >= Scratch.CHUNK_ROWS / 2) {
-            emitCrossedRows();
+            emitCrossedRows(crossedRows);
         }
     }
 
@@ -131,7 +160,7 @@ public final class TemporalFilterOperator extends StreamOperator {
             if (words[valueCount] <= getTimestamp()) {
                 qualifies = !qualifies;
             } else {
-                crossings.add(words[valueCount]);
+                crossings.addCrossing(words[valueCount]);
                 pending.appendRow(words, index % 2 == 0 ? rows.getWeight(row) : -rows.getWeight(row));
             }
         }
@@ -140,35 +169,51 @@ public final class TemporalFilterOperator extends StreamOperator {
     }
 
     private void storePendingRows(Batch rows, long[] rowCrossings) {
+        int[] logged = scratch.allocateIndexes();
         int[] indexed = scratch.allocateIndexes();
+        int loggedCount = 0;
         int indexedCount = 0;
-        for (int from = 0, to = 0; from < rows.getRowCount(); from = to) {
-            long crossing = rowCrossings[from];
-            while (to < rows.getRowCount() && rowCrossings[to] == crossing) {
-                to++;
-            }
-            if (crossing <= getTimestamp()) {
+        long timestamp = getTimestamp();
+        for (int row = 0; row < rows.getRowCount(); row++) {
+            long crossing = rowCrossings[row];
+            if (crossing <= timestamp) {
                 continue;
             }
-            crossings.add(crossing);
-            if (crossing <= getTimestamp() + logWaitMillis) {
-                log.addRows(crossing, rows, from, to - from);
+            if (row == 0 || crossing != rowCrossings[row - 1]) {
+                crossings.addCrossing(crossing);
+            }
+            if (crossing <= timestamp + logWaitMillis) {
+                logged[loggedCount++] = row;
             } else {
-                for (int row = from; row < to; row++) {
-                    indexed[indexedCount++] = row;
-                }
+                indexed[indexedCount++] = row;
             }
         }
+        long[][] columns = Arrays.copyOf(rows.getColumns(), valueCount + 1);
+        columns[valueCount] = rowCrossings;
+        Batch pending = new Batch(columns, rows.getWeights(), rows.getRowCount());
+        if (loggedCount > 0) {
+            addLogRows(scratch.selectRows(pending, logged, loggedCount));
+        }
         if (indexedCount > 0) {
-            long[][] columns = Arrays.copyOf(rows.getColumns(), valueCount + 1);
-            columns[valueCount] = rowCrossings;
-            pendingRows.addRows(scratch.selectRows(
-                    new Batch(columns, rows.getWeights(), rows.getRowCount()), indexed, indexedCount));
+            pendingRows.addRows(scratch.selectRows(pending, indexed, indexedCount));
+        }
+    }
+
+    private void addLogRows(Batch rows) {
+        logStepBytes += rows.getSizeBytes(pool);
+        if (logStepBytes <= MAX_LOG_STEP_BYTES) {
+            long oldCapacityBytes = logRows.getCapacityBytes();
+            logRows.appendAll(rows);
+            logCharge.addBytes(logRows.getCapacityBytes() - oldCapacityBytes);
+        } else {
+            scratch.forEachChunk(logRows, pendingRows::addRows);
+            discardLogRows();
+            pendingRows.addRows(rows);
         }
     }
 
     /** Moves up to a chunk of the indexed rows with this crossing to the crossed rows; false if there were none. */
-    private boolean takeIndexedRows(long crossing) {
+    private boolean takeIndexedRows(long crossing, Batch crossedRows) {
         RowTable table = pendingRows.getTable();
         long mark = scratch.getMark();
         int[] rows = scratch.allocateIndexes();
@@ -185,7 +230,7 @@ public final class TemporalFilterOperator extends StreamOperator {
         return count > 0;
     }
 
-    private void emitCrossedRows() {
+    private void emitCrossedRows(Batch crossedRows) {
         if (holdsBeforeCrossing) {
             long[] weights = crossedRows.getWeights();
             for (int row = 0; row < crossedRows.getRowCount(); row++) {

@@ -38,7 +38,7 @@ public final class ExtremumOperator extends StreamOperator implements Accumulati
     private static final int MIN_CACHED_VALUES = 64;
 
     private static final long CACHE_ENTRY_BYTES = 640;
-    private static final int MAX_RETAINED_CHANGE_WORDS = 1 << 18;
+    private static final int MAX_RETAINED_CHANGE_WORDS = 1 << 8;
     /** The state of a call during a timestamp: whether its stored extremum may have lost its last row. */
     private static final long STALE = 1;
 
@@ -58,6 +58,8 @@ public final class ExtremumOperator extends StreamOperator implements Accumulati
 
     private final HeapLedger.Charge cacheCharge =
             scratch.getHeap().openCharge(() -> runnersUp.replaceAll(_ -> new Int2ObjectOpenHashMap<>()));
+
+    private final HeapLedger.Charge changeCharge = scratch.getHeap().openCharge(this::discardChanges);
 
     private boolean isInsertOnly;
 
@@ -151,6 +153,11 @@ public final class ExtremumOperator extends StreamOperator implements Accumulati
         for (int offset = 0; offset < changedGroups.size(); offset += 2 + 2 * orderings.length) {
             Memory.putWord(groups.getAddress((int) changedGroups.getLong(offset)), width, 0);
         }
+        discardChanges();
+        changeCharge.releaseAll();
+    }
+
+    private void discardChanges() {
         changedGroups.clear();
         changedGroups.trim(MAX_RETAINED_CHANGE_WORDS);
     }
@@ -158,11 +165,13 @@ public final class ExtremumOperator extends StreamOperator implements Accumulati
     private void applyChunk(Batch delta) {
         int[] rows = scratch.allocateIndexes();
         int[] offsets = scratch.allocateIndexes();
+        int oldWordCount = changedGroups.size();
         groups.findOrInsertAll(delta.getColumns(), delta.getRowCount(), rows);
         for (int index = 0; index < delta.getRowCount(); index++) {
             offsets[index] = markChanged(rows[index]);
             groups.set(rows[index], keyCount, Math.addExact(groups.get(rows[index], keyCount), delta.getWeight(index)));
         }
+        changeCharge.addBytes((long) (changedGroups.size() - oldWordCount) * Long.BYTES);
         for (int call = 0; call < orderings.length; call++) {
             long[] words = delta.getColumn(argumentColumns[call]);
             for (int index = 0; index < delta.getRowCount(); index++) {

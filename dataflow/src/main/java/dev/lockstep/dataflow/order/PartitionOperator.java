@@ -43,8 +43,6 @@ abstract class PartitionOperator<S> extends StreamOperator {
     /** So few changed partitions are one block, whose changes are stored without sorting them. */
     private static final int MAX_SINGLE_BLOCK_PARTITIONS = 256;
 
-    private static final int MAX_RETAINED_DELTA_ROWS = 1 << 16;
-
     /** The summary of a partition of up to this size is cached only while the heap has room. */
     private static final int MAX_OPTIONAL_ROWS = 256;
 
@@ -170,16 +168,13 @@ abstract class PartitionOperator<S> extends StreamOperator {
         if (input.isEmpty()) {
             return;
         }
-        delta.clear();
         input.drain(rows -> {
             // A row is in the growing delta, and then also in a summary.
             deltaCharge.addBytes(2 * getRowBytes() * rows.getRowCount());
             delta.appendAll(rows);
         });
         collectOutput(this::updateAllPartitions);
-        if (delta.getRowCount() > MAX_RETAINED_DELTA_ROWS) {
-            discardDelta();
-        }
+        discardDelta();
         deltaCharge.releaseAll();
     }
 

@@ -235,6 +235,20 @@ public final class ShardReader {
     private long scanRows(ViewSource source, ReadRequest request, Batch rows, PageBuilder page) {
         RowTable table = source.table();
         RowSnapshot snapshot = snapshots.openSnapshot(table, request.timestamp());
+        try {
+            long position = scanSnapshot(source, snapshot, request, rows, page);
+            if (position == RowTable.POSITION_LIMIT) {
+                return ReadPage.END;
+            }
+            snapshots.renewLease(request.timestamp(), Map.of(table, snapshot));
+            return position;
+        } finally {
+            snapshots.releaseSnapshot(table, request.timestamp(), snapshot);
+        }
+    }
+
+    private static long scanSnapshot(
+            ViewSource source, RowSnapshot snapshot, ReadRequest request, Batch rows, PageBuilder page) {
         long position = request.position();
         boolean isCaughtUp = snapshot.catchUp();
         int rangeRowCount = RANGE_ROW_COUNT;
@@ -249,10 +263,6 @@ public final class ShardReader {
                 rangeRowCount /= RANGE_DIVISOR;
             }
         }
-        if (position == RowTable.POSITION_LIMIT) {
-            return ReadPage.END;
-        }
-        snapshots.renewLease(request.timestamp(), Map.of(table, snapshot));
         return position;
     }
 
@@ -276,8 +286,7 @@ public final class ShardReader {
                 return false;
             }
         }
-        RowSnapshot.lookUp(store, table, request.timestamp(), prefixes, rows);
-        return true;
+        return RowSnapshot.lookUp(store, table, request.timestamp(), prefixes, rows);
     }
 
     /** Adds all rows or none. One row, or rows without a limit, are added whatever it costs to derive them. */

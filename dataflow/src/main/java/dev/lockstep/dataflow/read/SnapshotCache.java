@@ -6,6 +6,7 @@ import dev.lockstep.state.StateStore;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What scans in progress hold on a shard: a pin on their timestamp, and for each table an index of the undo entries
@@ -17,6 +18,7 @@ final class SnapshotCache {
     private static final long MAX_PIN_AGE_MILLIS = 600_000;
     private static final int MAX_PIN_COUNT = 256;
     private static final long MAX_ENTRY_COUNT = 32 << 20;
+    private static final long MAX_EXHAUSTED_ENTRY_COUNT = 1 << 20;
 
     private final StateStore store;
 
@@ -26,10 +28,20 @@ final class SnapshotCache {
     private static final class Lease {
         final StateStore.Pin pin;
         final Map<RowTable, RowSnapshot> snapshots = new HashMap<>();
-        long expiryTimestamp;
 
-        Lease(StateStore.Pin pin) {
-            this.pin = pin;
+        /** These are readings of {@link StateStore#getClockMillis}. */
+        final long maxExpiryMillis;
+
+        long expiryMillis;
+
+        Lease(StateStore store, long timestamp) {
+            pin = store.pin(timestamp);
+            maxExpiryMillis = store.getClockMillis(timestamp) + MAX_PIN_AGE_MILLIS;
+        }
+
+        void close() {
+            pin.close();
+            snapshots.values().forEach(RowSnapshot::close);
         }
     }
 
@@ -37,32 +49,52 @@ final class SnapshotCache {
         this.store = store;
     }
 
-    /** Returns the cached snapshot, or a new one that {@link #renewLease} can cache. */
+    /** Returns the cached snapshot or a new one, which the caller must pass to {@link #renewLease} or {@link #releaseSnapshot}. */
     RowSnapshot openSnapshot(RowTable table, long timestamp) {
-        Lease lease = leaseByTimestamp.get(timestamp);
-        RowSnapshot snapshot = lease == null ? null : lease.snapshots.get(table);
+        RowSnapshot snapshot = findSnapshot(table, timestamp);
         return snapshot == null ? new RowSnapshot(store, table, timestamp) : snapshot;
+    }
+
+    /** Closes a snapshot, unless a lease holds it. */
+    void releaseSnapshot(RowTable table, long timestamp, RowSnapshot snapshot) {
+        if (findSnapshot(table, timestamp) != snapshot) {
+            snapshot.close();
+        }
     }
 
     /** Keeps a timestamp readable for a scan's next page. */
     void renewLease(long timestamp, Map<RowTable, RowSnapshot> snapshots) {
-        Lease lease = leaseByTimestamp.computeIfAbsent(timestamp, _ -> new Lease(store.pin(timestamp)));
-        lease.expiryTimestamp = Math.min(store.getTimestamp() + LEASE_MILLIS, timestamp + MAX_PIN_AGE_MILLIS);
+        Lease lease = leaseByTimestamp.computeIfAbsent(timestamp, _ -> new Lease(store, timestamp));
+        lease.expiryMillis = Math.min(getNowMillis() + LEASE_MILLIS, lease.maxExpiryMillis);
         lease.snapshots.putAll(snapshots);
         while (leaseByTimestamp.size() > MAX_PIN_COUNT
-                || (leaseByTimestamp.size() > 1 && countEntries() > MAX_ENTRY_COUNT)) {
-            leaseByTimestamp.pollFirstEntry().getValue().pin.close();
+                || (leaseByTimestamp.size() > 1 && countEntries() > getEntryLimit())) {
+            leaseByTimestamp.pollFirstEntry().getValue().close();
         }
     }
 
     void expireLeases() {
         leaseByTimestamp.values().removeIf(lease -> {
-            boolean isExpired = lease.expiryTimestamp < store.getTimestamp();
+            boolean isExpired = lease.expiryMillis < getNowMillis();
             if (isExpired) {
-                lease.pin.close();
+                lease.close();
             }
             return isExpired;
         });
+    }
+
+    private long getNowMillis() {
+        return store.getClockMillis(store.getTimestamp());
+    }
+
+    private @Nullable RowSnapshot findSnapshot(RowTable table, long timestamp) {
+        Lease lease = leaseByTimestamp.get(timestamp);
+        return lease == null ? null : lease.snapshots.get(table);
+    }
+
+    /** The indexes count as state, so they must not take the room of writes. */
+    private long getEntryLimit() {
+        return store.getAllocator().getBudget().isExhausted() ? MAX_EXHAUSTED_ENTRY_COUNT : MAX_ENTRY_COUNT;
     }
 
     private long countEntries() {

@@ -27,6 +27,7 @@ public final class OperatorContext {
     private final List<RowTable> tables = new ArrayList<>(0);
     private final List<DeltaTable> deltaTables = new ArrayList<>(0);
     private final List<Runnable> cleanups = new ArrayList<>(0);
+    private final List<Runnable> stateCleanups = new ArrayList<>(0);
     private boolean isDropped;
 
     /** @param stateName the prefix of the operator's table names; equal on all shards */
@@ -146,12 +147,19 @@ public final class OperatorContext {
         cleanups.clear();
     }
 
+    /** Registers an action of {@link #dropState} that frees native memory outside the operator's tables. */
+    public void addStateCleanup(Runnable cleanup) {
+        stateCleanups.add(cleanup);
+    }
+
     /** Frees the operator's tables. Its error collection stays. */
     public void dropState() {
         tables.forEach(table -> shard.store().dropTable(table.getName()));
         tables.clear();
         deltaTables.forEach(table -> shard.store().dropDeltaTable(table.getName()));
         deltaTables.clear();
+        stateCleanups.forEach(Runnable::run);
+        stateCleanups.clear();
         isDropped = true;
     }
 

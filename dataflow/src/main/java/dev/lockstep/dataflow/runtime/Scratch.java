@@ -2,6 +2,7 @@ package dev.lockstep.dataflow.runtime;
 
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.ByteWriter;
+import dev.lockstep.core.ColumnCodec;
 import dev.lockstep.core.WorkBudget;
 import dev.lockstep.state.memory.Prefetcher;
 import java.util.Arrays;
@@ -25,6 +26,7 @@ public final class Scratch {
     private final ArrayPool<int[]> slotArrays = new ArrayPool<>(int[]::new);
     private final HeapLedger heap = new HeapLedger();
     private final Prefetcher prefetcher = new Prefetcher();
+    private final ColumnCodec codec = new ColumnCodec();
     private ByteWriter writer = new ByteWriter();
     private long[][] columns = new long[0][];
     private int[][] indexes = new int[0][];
@@ -82,6 +84,11 @@ public final class Scratch {
         }
         writer.clear();
         return writer;
+    }
+
+    /** Returns a codec that all operators share, because it keeps buffers. */
+    public ColumnCodec getCodec() {
+        return codec;
     }
 
     public HeapLedger getHeap() {

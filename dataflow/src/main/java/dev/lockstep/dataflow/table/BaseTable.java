@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * same shard count, so a backfill can scan the table by ranges of positions while it changes.
  */
 public abstract sealed class BaseTable permits KeyedTable, KeylessTable {
+    /** The weights, addresses and row ids of the working memory take as much as this many columns. */
+    private static final int BUFFER_OVERHEAD_COLUMN_COUNT = 3;
+
     final StateStore store;
 
     private final TableDefinition definition;
@@ -68,8 +71,19 @@ public abstract sealed class BaseTable permits KeyedTable, KeylessTable {
 
     abstract void drop();
 
+    /** Returns whether the table holds working memory, of about {@link #estimateBufferBytes}. */
+    abstract boolean hasBuffers();
+
     /** Frees the working memory of {@link #applyChanges} until its next call. */
     abstract void releaseBuffers();
+
+    /** Drops the references to the changes of earlier calls of {@link #applyChanges}. */
+    void forgetChanges() {}
+
+    final long estimateBufferBytes() {
+        int columnCount = definition.columns().size() + definition.primaryKey().size() + BUFFER_OVERHEAD_COLUMN_COUNT;
+        return (long) columnCount * TableDelta.MAX_ROW_COUNT * Long.BYTES;
+    }
 
     /** Computes the defaults that a group of inserts has left to the workers, with {@code timestamp} as {@code now()}. */
     final void fillDefaults(ChangeList.Group inserts, long timestamp, ValuePool pool) {

@@ -23,13 +23,11 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.SequencedMap;
-import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -50,8 +48,7 @@ public final class BaseTables {
 
     private static final int MAX_RETAINED_BYTES = 1 << 20;
 
-    /** The number of recently written tables that keep their working memory, tens of kilobytes each. */
-    private static final int MAX_BUFFERED_TABLE_COUNT = 128;
+    private static final long MAX_RETAINED_PENDING_BYTES = 8 << 20;
 
     private final StateStore store;
     private final ValuePool pool;
@@ -60,7 +57,7 @@ public final class BaseTables {
     private final NavigableMap<Integer, BaseTable> tables = new TreeMap<>();
 
     private final NavigableMap<Integer, BaseTable> expiringTables = new TreeMap<>();
-    private final SequencedSet<BaseTable> bufferedTables = new LinkedHashSet<>();
+    private final TableBuffers tableBuffers = new TableBuffers();
     private final StepBuffers buffers;
     private final Map<Integer, Long> creationTimestamps = new HashMap<>();
     private final SequencedMap<Integer, DroppedTable> droppedTables = new LinkedHashMap<>();
@@ -68,7 +65,7 @@ public final class BaseTables {
     private final ChangeRouter router;
     private final ColumnCodec codec = new ColumnCodec();
 
-    private final ChangeList pending = new ChangeList();
+    private ChangeList pending = new ChangeList();
     private final List<Share> shares = new ArrayList<>();
     private ByteWriter ownShares = new ByteWriter();
     private List<Catalog> lastCatalogs = List.of(Catalog.EMPTY);
@@ -111,6 +108,7 @@ public final class BaseTables {
             }
             BaseTable table = Objects.requireNonNull(tables.remove(tableId));
             table.discardExpiryQueue();
+            tableBuffers.releaseBuffers(table);
             table.drop();
             droppedTables.put(tableId, new DroppedTable(table, store.getTimestamp()));
         }
@@ -253,9 +251,7 @@ public final class BaseTables {
         }
         for (BaseTable table : expiringTables.values()) {
             table.expireRows(context);
-        }
-        while (bufferedTables.size() > MAX_BUFFERED_TABLE_COUNT) {
-            bufferedTables.removeFirst().releaseBuffers();
+            tableBuffers.recordWrite(table);
         }
     }
 
@@ -282,7 +278,9 @@ public final class BaseTables {
 
     private BaseTable createTable(TableDefinition definition) {
         creationTimestamps.put(definition.id(), store.getTimestamp());
-        return definition.hasPrimaryKey() ? new KeyedTable(store, definition) : new KeylessTable(store, definition);
+        return definition.hasPrimaryKey()
+                ? new KeyedTable(store, definition)
+                : new KeylessTable(store, definition, codec);
     }
 
     /**
@@ -310,7 +308,17 @@ public final class BaseTables {
             }
         }
         applyTableChanges(changesByTable, context);
+        changesByTable.keySet().stream()
+                .map(tables::get)
+                .filter(Objects::nonNull)
+                .forEach(BaseTable::forgetChanges);
         pending.clear();
+        if (pending.getGroups().stream()
+                        .mapToLong(group -> group.words().getCapacityBytes())
+                        .sum()
+                > MAX_RETAINED_PENDING_BYTES) {
+            pending = new ChangeList();
+        }
 
         missedUpdates.flushRows(context);
     }
@@ -319,8 +327,8 @@ public final class BaseTables {
         changesByTable.forEach((tableId, changes) -> {
             BaseTable table = tables.get(tableId);
             if (table != null && changes.getCount() > 0) {
-                bufferedTables.addLast(table);
                 table.applyChanges(changes, context);
+                tableBuffers.recordWrite(table);
             }
             changes.clear();
         });

@@ -3,12 +3,12 @@ package dev.lockstep.dataflow.table;
 import dev.lockstep.core.WordArray;
 import dev.lockstep.core.Words;
 
-/** A binary min-heap of (time, id) pairs. An entry is only a hint: the table checks the row or chunk that it names. */
-final class ExpiryQueue {
+/** A binary min-heap of (time, id) pairs. An entry is only a hint: its owner checks what it names. */
+public final class ExpiryQueue {
     private final WordArray words;
     private long size;
 
-    ExpiryQueue(WordArray words) {
+    public ExpiryQueue(WordArray words) {
         this.words = words;
     }
 
@@ -17,7 +17,7 @@ final class ExpiryQueue {
     }
 
     /** Adds an entry, unless {@code time} is NULL or an error, which never expire. */
-    void add(long time, long id) {
+    public void add(long time, long id) {
         if (!Words.isInline(time)) {
             return;
         }
@@ -30,12 +30,12 @@ final class ExpiryQueue {
         words.setWord(2 * index + 1, id);
     }
 
-    boolean hasDueEntry(long cutoff) {
+    public boolean hasDueEntry(long cutoff) {
         return size > 0 && getTime(0) <= cutoff;
     }
 
     /** Removes the earliest entry and returns its id. */
-    long removeFirst() {
+    public long removeFirst() {
         long id = words.getWord(1);
         long lastTime = getTime(--size);
         long index = 0;
@@ -52,7 +52,7 @@ final class ExpiryQueue {
         return id;
     }
 
-    void free() {
+    public void free() {
         words.free();
     }
 

@@ -78,6 +78,11 @@ final class KeyedChangeApplier {
         }
     }
 
+    void forgetChanges() {
+        preparedChanges = null;
+        preparedGroups = new PreparedGroup[0];
+    }
+
     /** Copies the keys of the changes from {@code from} up to the next broadcast change, and returns their end. */
     private int gatherBlock(TableChanges changes, int from, PreparedGroup[] groups, ApplyContext context) {
         int limit = Math.min(changes.getCount(), from + BLOCK_SIZE);

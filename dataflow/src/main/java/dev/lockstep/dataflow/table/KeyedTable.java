@@ -147,7 +147,9 @@ public final class KeyedTable extends BaseTable {
                 getWriter().flushIfFull(context);
             }
         }
-        getWriter().flush(context);
+        if (writer != null) {
+            writer.flush(context);
+        }
     }
 
     @Override
@@ -160,6 +162,19 @@ public final class KeyedTable extends BaseTable {
     @Override
     void drop() {
         store.dropTable(rows.getName());
+        store.dropTable(OverflowSums.getStateName(getDefinition().id()));
+    }
+
+    @Override
+    boolean hasBuffers() {
+        return writer != null;
+    }
+
+    @Override
+    void forgetChanges() {
+        if (applier != null) {
+            applier.forgetChanges();
+        }
     }
 
     @Override

@@ -36,10 +36,8 @@ public final class KeylessTable extends BaseTable {
 
     private final ChunkLog log;
     private final int[] timestampColumns;
-    private final ColumnCodec codec = new ColumnCodec();
-    private final ByteWriter chunkWriter = new ByteWriter();
+    private final ColumnCodec codec;
 
-    private final Batch loadedRows;
     private @Nullable TableDelta delta;
     private long deltaSequence;
 
@@ -58,15 +56,15 @@ public final class KeylessTable extends BaseTable {
         Verdict edit(long[] row);
     }
 
-    KeylessTable(StateStore store, TableDefinition definition) {
+    /** @param codec is shared by the tables of a shard, because it keeps buffers */
+    KeylessTable(StateStore store, TableDefinition definition, ColumnCodec codec) {
         super(store, definition);
+        this.codec = codec;
         log = store.openLog(getStateName(definition.id()));
         timestampColumns = IntStream.range(0, definition.columns().size())
                 .filter(column ->
                         isTimestamp(definition.columns().get(column).type().kind()))
                 .toArray();
-
-        loadedRows = new Batch(definition.columns().size());
     }
 
     @Override
@@ -272,7 +270,7 @@ public final class KeylessTable extends BaseTable {
     }
 
     private Batch loadChunk(long sequence) {
-        loadedRows.clear();
+        Batch loadedRows = new Batch(getDefinition().columns().size());
         readChunk(sequence, store.getTimestamp(), loadedRows);
         return loadedRows;
     }
@@ -345,7 +343,7 @@ public final class KeylessTable extends BaseTable {
         for (int column : timestampColumns) {
             earliestTime = Math.min(earliestTime, findEarliestTime(rows, column));
         }
-        chunkWriter.clear();
+        ByteWriter chunkWriter = new ByteWriter();
         codec.encodeBatch(rows, store.getPool(), chunkWriter);
         return new Chunk(rows.getRowCount(), earliestTime, chunkWriter.toByteArray());
     }
@@ -367,6 +365,11 @@ public final class KeylessTable extends BaseTable {
 
     private static boolean isTimestamp(TypeKind kind) {
         return kind == TypeKind.TIMESTAMP || kind == TypeKind.TIMESTAMPTZ;
+    }
+
+    @Override
+    boolean hasBuffers() {
+        return delta != null;
     }
 
     @Override

@@ -6,6 +6,7 @@ import dev.lockstep.core.Batch;
 import dev.lockstep.core.ByteReader;
 import dev.lockstep.core.ByteWriter;
 import dev.lockstep.core.Column;
+import dev.lockstep.core.ColumnCodec;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.core.TextWords;
 import dev.lockstep.core.ValuePool;
@@ -61,7 +62,7 @@ public final class MissedUpdates {
     MissedUpdates(StateStore store) {
         this.store = store;
         this.pool = store.getPool();
-        this.storedRows = new KeylessTable(store, TableDefinition.MISSED_UPDATES);
+        this.storedRows = new KeylessTable(store, TableDefinition.MISSED_UPDATES, new ColumnCodec());
     }
 
     /** Returns whether the row counts are checked at {@code timestamp}, which follows {@code previousTimestamp}. */

@@ -15,6 +15,7 @@ import dev.lockstep.dataflow.read.ShardReader;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogTable;
+import dev.lockstep.state.RowTable;
 import dev.lockstep.state.StateStore;
 import dev.lockstep.state.memory.MemoryBudget;
 import java.util.ArrayList;
@@ -63,6 +64,13 @@ final class TableCluster implements AutoCloseable {
     }
 
     /** Returns the sum of a table's deltas; it fails if a weight is negative. */
+    List<String> listRowTableNames() {
+        return members.stream()
+                .flatMap(member -> member.store().getTables().stream())
+                .map(RowTable::getName)
+                .toList();
+    }
+
     Multiset<List<Object>> getIntegral(TableDefinition table) {
         Multiset<List<Object>> rows = HashMultiset.create();
         integralByTable.getOrDefault(table.id(), Map.of()).forEach((row, weight) -> rows.add(row, weight.intValue()));

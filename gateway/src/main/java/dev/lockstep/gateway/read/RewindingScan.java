@@ -109,8 +109,7 @@ final class RewindingScan implements RowScan {
 
     /** A view that exceeds a limit loses its rows without a delta. */
     private void checkNotFailed(CompletedTimestamp completed) {
-        if (completed.errors().stream()
-                .anyMatch(error -> error.viewId() == view.id() && error.failure() != null)) {
+        if (completed.errors().stream().anyMatch(error -> error.viewId() == view.id() && error.failure() != null)) {
             throw LockstepException.format(
                     ErrorCode.LIMIT_EXCEEDED,
                     "view \"%s\" exceeded a limit at timestamp=%d, and its earlier rows were freed",

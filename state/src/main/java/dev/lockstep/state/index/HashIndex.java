@@ -51,7 +51,7 @@ public final class HashIndex {
         }
     }
 
-    HashIndex(Allocator allocator) {
+    public HashIndex(Allocator allocator) {
         this.allocator = allocator;
         this.regions = allocator.createRegionSet(Residency.HOT);
         createPartition(0, 0);
@@ -82,7 +82,7 @@ public final class HashIndex {
     }
 
     /** Returns a row stored under {@code hash}, or -1. */
-    private int findFirst(int hash) {
+    public int findFirst(int hash) {
         long entry = directory[getDirectoryIndex(hash)];
         long address = getAddress(entry);
         for (int slot = getHomeSlot(hash, getDepth(entry)); ; slot = getNextSlot(slot)) {

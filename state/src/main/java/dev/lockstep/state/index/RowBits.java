@@ -57,6 +57,18 @@ public final class RowBits {
         return -1;
     }
 
+    /** Returns the lowest id that is at least {@code fromRow} and not in the set. */
+    int findNextAbsent(int fromRow) {
+        long mask = -1L << fromRow;
+        int index = fromRow >>> WORD_SHIFT;
+        for (; index < words.length; index++, mask = -1) {
+            if ((~words[index] & mask) != 0) {
+                return (index << WORD_SHIFT) + Long.numberOfTrailingZeros(~words[index] & mask);
+            }
+        }
+        return Math.max(fromRow, index << WORD_SHIFT);
+    }
+
     /** Loads the bits of a block of rows into the cache; a negative id is ignored. */
     public void prefetch(int[] rows, int from, int to, ProbeBuffers buffers) {
         if (words.length < ProbeBuffers.MIN_PREFETCH_BYTES / Long.BYTES) {

@@ -6,7 +6,6 @@ import dev.lockstep.state.memory.Prefetcher;
 import dev.lockstep.state.memory.Region;
 import dev.lockstep.state.memory.RegionSet;
 import dev.lockstep.state.memory.Residency;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -29,8 +28,8 @@ public final class RowStorage {
     private final int wordCount;
     private final long rowBytes;
     private final List<Region> regions = new ArrayList<>(0);
-    private final IntArrayList freeRows = new IntArrayList();
     private final RowBits liveRows = new RowBits();
+    private final FreeRows freeRows = new FreeRows(liveRows);
     private final RegionSet regionSet;
     private @Nullable RowCache cache;
     private long scanWindowAddress;
@@ -60,7 +59,7 @@ public final class RowStorage {
     }
 
     public int getRowCount() {
-        return rowLimit - freeRows.size();
+        return rowLimit - freeRows.getSize();
     }
 
     public long getSizeBytes() {
@@ -80,7 +79,7 @@ public final class RowStorage {
 
     /** Returns the id that {@link #allocateRow} returns next. */
     public int peekFreeRow() {
-        return freeRows.isEmpty() ? rowLimit : freeRows.topInt();
+        return freeRows.isEmpty() ? rowLimit : freeRows.peekRow(rowLimit);
     }
 
     /** Returns the id of a zeroed row. */
@@ -91,7 +90,7 @@ public final class RowStorage {
             row = rowLimit++;
             liveRows.ensureCapacity(rowLimit);
         } else {
-            row = freeRows.popInt();
+            row = freeRows.takeRow(rowLimit);
             long address = getAddress(row);
             for (int word = 0; word < wordCount; word++) {
                 Memory.putWord(address, word, 0);
@@ -118,8 +117,9 @@ public final class RowStorage {
         if (freeRows.isEmpty()) {
             return allocateRow();
         }
-        liveRows.add(freeRows.topInt());
-        return freeRows.popInt();
+        int row = freeRows.takeRow(rowLimit);
+        liveRows.add(row);
+        return row;
     }
 
     /** Frees all rows, and keeps their memory. Later rows are not zeroed. */
@@ -129,9 +129,25 @@ public final class RowStorage {
         rowLimit = 0;
     }
 
+    /** Returns whether the rows take regions, rather than a small array. */
+    public boolean isLarge() {
+        return !regions.isEmpty();
+    }
+
+    /** Frees all rows and their memory, which leaves a storage like a new one. */
+    public void reset() {
+        free();
+        clear();
+        regions.clear();
+        cache = null;
+        capacity = INITIAL_CAPACITY;
+        spareRowCount = 0;
+        baseAddresses = new long[] {allocator.allocate(capacity * rowBytes)};
+    }
+
     public void freeRow(int row) {
         liveRows.remove(row);
-        freeRows.add(row);
+        freeRows.addRow(row);
     }
 
     /** Counts a block of rows that were looked up by key, and moves the spilled ones to the {@link RowCache}. */

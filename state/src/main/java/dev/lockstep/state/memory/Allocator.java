@@ -17,6 +17,7 @@ public final class Allocator implements AutoCloseable {
 
     private long cacheBytes;
     private long heapBytes;
+    private long reusableBytes;
 
     public Allocator(MemoryBudget budget) {
         this.budget = budget;
@@ -53,6 +54,12 @@ public final class Allocator implements AutoCloseable {
     public void setHeapBytes(long sizeBytes) {
         budget.getHeap().updateShard(heapBytes, sizeBytes);
         heapBytes = sizeBytes;
+    }
+
+    /** Records the shard's part of {@link MemoryBudget#getReusableBytes}. */
+    public void setReusableBytes(long sizeBytes) {
+        budget.addReusableBytes(sizeBytes - reusableBytes);
+        reusableBytes = sizeBytes;
     }
 
     /** Runs {@code listener} before each huge page that a region commits. It must not access the state. */
@@ -114,6 +121,7 @@ public final class Allocator implements AutoCloseable {
         placement.freeAll();
         addCacheBytes(-cacheBytes);
         setHeapBytes(0);
+        setReusableBytes(0);
         for (MemoryUse use : MemoryUse.values()) {
             addUsedBytes(use, -bytesByUse[use.ordinal()]);
         }

@@ -49,6 +49,7 @@ public final class MemoryBudget implements AutoCloseable {
     private final AtomicLong frameBytes = new AtomicLong();
     private final AtomicLong cacheBytes = new AtomicLong();
     private final AtomicLong spilledBytes = new AtomicLong();
+    private final AtomicLong reusableBytes = new AtomicLong();
 
     private MemoryBudget(long limitBytes, long heapLimitBytes, long spillLimitBytes, List<SpillFile> spillFiles) {
         this.heap = new HeapBudget(heapLimitBytes);
@@ -96,6 +97,16 @@ public final class MemoryBudget implements AutoCloseable {
         return residentBytes.get();
     }
 
+    /** Returns the bytes of state in memory or spilled, without {@link #getReusableBytes}. */
+    public long getStateBytes() {
+        return Math.max(0, getResidentBytes() + getSpilledBytes() - getReusableBytes());
+    }
+
+    /** Returns the bytes that removed rows have left to the later rows of their tables, as of about a second ago. */
+    public long getReusableBytes() {
+        return reusableBytes.get();
+    }
+
     /** Returns the bytes of one use, in memory or spilled. */
     public long getUsedBytes(MemoryUse use) {
         return bytesByUse.get(use.ordinal());
@@ -116,7 +127,7 @@ public final class MemoryBudget implements AutoCloseable {
 
     /** Returns whether the state exceeds the memory limit and the spill limit together. */
     public boolean isExhausted() {
-        long excessBytes = getResidentBytes() + getSpilledBytes() - limitBytes;
+        long excessBytes = getStateBytes() - limitBytes;
         return excessBytes > 0 && excessBytes > getSpillLimitBytes();
     }
 
@@ -136,6 +147,10 @@ public final class MemoryBudget implements AutoCloseable {
 
     void addUsedBytes(MemoryUse use, long deltaBytes) {
         bytesByUse.addAndGet(use.ordinal(), deltaBytes);
+    }
+
+    void addReusableBytes(long deltaBytes) {
+        reusableBytes.addAndGet(deltaBytes);
     }
 
     void addFrameBytes(long deltaBytes) {

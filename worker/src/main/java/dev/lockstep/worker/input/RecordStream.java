@@ -1,5 +1,6 @@
 package dev.lockstep.worker.input;
 
+import dev.lockstep.core.CatchUpSteps;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.sequencer.SequencerClient;
@@ -45,6 +46,7 @@ public final class RecordStream implements AutoCloseable {
     private long latestTimestamp;
     private long nextFetchMillis;
     private boolean isLatestKnown;
+    private boolean isLatestCatchUpStep;
     private boolean isFetching;
     private boolean isTruncated;
 
@@ -89,9 +91,15 @@ public final class RecordStream implements AutoCloseable {
         return record;
     }
 
-    /** Returns by how much {@code timestamp} trails the newest record, or the maximum if that is unknown. */
+    /** Returns by how much {@code timestamp} trails the newest record, or the maximum if that is unknown. After an outage it is in real time. */
     public long getLagMillis(long timestamp) {
-        return isLatestKnown && timestamp > 0 ? latestTimestamp - timestamp : Long.MAX_VALUE;
+        if (!isLatestKnown || timestamp == 0) {
+            return Long.MAX_VALUE;
+        }
+        long lagMillis = latestTimestamp - timestamp;
+        return isLatestCatchUpStep
+                ? lagMillis * CatchUpSteps.REAL_STEP_MILLIS / CatchUpSteps.MEAN_STEP_MILLIS
+                : lagMillis;
     }
 
     public void handleRecord(TimestampRecord record) {
@@ -124,7 +132,10 @@ public final class RecordStream implements AutoCloseable {
     }
 
     private void bufferRecord(TimestampRecord record) {
-        latestTimestamp = Math.max(latestTimestamp, record.timestamp());
+        if (record.timestamp() > latestTimestamp) {
+            latestTimestamp = record.timestamp();
+            isLatestCatchUpStep = CatchUpSteps.isStep(record.previousTimestamp(), record.timestamp());
+        }
         if (record.timestamp() > deliveredTimestamp) {
             recordsByPrevious.put(record.previousTimestamp(), record);
             Optional.ofNullable(record.catalog()).ifPresent(catalogListener);

@@ -1,20 +1,15 @@
 package dev.lockstep.worker.replay;
 
-import dev.lockstep.dataflow.output.ViewDelta;
-import com.google.common.base.Suppliers;
-import java.util.function.BiConsumer;
-import java.util.Map;
-import java.util.Deque;
-import java.util.ArrayDeque;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Suppliers;
 import dev.lockstep.change.ChangeSegment;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.dataflow.InputSegment;
 import dev.lockstep.dataflow.ShardConfiguration;
-import dev.lockstep.dataflow.StepInput;
 import dev.lockstep.dataflow.TableReplay;
+import dev.lockstep.dataflow.output.ViewDelta;
 import dev.lockstep.dataflow.read.ReadPage;
 import dev.lockstep.dataflow.read.ReadRequest;
 import dev.lockstep.dataflow.write.WriteOutcome;
@@ -35,10 +30,14 @@ import dev.lockstep.worker.rpc.Futures;
 import dev.lockstep.worker.storage.BlobAccess;
 import dev.lockstep.worker.topology.Checkpoint;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -208,7 +207,8 @@ final class ShardReplay {
     /** The tasks decode the catalog and the outcomes, which is too slow for the event loop. */
     private static void addTasks(TimestampRecord record, List<ViewDelta> encodedOutcomes, Deque<Task> tasks) {
         StoredCatalog catalog = record.catalog();
-        Supplier<Map<Long, WriteOutcome>> outcomes = Suppliers.memoize(() -> WriteOutcome.decodeOutcomes(encodedOutcomes));
+        Supplier<Map<Long, WriteOutcome>> outcomes =
+                Suppliers.memoize(() -> WriteOutcome.decodeOutcomes(encodedOutcomes));
         tasks.add(new Task(
                 null,
                 (replay, _) -> replay.beginTimestamp(
@@ -237,13 +237,15 @@ final class ShardReplay {
             reads.add(slice == null ? CompletableFuture.completedFuture(new byte[0]) : input.readSlice(slice));
             sizeBytes += slice == null ? 0 : slice.length();
         }
-        Runnable continuation = tasks.isEmpty() ? () -> finishBatch(lastTimestamp) : () -> runTasks(tasks, lastTimestamp);
-        Futures.collectAll(reads).thenAccept(inputs -> submitTask(() -> {
-            for (int index = 0; index < batch.size(); index++) {
-                batch.get(index).action.accept(getTable(), inputs.get(index));
-            }
-            return continuation;
-        }));
+        Runnable continuation =
+                tasks.isEmpty() ? () -> finishBatch(lastTimestamp) : () -> runTasks(tasks, lastTimestamp);
+        Futures.collectAll(reads)
+                .thenAccept(inputs -> submitTask(() -> {
+                    for (int index = 0; index < batch.size(); index++) {
+                        batch.get(index).action.accept(getTable(), inputs.get(index));
+                    }
+                    return continuation;
+                }));
     }
 
     private void finishBatch(long timestamp) {

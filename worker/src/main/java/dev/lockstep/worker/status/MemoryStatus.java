@@ -7,7 +7,8 @@ import dev.lockstep.state.memory.MemoryUse;
 /**
  * A worker's memory account.
  *
- * @param stateBytes all state outside the Java heap, of which {@code spilledBytes} are on disk and {@code valueBytes} are interned values
+ * @param stateBytes all state outside the Java heap, without the space that deleted rows have left; {@code valueBytes} of it are interned values
+ * @param spilledBytes the size of the pages that are on disk
  * @param operatorHeapBytes what the operators hold on the Java heap
  * @param effectiveHeapBytes the size of a heap without compressed references that holds as many small objects as the worker's
  */
@@ -25,7 +26,7 @@ public record MemoryStatus(
 
     public static MemoryStatus measureBudget(MemoryBudget budget) {
         return new MemoryStatus(
-                budget.getResidentBytes() + budget.getSpilledBytes(),
+                budget.getStateBytes(),
                 budget.getSpilledBytes(),
                 budget.getUsedBytes(MemoryUse.VALUES),
                 budget.getHeap().getUsedBytes(),

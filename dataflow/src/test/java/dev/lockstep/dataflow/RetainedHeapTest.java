@@ -1,0 +1,262 @@
+package dev.lockstep.dataflow;
+
+import static dev.lockstep.dataflow.PlanFixtures.call;
+import static dev.lockstep.dataflow.PlanFixtures.createSink;
+import static dev.lockstep.dataflow.PlanFixtures.literal;
+import static dev.lockstep.dataflow.PlanFixtures.number;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lockstep.change.ChangeSegment;
+import dev.lockstep.change.ChangeSegmentBuilder;
+import dev.lockstep.change.ChangeShape;
+import dev.lockstep.core.Column;
+import dev.lockstep.core.DataType;
+import dev.lockstep.core.TableDefinition;
+import dev.lockstep.core.TextWords;
+import dev.lockstep.dataflow.output.StepOutput;
+import dev.lockstep.dataflow.output.ViewDelta;
+import dev.lockstep.dataflow.read.ReadRequest;
+import dev.lockstep.expression.Expression;
+import dev.lockstep.expression.Expressions;
+import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.catalog.CatalogTable;
+import dev.lockstep.plan.catalog.ViewGroups;
+import dev.lockstep.plan.logical.SortKey;
+import dev.lockstep.plan.physical.Operator;
+import dev.lockstep.plan.physical.PhysicalNode;
+import dev.lockstep.plan.physical.PhysicalPlanBuilder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a shard keeps on the Java heap between timestamps grows with neither its rows nor its tables' and views' past input. */
+final class RetainedHeapTest {
+    private static final long MAX_GROWTH_BYTES = 32 << 20;
+
+    /** Views also fill the shard's bounded pools of arrays. */
+    private static final long MAX_VIEW_GROWTH_BYTES = 96 << 20;
+
+    private static final int SEGMENT_ROW_COUNT = 2000;
+    private static final int FIRST_VIEW_ID = 1000;
+
+    @AutoClose
+    private final LocalEngine engine = new LocalEngine(1, false);
+
+    private final Catalog.Builder catalog = Catalog.EMPTY.buildNextVersion();
+    private final PhysicalPlanBuilder plan = new PhysicalPlanBuilder();
+    private ChangeSegmentBuilder changes = new ChangeSegmentBuilder();
+    private final List<ChangeSegment> segments = new ArrayList<>();
+    private boolean hasViews;
+    private long timestamp;
+    private long initialBytes;
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void freesTheBuffersOfWideTables(boolean isKeyed) {
+        List<TableDefinition> tables = IntStream.rangeClosed(1, 60)
+                .mapToObj(id -> addTable(id, 400, isKeyed))
+                .toList();
+        start();
+        for (TableDefinition table : tables) {
+            insertRows(table, 400, row -> row);
+            step();
+            deleteAllRows(table);
+            step();
+        }
+        checkHeap();
+    }
+
+    @Test
+    void freesTheEncodedChunksOfKeylessTables() {
+        List<TableDefinition> tables = IntStream.rangeClosed(1, 30)
+                .mapToObj(id ->
+                        new TableDefinition(id, "t" + id, List.of(new Column("c", DataType.TEXT, true)), List.of()))
+                .toList();
+        tables.forEach(table -> catalog.putRelation(CatalogTable.of(table)));
+        start();
+        for (TableDefinition table : tables) {
+            changes.addChange(
+                    ChangeShape.forInsert(table), TextWords.fromString("a".repeat(3_000_000), changes.getPool()));
+            finishSegment();
+            step();
+        }
+        checkHeap();
+    }
+
+    @Test
+    void freesTheInputOfTopKViews() {
+        TableDefinition table = addTable(1, 40, true);
+        PhysicalNode rows = plan.add(
+                new Operator.Exchange(List.of()),
+                plan.addScan(table, IntStream.range(0, 40).boxed().toList()));
+        for (int index = 0; index < 30; index++) {
+            addView(
+                    index,
+                    plan.add(
+                            new Operator.TopK(
+                                    List.of(), List.of(new SortKey(number(index), false, false)), 0, 10, false),
+                            rows));
+        }
+        start();
+        insertRows(table, 10_000, row -> row);
+        step();
+        checkHeap();
+    }
+
+    @Test
+    void keepsTheCrossingsOfATimeWindowOutsideTheHeap() {
+        TableDefinition table = addTable(1, 1, false);
+        IntStream.range(0, 8).forEach(index -> addTimeWindow(index, table));
+        start();
+        insertRows(table, 250_000, row -> 1000 + row);
+        step();
+        checkHeap();
+
+        timestamp = 100_999;
+        assertThat(step().deltas().getFirst().rowCount()).isEqualTo(100_001);
+    }
+
+    /** The second step exceeds the crossing log's buffer, and retracts the rows that the first has logged. */
+    @Test
+    void expiresTheRowsOfSmallAndLargeStepsTogether() {
+        TableDefinition table = addTable(1, 100, false);
+        addTimeWindow(0, table);
+        start();
+        insertRows(table, 100, row -> 500 + row);
+        step();
+        deleteAllRows(table);
+        insertRows(table, 150_000, row -> 1000 + row);
+        step();
+        checkHeap();
+
+        timestamp = 998;
+        assertThat(step().deltas()).isEmpty();
+        timestamp = 200_000;
+        assertThat(step().deltas()).extracting(ViewDelta::rowCount).containsExactly(150_000);
+    }
+
+    @Test
+    void keepsTheIndexesOfPastScansOutsideTheHeap() {
+        TableDefinition table = addTable(1, 2, true);
+        start();
+        insertRows(table, 200_000, row -> row);
+        step();
+        long firstTimestamp = timestamp;
+        timestamp += 10;
+        deleteAllRows(table);
+        step();
+        for (int offset = 0; offset < 10; offset++) {
+            ReadRequest request =
+                    new ReadRequest(1, firstTimestamp + offset, Expressions.TRUE, List.of(0), ReadRequest.START);
+            while (engine.getShards().getFirst().read(request).nextPosition() == ReadRequest.START) {
+                step();
+            }
+        }
+        checkHeap();
+    }
+
+    @Test
+    void keepsDeletedKeysAndRowIdsOutsideTheHeap() {
+        TableDefinition table = new TableDefinition(
+                1, "t", listColumns(12), IntStream.range(0, 12).boxed().toList());
+        catalog.putRelation(CatalogTable.of(table));
+        start();
+        for (long offset : new long[] {0, 1_000_000}) {
+            insertRows(table, 510_000, row -> row + offset);
+            step();
+        }
+        engine.getShards().getFirst().markCheckpoint();
+        engine.getShards().getFirst().confirmCheckpoint(timestamp);
+        changes.addChange(ChangeShape.forDeleteWhere(table, call("<", number(0), literal(500_000))));
+        finishSegment();
+        step();
+        checkHeap();
+    }
+
+    private TableDefinition addTable(int id, int columnCount, boolean isKeyed) {
+        TableDefinition table =
+                new TableDefinition(id, "t" + id, listColumns(columnCount), isKeyed ? List.of(0) : List.of());
+        catalog.putRelation(CatalogTable.of(table));
+        return table;
+    }
+
+    private static List<Column> listColumns(int count) {
+        return IntStream.range(0, count)
+                .mapToObj(index -> new Column("c" + index, DataType.BIGINT, false))
+                .toList();
+    }
+
+    /** A row is in the view until the timestamp in its first column, plus {@code index}. */
+    private void addTimeWindow(int index, TableDefinition table) {
+        List<Integer> columns =
+                IntStream.range(0, table.columns().size()).boxed().toList();
+        List<Expression> expressions =
+                new ArrayList<>(columns.stream().map(PlanFixtures::number).toList());
+        expressions.add(call("*", call("+", number(0), literal(index)), literal(1000)));
+        Expression bound = new Expression.ColumnReference(columns.size(), DataType.TIMESTAMP);
+        PhysicalNode rows = plan.add(
+                new Operator.TemporalFilter(Operator.Comparison.LESS, bound),
+                plan.add(new Operator.Project(expressions), plan.addScan(table, columns)));
+        addView(
+                index,
+                plan.add(new Operator.Exchange(List.of(0)), plan.add(new Operator.Project(List.of(number(0))), rows)));
+    }
+
+    private void addView(int index, PhysicalNode input) {
+        hasViews = true;
+        plan.add(createSink(FIRST_VIEW_ID + index, List.of(number(0)), List.of(), false), input);
+    }
+
+    private void start() {
+        engine.step(++timestamp, List.of(), catalog.build().withPhysicalPlan(plan.build(), ViewGroups.EMPTY));
+        initialBytes = measureLiveBytes();
+    }
+
+    private void insertRows(TableDefinition table, int rowCount, LongUnaryOperator valueByRow) {
+        ChangeShape shape = ChangeShape.forInsert(table);
+        long[] words = new long[table.columns().size()];
+        for (int row = 0; row < rowCount; row++) {
+            Arrays.fill(words, valueByRow.applyAsLong(row));
+            changes.addChange(shape, words);
+            if ((row + 1) % SEGMENT_ROW_COUNT == 0 || row == rowCount - 1) {
+                finishSegment();
+            }
+        }
+    }
+
+    private void deleteAllRows(TableDefinition table) {
+        changes.addChange(ChangeShape.forDeleteWhere(table, Expressions.TRUE));
+        finishSegment();
+    }
+
+    private void finishSegment() {
+        changes.commitTransaction();
+        segments.add(changes.buildSegment());
+        changes = new ChangeSegmentBuilder();
+    }
+
+    private StepOutput step() {
+        StepOutput output =
+                engine.step(++timestamp, List.copyOf(segments), null).getFirst();
+        segments.clear();
+        assertThat(output.errors()).isEmpty();
+        return output;
+    }
+
+    private void checkHeap() {
+        // The engine keeps the input and output of its last step.
+        step();
+        assertThat(measureLiveBytes() - initialBytes).isLessThan(hasViews ? MAX_VIEW_GROWTH_BYTES : MAX_GROWTH_BYTES);
+    }
+
+    private static long measureLiveBytes() {
+        System.gc();
+        return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
+    }
+}

@@ -1,0 +1,28 @@
+# H3: uncounted buffers exhausted the workers' heap
+
+**Found by** independent model-run tests of the workers and under stress, and by the design review. Every worker exited with `OutOfMemoryError`, mostly again after a restart.
+
+| Holder | Grew with | Fix |
+|---|---|---|
+| A temporal filter's crossings | Each distinct millisecond of a window | `CrossingQueue`, in native memory under the budget |
+| The crossing log's buffers | The largest step, for good | Freed after each step, and charged. A step above 8 MB is indexed row by row instead. |
+| `PartitionOperator.delta`, `ExtremumOperator.changedGroups` | The largest step of each view | Freed after each step, and charged |
+| Tables' delta buffers | 128 tables of any width; without bound for expiring tables, and within one step | `TableBuffers` keeps 8 MB for each shard |
+| A keyless table's decoded chunk, encoder and codec | The number of tables | Local to a call; one codec for each shard |
+| The decoded changes of the last step | Their shapes and width | Dropped above 8 MB, and no table refers to them |
+| Keys deleted since the last checkpoint | A mass delete | In native memory |
+| Free row ids | A mass delete | `FreeRows` lists 4,096, and finds the others in the bitmap of live rows |
+
+Nothing stored changes, so a cluster that exited at each start now restores and replays.
+
+**Attempt that failed.** Several log entries for one crossing and step would bound a value too. But which rows share an entry depends on their order, which differs between replicas, and either
+replica writes the next incremental checkpoint. For the same reason the 8 MB rule needs equal unconsolidated input, so only rows that come straight from a keyless table use the log now.
+
+**Cost.** Windows over other inputs that are not hashed, such as a keyed table without its key, are indexed row by row, which is slower and is written whole at each checkpoint. A workload that alternates
+between more than about 80 narrow tables allocates their buffers again.
+
+**Not fixed.** Six bitmaps of one bit for each row, and the buckets of delta tables, stay on the heap uncounted. State of several times the memory was not run again.
+
+**A sibling.** `KeyedTable.drop` left the table `overflows/ID` in memory and in every checkpoint. Those that earlier builds left behind stay.
+
+**Tests.** `RetainedHeapTest`, `DroppedTableTest`.
