@@ -65,6 +65,8 @@ class ClientCallbacksTest {
     @Test
     void insertsDefaultsInAListenerWithAnyEqualDefinition() throws Exception {
         client.getTable(name);
+        // The client must keep the defaults although their definition is unreachable.
+        System.gc();
         TableDefinition table = cluster.administrator.getTable(name);
         Producer producer = client.createProducer(name);
         CompletableFuture<Commit> outcome = new CompletableFuture<>();
