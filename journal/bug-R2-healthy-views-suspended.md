@@ -14,3 +14,7 @@
 
 A `CREATE` that failed at a work limit also suspended the views whose aggregate it would have shared; see
 [the planner's bounds on merging](bug-H2-merged-operators-too-wide.md).
+
+A new view can still exceed a state limit in an operator that it would share, as a member of a family does. The gateway that drops it
+now rebuilds the other suspended views in the same change (`FailedCreateTest`), but their cursors expire, which is an expected failure
+there. Failing only the new view would restart the backfill without end, because the logged plan needs that operator for the others too.

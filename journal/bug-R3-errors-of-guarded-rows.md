@@ -23,6 +23,8 @@ documented limits.
 - A fourth branch gives a row whose comparison fails that error as its value, by the internal function `IS_ERROR`.
 - An outer join with a fallible condition becomes an inner join if a predicate rejects its padded rows. A constant is propagated
   to a joined subquery that can fail, and a correlated condition on group keys is repeated below the grouping.
+- Where a joined side's key can fail, that side's own conditions precede it even if they can fail too. Before,
+  `x IN (SELECT code::int FROM t WHERE code ~ '^[0-9]+$')` failed on the rows that its `WHERE` rejects.
 
 A grouped subquery still evaluates groups that only a join would discard, as PostgreSQL does when it cannot push a condition down.
 

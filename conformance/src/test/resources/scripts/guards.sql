@@ -25,6 +25,10 @@ SELECT id FROM loans WHERE due !~ '^[0-9]{4}-' OR due::date < now()::date;
 SELECT id, due::date < now()::date FROM loans;
 -- A WHERE or a correlation rejects the row.
 SELECT a.id FROM accounts a LEFT JOIN loans l ON a.id = 10 / l.term WHERE l.name = 'c';
+SELECT id FROM accounts WHERE id IN (SELECT extract(day FROM due::date) FROM loans WHERE due ~ '^[0-9]{4}-');
+SELECT a.id FROM accounts a JOIN loans l ON a.id = extract(day FROM l.due::date) WHERE l.due ~ '^[0-9]{4}-';
+SELECT l.id FROM accounts a JOIN loans l ON a.id = extract(day FROM l.due::date);
+SELECT a.id, l.id FROM accounts a LEFT JOIN loans l ON a.id = extract(day FROM l.due::date) AND l.due ~ '^[0-9]{4}-';
 SELECT loan_count FROM accounts a JOIN installments USING (id) WHERE a.id = 2;
 SELECT (SELECT loan_count FROM installments i WHERE i.id = a.id) FROM accounts a;
 

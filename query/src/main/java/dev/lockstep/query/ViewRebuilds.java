@@ -69,7 +69,7 @@ public final class ViewRebuilds {
                     && !failure.isOutdated()
                     && next.getCreationVersion(view.id()) == next.getVersion()
                     && failure.catalogVersion() >= next.getVersion()
-                    && (base.findRelation(view.id()) != null || dropView(backend, waiter, view))) {
+                    && (base.findRelation(view.id()) != null || dropView(backend, waiter, view, failure))) {
                 throw LockstepException.format(
                         ErrorCode.LIMIT_EXCEEDED, "view \"%s\" cannot be built: %s", view.name(), failure.message());
             }
@@ -77,12 +77,13 @@ public final class ViewRebuilds {
     }
 
     /** Returns false if the view remains, as when another session has built on it; its creation then stands. */
-    private static boolean dropView(Backend backend, Waiter waiter, CatalogView view) {
+    private static boolean dropView(Backend backend, Waiter waiter, CatalogView view, FailureCause cause) {
         try {
             PendingCatalog drop = new PendingCatalog(backend, waiter);
             drop.apply(catalog -> catalog.findRelation(view.id()) == null
                     ? new ChangeCatalog("DROP", null, List.of())
                     : bindChange(catalog, "DROP MATERIALIZED VIEW " + quoteName(view.name())));
+            drop.apply(catalog -> rebuildSuspendedViews(backend, catalog, cause));
             drop.commit();
             return true;
         } catch (LockstepException failure) {
@@ -91,6 +92,17 @@ public final class ViewRebuilds {
             }
             return false;
         }
+    }
+
+    /** Rebuilds the views that {@code cause} has suspended along with a dropped one, whose operators they would have shared. */
+    private static ChangeCatalog rebuildSuspendedViews(Backend backend, Catalog catalog, FailureCause cause) {
+        Catalog.Builder next = catalog.buildNextVersion();
+        backend.getFailedViews().forEach((viewId, viewCause) -> {
+            if (viewCause.equals(cause) && catalog.findRelation(viewId) != null) {
+                next.resetCreationVersion(viewId);
+            }
+        });
+        return new ChangeCatalog("REFRESH", next.build(), List.of());
     }
 
     private static ChangeCatalog bindChange(Catalog catalog, String sql) {

@@ -87,22 +87,25 @@ final class ChainBuilder {
                 aliases.putIfAbsent(equality.own(), left);
             }
         }
-        Relation relation =
-                choice.access() == Operator.RightAccess.TABLE ? source.relation() : filterSource(choice.source());
+        boolean hasFallibleKey = keys.stream().map(JoinStep.Key::right).anyMatch(Expressions::isFallible);
+        Relation relation = choice.access() == Operator.RightAccess.TABLE
+                ? source.relation()
+                : filterSource(choice.source(), hasFallibleKey);
         List<Expression> residual =
                 source.kind() == JoinKind.INNER ? List.of() : Scalars.mapAll(source.conjuncts(), this::translate);
         return new JoinStep(relation, source.kind(), keys, residual, choice.access());
     }
 
     /**
-     * Applies the source's own conjuncts before the join, except those that can fail. An inner join's source keeps the rows
-     * in which they meet an error, and gets a check column, because such a row may have no match.
+     * Applies the source's own conjuncts before the join; those that can fail only if they must guard a key that can. An inner
+     * join's source keeps the rows in which they meet an error, and gets a check column, because such a row may have no match.
      */
-    private Relation filterSource(int index) {
+    private Relation filterSource(int index, boolean hasFallibleKey) {
         JoinOrder.Source source = sources.get(index);
         List<Expression> own = source.conjuncts().stream()
                 .filter(conjunct -> Scalars.refersOnlyTo(conjunct, index))
-                .filter(conjunct -> Expressions.containsNow(conjunct) || !Expressions.isFallible(conjunct))
+                .filter(conjunct ->
+                        hasFallibleKey || Expressions.containsNow(conjunct) || !Expressions.isFallible(conjunct))
                 .toList();
         source.conjuncts().removeAll(own);
         JoinChain filtered = createChain(source.relation(), List.of(), Scalars.mapAll(own, Scalars::localize));
