@@ -89,7 +89,7 @@ public final class SequencerNode {
         return getLeadership() != null;
     }
 
-    /** Returns whether this member has passed the restart gate and holds everything that the others had at its start. */
+    /** Returns whether this member has passed the restart gate, holds everything that the others had at its start, and can write. */
     public boolean isCaughtUp() {
         return replica != null && replica.isCaughtUp();
     }

@@ -234,4 +234,38 @@ class SequencerFailureTest {
 
         assertThat(cluster.submitEntry(cluster.createEntry(null, 0, 1, 0))).isInstanceOf(EntryOutcome.Accepted.class);
     }
+
+    @Test
+    void rejoinsOnAnOldDiskThatListsOnlyReplacedPeers() {
+        TestCluster cluster = new TestCluster(1, 3);
+        SimulatedNode restored = cluster.sequencerMachines.getFirst();
+        SimulatedDisk.Snapshot oldDisk = restored.getDisk().takeSnapshot();
+        for (SimulatedNode dead : cluster.sequencerMachines.subList(1, 3)) {
+            dead.kill();
+            cluster.addSequencer(
+                    new Address("successor", dead.getAddress().port()),
+                    dead.getAddress(),
+                    cluster.client.getSequencers());
+            cluster.simulation.runFor(Duration.ofSeconds(5));
+        }
+        restored.kill();
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+        restored.getDisk().rollBack(oldDisk);
+
+        restored.start();
+
+        cluster.waitUntil(cluster.sequencers.get(restored.getAddress())::isCaughtUp);
+    }
+
+    @Test
+    void isNotCaughtUpWhileItsDiskIsFull() {
+        TestCluster cluster = new TestCluster(1, 3);
+        SimulatedNode follower = cluster.getFollowerMachines().getFirst();
+        SequencerNode sequencer = cluster.sequencers.get(follower.getAddress());
+
+        follower.getDisk().setCapacityBytes(0);
+        cluster.waitUntil(() -> !sequencer.isCaughtUp());
+        follower.getDisk().setCapacityBytes(1L << 30);
+        cluster.waitUntil(sequencer::isCaughtUp);
+    }
 }

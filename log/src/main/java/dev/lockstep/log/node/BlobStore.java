@@ -134,7 +134,7 @@ final class BlobStore {
         }
         CompletableFuture<Void> write = pendingWrites.get(blob);
         if (write == null) {
-            write = getWriter(kind).appendBlob(blob, data, this::indexBlob);
+            write = getWriter(blob, kind).appendBlob(blob, data, this::indexBlob);
             uncoveredInputBytes += kind == BlobKind.INPUT && !write.isCompletedExceptionally() ? data.remaining() : 0;
             pendingWrites.put(blob, write);
             environment.whenComplete(write, _ -> pendingWrites.remove(blob), _ -> pendingWrites.remove(blob));
@@ -195,7 +195,7 @@ final class BlobStore {
                 segment.getBlobs().stream().filter(fence::isGarbage).forEach(this::removeBlob);
             }
         }
-        writers.values().forEach(SegmentWriter::sealSparseSegment);
+        writers.values().forEach(writer -> writer.sealExpiringSegment(fence));
         segments.stream()
                 .filter(segment -> segment.isSealed() && segment.isEmpty())
                 .toList()
@@ -224,7 +224,7 @@ final class BlobStore {
         return readBlob(blob)
                 .thenCompose(data -> data.isEmpty()
                         ? completedFuture(null)
-                        : getWriter(BlobKind.COPY).appendBlob(blob, data.get(), (segment, location) -> {
+                        : getWriter(blob, BlobKind.COPY).appendBlob(blob, data.get(), (segment, location) -> {
                             if (containsBlob(blob)) {
                                 indexBlob(segment, location);
                             }
@@ -236,13 +236,12 @@ final class BlobStore {
         if (kind == BlobKind.INPUT) {
             return Math.max(reserveForStoreBytes, MIN_LIVE_RESERVED_BYTES + uncoveredInputBytes);
         }
-        return kind != BlobKind.COPY && sizeBytes <= MAX_SMALL_BLOB_BYTES
-                ? SMALL_BULK_RESERVED_BYTES
-                : BULK_RESERVED_BYTES;
+        return !kind.isCopy() && sizeBytes <= MAX_SMALL_BLOB_BYTES ? SMALL_BULK_RESERVED_BYTES : BULK_RESERVED_BYTES;
     }
 
-    private SegmentWriter getWriter(BlobKind kind) {
-        return requireNonNull(writers.get(kind));
+    private SegmentWriter getWriter(BlobId blob, BlobKind kind) {
+        boolean isRecentCopy = kind == BlobKind.COPY && blob.createdUptimeMillis() >= fence.uptimeMillis();
+        return requireNonNull(writers.get(isRecentCopy ? BlobKind.RECENT : kind));
     }
 
     private Segment createSegment(BlobKind kind) {

@@ -131,7 +131,11 @@ final class Segment {
         return isSealed
                 && (kind.isExpiringInOrder()
                         ? isMostlyGarbage() && isBehindFence
-                        : isMostlyGarbage() || (number < FIRST_NUMBER && isBehindFence));
+                        : isMostlyGarbage() || (mayHoldPasswords() && isBehindFence));
+    }
+
+    boolean mayHoldPasswords() {
+        return number < FIRST_NUMBER || kind == BlobKind.RECENT;
     }
 
     boolean isSealed() {

@@ -27,7 +27,7 @@ final class SegmentLoader {
         this.onSegment = onSegment;
     }
 
-    /** Reports the segments of copies last and each kind's in order, so that a repaired copy follows the damaged one. */
+    /** Reports the segments of copies last, and otherwise all in order, so that a repaired copy follows the damaged one. */
     static CompletableFuture<Void> loadSegments(
             Environment environment, BiConsumer<Segment, List<Location>> onSegment) {
         return environment
@@ -40,7 +40,9 @@ final class SegmentLoader {
         files.forEach(file -> fileSizes.put(file.name(), file.sizeBytes()));
         List<Segment> segments = files.stream()
                 .flatMap(file -> Segment.parseFile(file).stream())
-                .sorted(Comparator.comparing(Segment::getKind).thenComparingLong(Segment::getNumber))
+                .sorted(Comparator.comparing(
+                                (Segment segment) -> segment.getKind().isCopy())
+                        .thenComparingLong(Segment::getNumber))
                 .toList();
         CompletableFuture<Void> loaded = deleteOrphanIndexes(files);
         for (Segment segment : segments) {

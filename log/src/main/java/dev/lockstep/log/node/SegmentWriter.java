@@ -6,6 +6,7 @@ import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.log.BlobId;
 import dev.lockstep.log.BlobKind;
+import dev.lockstep.log.GarbageFence;
 import dev.lockstep.log.node.BlobFormat.Location;
 import dev.lockstep.transport.Disk;
 import dev.lockstep.transport.Environment;
@@ -75,9 +76,12 @@ final class SegmentWriter {
         return append.result();
     }
 
-    /** Seals the current segment if it is mostly garbage, so that its space can be reclaimed. */
-    void sealSparseSegment() {
-        if (!isSyncing && segment != null && segment.isMostlyGarbage()) {
+    /** Seals the current segment if it is mostly garbage or has to be rewritten, so that it can be deleted. */
+    void sealExpiringSegment(GarbageFence fence) {
+        if (!isSyncing
+                && segment != null
+                && (segment.isMostlyGarbage()
+                        || (segment.mayHoldPasswords() && segment.hasBlobBefore(fence.uptimeMillis())))) {
             sealSegment(segment);
         }
     }

@@ -260,6 +260,24 @@ class LogNodeTest {
         assertThat(waitFor(client.read(pinned, Lane.BULK))).hasSize(10_000);
     }
 
+    /** A checkpoint of release 0.1.0 holds passwords, and repair may copy it next to blobs that stay live. */
+    @Test
+    void erasesACopyOfAReleasedBlobOnceTheFenceHasPassedIt() {
+        Set<BlobId> pinned = new LinkedHashSet<>(writeBlobs(9, 10_000));
+        writeBlobs(1, 10_000);
+        machines.getFirst().kill();
+        machines.getFirst().getDisk().wipe();
+        restartMachine(machines.getFirst());
+        simulation.runFor(Duration.ofSeconds(5));
+
+        for (int round = 0; round < 3; round++) {
+            nodes[0].collectGarbage(new GarbageFence(1, pinned, Set.of()));
+            simulation.runFor(Duration.ofSeconds(2));
+        }
+
+        assertThat(nodes[0].getStoredBytes()).isEqualTo(9L * BlobFormat.getRecordBytes(10_000));
+    }
+
     @Test
     void deletesAReleasedCheckpointWithoutCopyingTheHistory() {
         Set<BlobId> parts = new LinkedHashSet<>();

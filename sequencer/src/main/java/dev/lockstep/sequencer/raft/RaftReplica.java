@@ -140,9 +140,9 @@ public final class RaftReplica {
         return applied.getTerm() == state.term() ? state.term() : 0;
     }
 
-    /** Returns whether this member has passed the restart gate and holds everything that the others had at its start. */
+    /** Returns whether this member has passed the restart gate, holds everything that the others had at its start, and can write. */
     public boolean isCaughtUp() {
-        return admitted != null && gate.isCaughtUp();
+        return admitted != null && gate.isCaughtUp() && !storage.isFailing();
     }
 
     public List<Address> getMembers() {
@@ -208,13 +208,11 @@ public final class RaftReplica {
 
     private void receiveEnvelope(Address source, Envelope envelope) {
         Admitted current = admitted;
-        if (current == null) {
-            return;
-        }
-        if (mergeGroup(source, envelope.group())) {
-            current.peers.receiveEnvelope(current.node, current.models, source, envelope);
-        } else {
+        // A starting member needs the roster too: those on an old disk may all have been replaced.
+        if (!mergeGroup(source, envelope.group())) {
             messenger.send(source, RaftProtocol.REJECTION, identity.describeGroup());
+        } else if (current != null) {
+            current.peers.receiveEnvelope(current.node, current.models, source, envelope);
         }
     }
 

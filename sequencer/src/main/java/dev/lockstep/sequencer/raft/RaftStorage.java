@@ -70,6 +70,7 @@ final class RaftStorage {
     private long logSizeBytes;
     private boolean isRewriteNeeded = true;
     private boolean isWriting;
+    private boolean isFailing;
     private int installingSnapshotCount;
     private long syncMillis;
 
@@ -123,6 +124,11 @@ final class RaftStorage {
     /** Returns the recent duration of a write and its fsync. */
     long getSyncMillis() {
         return syncMillis;
+    }
+
+    /** Returns whether a write has failed, and none of the log has succeeded since. */
+    boolean isFailing() {
+        return isFailing;
     }
 
     void saveRoster(Roster roster) {
@@ -311,6 +317,7 @@ final class RaftStorage {
 
     private void finishWrite(long writtenChangeCount, long startMillis) {
         isWriting = false;
+        isFailing = false;
         syncMillis = (syncMillis + environment.getClock().getMonotonicMillis() - startMillis) / 2;
         durableChangeCount = writtenChangeCount;
         while (!waiters.isEmpty() && waiters.getFirst().changeCount() <= durableChangeCount) {
@@ -327,6 +334,7 @@ final class RaftStorage {
     }
 
     private void scheduleRetry(Throwable failure, Runnable retry) {
+        isFailing = true;
         LOGGER.warn("Writing the Raft state failed and will be retried: {}", failure.toString());
         environment.getScheduler().schedule(RETRY_DELAY, retry);
     }

@@ -13,6 +13,10 @@ import java.util.Map;
 record ClusterLayout(
         int version, Map<NodeRole, Integer> nextIndexes, List<LocalNode> nodes, Map<String, String> nodeOptions) {
     static final int VERSION = 1;
+
+    /** The node option that lasts for one start only, since it would let the same old directories discard data again. */
+    static final String DISCARD_OPTION = "discard-after";
+
     static final ClusterLayout EMPTY = new ClusterLayout(VERSION, Map.of(), List.of(), Map.of());
 
     List<LocalNode> getNodes(NodeRole role) {

@@ -60,6 +60,7 @@ final class LayoutPlanner {
             }
         }
         Map<String, String> options = new TreeMap<>(layout.nodeOptions());
+        options.remove(ClusterLayout.DISCARD_OPTION);
         options.putAll(nodeOptions);
         options.values().removeIf(String::isEmpty);
         return new ClusterLayout(layout.version(), nextIndexes, nodes, options);

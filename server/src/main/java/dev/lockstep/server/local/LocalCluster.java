@@ -175,7 +175,8 @@ public final class LocalCluster {
     private ClusterLayout extendLayout(Map<NodeRole, Integer> nodeCounts, Map<String, String> nodeOptions)
             throws IOException {
         ClusterLayout previous = directory.hasLayout() ? directory.readLayout() : ClusterLayout.EMPTY;
-        try (PortReservations reservations = new PortReservations()) {
+        try (PortReservations reservations =
+                PortReservations.openForUser(directory.path().resolve("run/ports"))) {
             ClusterLayout layout = new LayoutPlanner(previous, reservations).extendLayout(nodeCounts, nodeOptions);
             reservations.reservePorts(layout, directory.path());
             directory.writeLayout(layout);

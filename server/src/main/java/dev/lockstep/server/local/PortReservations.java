@@ -4,6 +4,7 @@ import dev.lockstep.transport.runtime.PrivateFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.stream.Stream;
@@ -19,10 +20,6 @@ final class PortReservations implements AutoCloseable {
     private final Path directory;
     private final FileChannel lockChannel;
 
-    PortReservations() throws IOException {
-        this(USER_DIRECTORY);
-    }
-
     PortReservations(Path directory) throws IOException {
         this.directory = directory;
         PrivateFiles.createDirectory(directory);
@@ -33,6 +30,13 @@ final class PortReservations implements AutoCloseable {
                 Files.delete(link);
             }
         }
+    }
+
+    /** Opens the user's reservations, or those in {@code fallbackDirectory} if another user has created that directory. */
+    static PortReservations openForUser(Path fallbackDirectory) throws IOException {
+        boolean isOwn = Files.getOwner(Files.createDirectories(USER_DIRECTORY), LinkOption.NOFOLLOW_LINKS)
+                .equals(Files.getOwner(Path.of("/proc/self")));
+        return new PortReservations(isOwn ? USER_DIRECTORY : fallbackDirectory);
     }
 
     boolean isReserved(int port) {

@@ -80,6 +80,26 @@ class LocalClusterTest {
         }
     }
 
+    @Test
+    void passesDiscardAfterToOneStartOnly() throws IOException {
+        Path launcher = Files.writeString(directory.resolve("launcher"), "#!/bin/sh\nexit 1\n");
+        Files.setPosixFilePermissions(launcher, PosixFilePermissions.fromString("rwx------"));
+        LocalCluster cluster = new LocalCluster(directory.resolve("cluster"));
+
+        assertThatThrownBy(() -> cluster.start(launcher, Map.of(), Map.of("discard-after", "7", "threads", "5")))
+                .hasMessageContaining("exited");
+        Path file =
+                cluster.getDirectory().getConfigurationFile(cluster.getNodes().getFirst());
+        assertThat(file).content().contains("discard-after=7");
+        while (cluster.getNodes().stream()
+                .anyMatch(node -> cluster.getProcess(node).findProcess().isPresent())) {
+            Thread.onSpinWait();
+        }
+        assertThatThrownBy(() -> cluster.start(launcher, Map.of(), Map.of())).hasMessageContaining("exited");
+
+        assertThat(file).content().contains("threads=5").doesNotContain("discard-after");
+    }
+
     private ClusterLayout createLayout(Path clusterDirectory, int workerCount) throws IOException {
         try (PortReservations reservations = new PortReservations(directory.resolve("ports"))) {
             ClusterLayout layout = new LayoutPlanner(ClusterLayout.EMPTY, reservations)
