@@ -4,7 +4,7 @@
 
 Found by independent model-run tests of a desk's working day and the documented limits. Reads with `max_staleness` returned old rows
 from a source on a deposed Kafka leader, on a standby that received nothing, and on an upstream with `synchronous_commit = off`. The
-gateway's clock is a separate part of this bug.
+gateway's clock is a separate part of this bug, at the end.
 
 ## Cause
 
@@ -30,3 +30,12 @@ primary is `lagging`, and its claim depends on the two servers' clocks.
 
 `DeposedLeaderTest.movesToTheNewLeader` and `claimsNoFreshnessWhileAReplicaDoesNotAnswer`;
 `UpstreamLagTest.countsACommitThatIsNotFlushedYet` and `countsTheLagOfAStandbyThatReceivesNothing`.
+
+## A gateway's slow clock
+
+Found by an independent model-run test of network faults. While timestamps caught up after 12 hours, a gateway whose clock had stopped with the
+cluster served results that were hours old within `max_staleness_ms=1000`. Only its own wall clock told it that a newly issued timestamp was old.
+
+Each strict read now returns the median of the sequencers' clocks, which the gateway advances by its monotonic clock from the moment that it sent the
+request. The staleness of results and of sources counts from the later of that and the gateway's own clock. A gateway whose clock is ahead therefore
+still refuses bounded reads, which is safe. The test is `GatewayClockTest`.

@@ -37,3 +37,19 @@ strict read instead of each heartbeat.
 - A check at each election would slow failover. A member skips it once any leader has answered its process.
 - The first version relied on those probes for running nodes too, and a test showed that an idle node probes too late. The workers'
   lease renewals now count, and a start waits 600 ms for them.
+
+## What only the subscriber remembers
+
+Two gaps remained: a cursor of a cluster that ran at the same time, and a cursor after the last sealed checksum when all gateways
+and workers are lost together.
+
+| Option | Result |
+|---|---|
+| Seal each timestamp before delivering it | Exact for the second gap, but a durable quorum write in every event's latency, and feeds would stall with the leader. |
+| Refuse the cursors after the seal | Every connected subscriber has one, so each crash of the cluster would end all feeds. |
+| A file on each gateway | The gateway may lose its disk, and without an fsync its power. |
+| **A fingerprint in the cursor** | Chosen: 8 bytes in each event, and no write. It closes both gaps. |
+
+The Java client presents it by itself. An event's id is documented to be the timestamp, so HTTP and SQL show it
+only on request, and a bare number still has both gaps. A wrong cluster passes once in 4 million coincident timestamps, and a wrong
+output once in 67 million. Checksums that leave out different suspended views are not compared.

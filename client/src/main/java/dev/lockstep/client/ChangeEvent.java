@@ -24,6 +24,11 @@ public final class ChangeEvent {
         return page.timestamp();
     }
 
+    /** Returns a hash of the cluster's id and of its output up to this event, to store with the cursor; 0 unless that is resumable. */
+    public long getFingerprint() {
+        return page.fingerprint();
+    }
+
     /** Returns whether the changes are the views' whole contents. */
     public boolean isSnapshot() {
         return page.isSnapshot();

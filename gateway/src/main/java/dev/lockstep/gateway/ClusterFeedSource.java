@@ -1,5 +1,6 @@
 package dev.lockstep.gateway;
 
+import dev.lockstep.dataflow.output.OutputChecksum;
 import dev.lockstep.dataflow.read.ReadRequest;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expressions;
@@ -13,6 +14,7 @@ import dev.lockstep.gateway.read.ViewState;
 import dev.lockstep.gateway.read.ViewStates;
 import dev.lockstep.query.Snapshot;
 import dev.lockstep.query.feed.FeedView;
+import dev.lockstep.sequencer.ClusterHistory;
 import dev.lockstep.transport.Environment;
 import dev.lockstep.worker.client.ScanPosition;
 import dev.lockstep.worker.client.WorkerClient;
@@ -22,6 +24,7 @@ import dev.lockstep.worker.topology.WithheldSnapshots;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +35,8 @@ record ClusterFeedSource(
         ViewStates viewStates,
         CursorValidator cursors,
         WorkerClient workers,
-        ScanRouter router)
+        ScanRouter router,
+        Supplier<ClusterHistory> history)
         implements FeedSource {
     @Override
     public void setLiveSelection(long version, ViewSelection selection) {
@@ -57,6 +61,16 @@ record ClusterFeedSource(
     }
 
     @Override
+    public CompletableFuture<OutputChecksum> fetchChecksum(long timestamp) {
+        return EventLoopCalls.callOnEventLoop(environment, () -> cursors.fetchChecksum(timestamp));
+    }
+
+    @Override
+    public long getClusterId() {
+        return history.get().clusterId();
+    }
+
+    @Override
     public CompletableFuture<ViewState> getViewState(int viewId, long timestamp) {
         return EventLoopCalls.callOnEventLoop(environment, () -> viewStates.getViewState(viewId, timestamp));
     }
@@ -71,11 +85,24 @@ record ClusterFeedSource(
         Expression filter = view.filter() == null ? Expressions.TRUE : view.filter();
         List<Integer> columns =
                 IntStream.range(0, view.columns().size()).boxed().toList();
-        ReadRequest request = new ReadRequest(view.id(), timestamp, filter, columns, ReadRequest.START);
         return getViewState(view.id(), timestamp)
                 .thenCompose(state -> state.isSuspended()
                         ? CompletableFuture.completedFuture(new RowPage(List.of(), null))
-                        : readPage(request, null));
+                        : readPage(
+                                new ReadRequest(
+                                        view.id(),
+                                        timestamp,
+                                        filter,
+                                        columns,
+                                        ReadRequest.START,
+                                        null,
+                                        state.error() != null),
+                                null));
+    }
+
+    @Override
+    public void renewSnapshot(int viewId, long timestamp) {
+        environment.getScheduler().execute(() -> workers.renewLease(viewId, timestamp));
     }
 
     @Override

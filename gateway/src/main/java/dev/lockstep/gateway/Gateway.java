@@ -13,6 +13,7 @@ import dev.lockstep.gateway.ingest.SqlTransactionWriter;
 import dev.lockstep.gateway.read.CatalogCache;
 import dev.lockstep.gateway.read.ClusterScan;
 import dev.lockstep.gateway.read.CursorValidator;
+import dev.lockstep.gateway.read.ErrorHistoryHold;
 import dev.lockstep.gateway.read.EventLoopCalls;
 import dev.lockstep.gateway.read.Publisher;
 import dev.lockstep.gateway.read.ScanRouter;
@@ -72,6 +73,7 @@ public final class Gateway implements Backend {
     private final WriteOutcomes writeOutcomes;
     private final SharedLookups sharedLookups = new SharedLookups();
     private final FeedHub feeds;
+    private final ErrorHistoryHold errorHold;
     private final StatusReporter statusReporter;
     private final PointQueries pointQueries = new PointQueries(this);
     private volatile SecretCipher secretCipher = SecretCipher.EPHEMERAL;
@@ -86,12 +88,15 @@ public final class Gateway implements Backend {
         viewStates = new ViewStates(catalogs, timeline, workers);
         cursors = new CursorValidator(timeline, viewStates);
         scanRouter = new ScanRouter(workers, timeline);
-        snapshots = new SnapshotChooser(environment, sequencer::getHistory, catalogs, timeline);
+        snapshots = new SnapshotChooser(environment, sequencer, catalogs, timeline);
         ingest = new IngestService(environment, sequencer, catalogs);
         ingest.getAdmission().pollCapacity(workers.getCoordinator()::getWriteCapacity);
         writeOutcomes = new WriteOutcomes(environment, workers);
         feeds = new FeedHub(
-                environment, new ClusterFeedSource(environment, catalogs, viewStates, cursors, workers, scanRouter));
+                environment,
+                new ClusterFeedSource(
+                        environment, catalogs, viewStates, cursors, workers, scanRouter, sequencer::getHistory));
+        errorHold = ErrorHistoryHold.create(workers);
         statusReporter = new StatusReporter(environment, sequencer, workers, timeline, ingest);
         workers.setDiscardListener(feeds::discardCursors);
         workers.subscribe(new Publisher(environment, catalogs, this::publishTimestamp)::addTimestamp);
@@ -287,6 +292,7 @@ public final class Gateway implements Backend {
         feeds.publishTimestamp(completed);
         timeline.publishTimestamp(completed);
         writeOutcomes.publishTimestamp(completed);
+        errorHold.publishTimestamp(completed, catalogs.getCatalog());
         catalogs.releaseVersions(completed.timestamp());
         statusReporter.recordPublication(completed.timestamp());
     }

@@ -3,11 +3,14 @@ package dev.lockstep.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.lockstep.client.ChangeEvent;
 import dev.lockstep.client.SubscriptionRequest;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -62,5 +65,47 @@ class ForeignCursorsTest {
         assertThatThrownBy(() -> cluster.administrator.execute(
                         "SET min_timestamp = %d; SELECT * FROM %s".formatted(EARLIER_TIMESTAMP, table)))
                 .hasMessageContaining("another cluster");
+    }
+
+    @Test
+    void refusesItsOwnTimestampWithTheFingerprintOfAnotherClusterOrOutput() throws IOException {
+        for (int eventIndex = 0; eventIndex < 2; eventIndex++) {
+            boolean isSnapshot = eventIndex == 0;
+            TestHttpClient.Event event;
+            try (var feed = cluster.createHttpClient(0).subscribe("fingerprints=true&views=" + table + "_total")) {
+                event = feed.readUntil(candidate -> candidate.data().has("snapshot") == isSnapshot);
+            }
+            cluster.administrator.execute("INSERT INTO %s VALUES (%d, 1)".formatted(table, 2 + eventIndex));
+            try (var feed = http.withHeader("last-event-id", event.id()).subscribe("views=" + table + "_total")) {
+                assertThat(feed.readEvent().id()).matches("[0-9]+-[0-9]+").isGreaterThan(event.id());
+            }
+
+            long cursor = event.getTimestamp();
+            long fingerprint = Long.parseLong(event.id().substring((cursor + "-").length()));
+            long otherOutput = fingerprint ^ 1;
+            long otherCluster = fingerprint ^ (1L << 50);
+            for (long other : List.of(otherOutput, otherCluster)) {
+                assertThat(http.get(path + cursor + "-" + other).getError()).isEqualTo("410 cursor_expired");
+                assertThatThrownBy(() -> cluster.administrator
+                                .subscribe(
+                                        SubscriptionRequest.of(table + "_total").withCursor(cursor, other), _ -> {})
+                                .getCompletion()
+                                .join())
+                        .hasMessageContaining("fingerprint=" + other);
+            }
+        }
+    }
+
+    @Test
+    void changesTheFingerprintWithTheOutput() throws InterruptedException {
+        BlockingQueue<ChangeEvent> events = new LinkedBlockingQueue<>();
+        try (var _ = cluster.administrator.subscribe(SubscriptionRequest.of(table + "_total"), events::add)) {
+            ChangeEvent snapshot = events.take();
+            long later = cluster.administrator
+                    .execute("INSERT INTO %s VALUES (2, 1)".formatted(table))
+                    .timestamp();
+            assertThat(http.get(path + later + "-" + snapshot.getFingerprint()).getError())
+                    .isEqualTo("410 cursor_expired");
+        }
     }
 }

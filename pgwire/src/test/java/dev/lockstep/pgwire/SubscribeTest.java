@@ -81,6 +81,17 @@ class SubscribeTest {
     }
 
     @Test
+    void passesFingerprintsInBothDirections() throws Exception {
+        CopyOut copy = startCopy(
+                "COPY (SUBSCRIBE note_count WITH (after_fingerprint = 4611686018427387905) AFTER 5) TO STDOUT");
+        ManualFeed feed = server.takeFeed();
+        assertThat(feed.request.afterFingerprint()).isEqualTo(4611686018427387905L);
+        feed.sink.handleEvent(new FeedEvent(8, false, true, true, List.of(), List.of(), 99));
+        assertThat(copy.readFromCopy()).asString(UTF_8).isEqualTo("8\tend\t\\N\t99\t\\N\n");
+        connection.abort(Runnable::run);
+    }
+
+    @Test
     void slowClientPausesTheFeedAndLosesNothing() throws Exception {
         CopyOut copy = startCopy("COPY (SUBSCRIBE all_notes) TO STDOUT");
         ManualFeed feed = server.takeFeed();

@@ -7,6 +7,7 @@ import dev.lockstep.core.LockstepException;
 import dev.lockstep.expression.Expression.Literal;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogView;
+import dev.lockstep.plan.catalog.Grant;
 import dev.lockstep.plan.logical.LogicalPlans;
 import dev.lockstep.query.read.QueryRunner;
 import dev.lockstep.sql.parser.ParsedStatement;
@@ -69,6 +70,9 @@ record SnapshotBinder(
             } else if (version != binder.getLastCatalogVersion() || version != boundVersion) {
                 rebound = binder.bindAtSnapshot(snapshot, parsed, values);
             }
+            if (rebound != null && snapshot.isAsOf()) {
+                checkPlainViewsExisted(snapshot);
+            }
             long requiredVersion = rebound == null ? boundVersion : getNewestViewVersion(rebound, snapshot.catalog());
             if (rebound != null
                     && (requiredVersion == 0
@@ -117,6 +121,22 @@ record SnapshotBinder(
     /** Returns whether the query that was bound last depends on its timestamp, if only by the definition of a view. */
     static boolean needsSnapshot(Select query, SessionBinder binder) {
         return QueryRunner.needsSnapshot(query) || !binder.getLastGrants().isEmpty();
+    }
+
+    /** A scan refuses a table or materialized view that is newer than its timestamp, but no scan names a plain view. */
+    private void checkPlainViewsExisted(Snapshot snapshot) {
+        for (Grant grant : binder.getLastGrants()) {
+            if (snapshot.catalog().findRelation(grant.relationId()) instanceof CatalogView view
+                    && !view.materialized()
+                    && !waiter.await(backend.isCatalogActive(
+                            snapshot.catalog().getCreationVersion(view.id()), snapshot.timestamp()))) {
+                throw LockstepException.format(
+                        ErrorCode.UNDEFINED_TABLE,
+                        "view \"%s\" was created after timestamp=%d",
+                        view.name(),
+                        snapshot.timestamp());
+            }
+        }
     }
 
     /** Throws unless a query that is bound against a pending catalog has the same meaning at {@code snapshot}. */

@@ -53,11 +53,11 @@ public final class ViewRebuilds {
                 .listChangedViews(base)
                 .getFirst()
                 .id();
+        base.checkGrant(user, new Grant(Privilege.ADMIN, viewId));
         if (!backend.getFailedViews().containsKey(viewId)) {
             return new ChangeCatalog(
                     change.commandTag(), null, List.of(change.commandTag() + " has no effect: the view is up to date"));
         }
-        base.checkGrant(user, new Grant(Privilege.ADMIN, viewId));
         return change;
     }
 

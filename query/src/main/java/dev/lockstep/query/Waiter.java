@@ -48,6 +48,10 @@ public final class Waiter {
         beginStatement(0);
     }
 
+    public String getUserName() {
+        return userName;
+    }
+
     /** Opens an empty reservation of the user's heap memory, which the caller closes. */
     public QueryMemory.Reservation openHeapReservation() {
         return resources.heap().openReservation(userName);

@@ -59,6 +59,7 @@ public final class SequencerClient {
     private Supplier<@Nullable Long> blobUptimeSource = () -> null;
     private long storedFirstTimestamp;
     private volatile long seenTimestamp;
+    private volatile @Nullable Long wallOffsetMillis;
     private volatile ClusterHistory history = ClusterHistory.EMPTY;
 
     /** Joins the cluster as {@code descriptor}. {@code seeds} holds the address of at least one live sequencer. */
@@ -320,11 +321,23 @@ public final class SequencerClient {
         });
     }
 
+    /** Returns an upper bound on the median of the sequencers' clocks, or Long.MAX_VALUE before a strict read has reported it. Thread-safe. */
+    public long getMaxWallMillis() {
+        Long offsetMillis = wallOffsetMillis;
+        return offsetMillis == null
+                ? Long.MAX_VALUE
+                : offsetMillis + environment.getClock().getMonotonicMillis();
+    }
+
     private CompletableFuture<StrictTimestamp> readStrictTimestamp() {
+        long sentMillis = environment.getClock().getMonotonicMillis();
         return readFromLeader(
                         SequencerProtocol.GET_STRICT_TIMESTAMP, new SequencerProtocol.HistoryVersion(history.version()))
                 .thenApply(response -> {
                     applyLogEnd(response.logEnd());
+                    if (response.wallMillis() != 0) {
+                        wallOffsetMillis = response.wallMillis() - sentMillis;
+                    }
                     return response.strict();
                 });
     }

@@ -1,5 +1,6 @@
 package dev.lockstep.sequencer;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -236,7 +237,8 @@ public final class SequencerNode {
                         new StrictTimestamp(
                                 state.getLatestTimestamp(),
                                 state.getCatalogs().getNewest().version()),
-                        leader.describeLogEnd(known.version()))));
+                        leader.describeLogEnd(known.version()),
+                        requireNonNull(replica).getMedianWallMillis())));
         serve(
                 SequencerProtocol.GET_CATALOG,
                 (leader, request) ->

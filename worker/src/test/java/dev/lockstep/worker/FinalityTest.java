@@ -125,6 +125,7 @@ class FinalityTest {
             submitRows(cluster, 200);
             cluster.runForSeconds(2);
             assertThat(cluster.getClient().getPublished().errors()).isEmpty();
+            long publishedTimestamp = cluster.getClient().getPublishedTimestamp();
             slow.setComputeDelay(Duration.ofMillis(1));
             cluster.waitUntil(status -> status.groupCount() == 1);
             cluster.runForSeconds(2);
@@ -136,6 +137,8 @@ class FinalityTest {
                     .extracting(ViewError::getMessage)
                     .asString()
                     .contains("max_join_rows=8000");
+            assertThat(readFailedTimestamps(cluster, publishedTimestamp - 1).getFirst())
+                    .matches(output -> output.timestamp() == publishedTimestamp && hasRetroactiveFailure(output));
             cluster.getWorkers().forEach(worker -> cluster.restartWorker(worker, TestCluster.WORKER));
             cluster.verifyResults();
             assertThat(ViewError.listFailures(cluster.getClient().getPublished().errors()))
@@ -157,6 +160,55 @@ class FinalityTest {
             assertThat(cluster.waitFor(cluster.getClient().scanPairs("pairs"))).isEqualTo(PAIR_ROWS);
             cluster.verifyResults();
         }
+    }
+
+    @Test
+    void marksTheTimestampsAtWhichAReplayWithLowerLimitsFailsAPublishedView() {
+        try (TestCluster cluster = new TestCluster(10, 2, TestCluster.WORKER, NO_CHECKPOINTS)) {
+            cluster.changeCatalog(PAIRS);
+            long startTimestamp = cluster.getClient().getPublishedTimestamp();
+            submitRows(cluster, 0);
+            cluster.simulation.runFor(Duration.ofMillis(300));
+            CompletedTimestamp published = cluster.getClient().getPublished();
+            assertThat(published.errors()).isEmpty();
+
+            cluster.getWorkers().forEach(worker -> cluster.restartWorker(worker, LIMITED));
+            cluster.verifyResults();
+            cluster.runForSeconds(2);
+
+            List<CompletedTimestamp> failed = readFailedTimestamps(cluster, startTimestamp);
+            assertThat(failed)
+                    .filteredOn(output -> output.timestamp() <= published.timestamp())
+                    .isNotEmpty()
+                    .allMatch(FinalityTest::hasRetroactiveFailure);
+            assertThat(hasRetroactiveFailure(failed.getLast())).isFalse();
+        }
+    }
+
+    @Test
+    void marksNoTimestampIfAllReplicasMeetTheLimitAtANewOne() {
+        try (TestCluster cluster = new TestCluster(11, 2, LIMITED, NO_CHECKPOINTS)) {
+            cluster.changeCatalog(PAIRS);
+            cluster.runForSeconds(1);
+            long startTimestamp = cluster.getClient().getPublishedTimestamp();
+            insertRows(cluster);
+
+            assertThat(readFailedTimestamps(cluster, startTimestamp))
+                    .isNotEmpty()
+                    .noneMatch(FinalityTest::hasRetroactiveFailure);
+        }
+    }
+
+    private static List<CompletedTimestamp> readFailedTimestamps(TestCluster cluster, long afterTimestamp) {
+        return cluster
+                .waitFor(cluster.getClient().getWorkers().readHistory(ViewSelection.EMPTY, afterTimestamp, 16 << 20))
+                .stream()
+                .filter(output -> !output.errors().isEmpty())
+                .toList();
+    }
+
+    private static boolean hasRetroactiveFailure(CompletedTimestamp output) {
+        return output.errors().getFirst().failure().isRetroactive();
     }
 
     @Test

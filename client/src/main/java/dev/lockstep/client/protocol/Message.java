@@ -123,20 +123,22 @@ public sealed interface Message {
      * Client: opens a feed.
      *
      * @param viewIds the ids that the views must still have, or empty for any; null if the client does not track them
+     * @param afterFingerprint that of the cursor's page, or 0. A client without viewIds neither sends nor receives fingerprints.
      */
     record Subscribe(
             List<ViewFilter> views,
             @Nullable Long afterTimestamp,
             long minIntervalMillis,
             boolean isCursorResumable,
-            @Nullable List<Integer> viewIds)
+            @Nullable List<Integer> viewIds,
+            long afterFingerprint)
             implements Message {
         public Subscribe(
                 List<ViewFilter> views,
                 @Nullable Long afterTimestamp,
                 long minIntervalMillis,
                 boolean isCursorResumable) {
-            this(views, afterTimestamp, minIntervalMillis, isCursorResumable, null);
+            this(views, afterTimestamp, minIntervalMillis, isCursorResumable, null, 0);
         }
     }
 
@@ -154,8 +156,19 @@ public sealed interface Message {
             boolean isComplete,
             boolean isResumable,
             List<EncodedRows> parts,
-            List<ViewFailure> errors)
-            implements Message {}
+            List<ViewFailure> errors,
+            long fingerprint)
+            implements Message {
+        public FeedPage(
+                long timestamp,
+                boolean isSnapshot,
+                boolean isComplete,
+                boolean isResumable,
+                List<EncodedRows> parts,
+                List<ViewFailure> errors) {
+            this(timestamp, isSnapshot, isComplete, isResumable, parts, errors, 0);
+        }
+    }
 
     /** A view and an optional SQL predicate on its columns. */
     record ViewFilter(String viewName, @Nullable String predicate) {}

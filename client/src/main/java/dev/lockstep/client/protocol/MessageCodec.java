@@ -273,6 +273,18 @@ public final class MessageCodec {
                 .writeVarint(subscribe.minIntervalMillis())
                 .writeBoolean(subscribe.isCursorResumable());
         writeViewIds(subscribe.viewIds(), writer);
+        writeFingerprint(subscribe.afterFingerprint(), writer);
+    }
+
+    /** A fingerprint is an optional end of its message too. */
+    private static void writeFingerprint(long fingerprint, ByteWriter writer) {
+        if (fingerprint != 0) {
+            writer.writeLong(fingerprint);
+        }
+    }
+
+    private static long readFingerprint(ByteReader reader) {
+        return reader.hasRemaining() ? reader.readLong() : 0;
     }
 
     /** The ids are an optional end of their message, so that a client without them remains compatible. */
@@ -292,7 +304,8 @@ public final class MessageCodec {
                 reader.readNullable(ByteReader::readVarint),
                 reader.readVarint(),
                 reader.readBoolean(),
-                readViewIds(reader));
+                readViewIds(reader),
+                readFingerprint(reader));
     }
 
     private static void writeFeedPage(FeedPage page, ByteWriter writer) {
@@ -306,6 +319,7 @@ public final class MessageCodec {
                         (error, out) -> out.writeVarint(error.viewIndex())
                                 .writeVarint(error.code().getId())
                                 .writeString(error.message()));
+        writeFingerprint(page.fingerprint(), writer);
     }
 
     private static FeedPage readFeedPage(ByteReader reader) {
@@ -315,8 +329,9 @@ public final class MessageCodec {
                 reader.readBoolean(),
                 reader.readBoolean(),
                 reader.readList(MessageCodec::readRows),
-                reader.readList(in -> new ViewFailure(
-                        in.readVarintAsInt(), ErrorCode.fromId(in.readVarintAsInt()), in.readString())));
+                reader.readList(in ->
+                        new ViewFailure(in.readVarintAsInt(), ErrorCode.fromId(in.readVarintAsInt()), in.readString())),
+                readFingerprint(reader));
     }
 
     private static void writeRows(EncodedRows rows, ByteWriter writer) {

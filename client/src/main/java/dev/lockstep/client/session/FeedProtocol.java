@@ -29,6 +29,7 @@ public final class FeedProtocol {
     /** False while the cursor is the one that the application supplied. */
     private boolean isCursorResumable;
 
+    private long fingerprint;
     private volatile @Nullable Long cursor;
 
     /** @param eventHandler returns whether it has handled an event, which advances the cursor */
@@ -36,6 +37,7 @@ public final class FeedProtocol {
         this.request = request;
         this.eventHandler = eventHandler;
         this.cursor = request.afterTimestamp();
+        this.fingerprint = request.afterFingerprint();
     }
 
     /** Returns the timestamp after which the next connection resumes, or null for a snapshot. Thread-safe. */
@@ -54,7 +56,8 @@ public final class FeedProtocol {
                 cursor,
                 request.minInterval().toMillis(),
                 isCursorResumable,
-                cursor == null ? viewIds : List.of());
+                cursor == null ? viewIds : List.of(),
+                fingerprint);
     }
 
     /** Handles a gateway's message. An exception must end the connection. */
@@ -85,13 +88,20 @@ public final class FeedProtocol {
         List<Message.EncodedRows> parts = List.copyOf(pendingParts);
         pendingParts.clear();
         return new Message.FeedPage(
-                page.timestamp(), page.isSnapshot(), true, page.isResumable(), parts, page.errors());
+                page.timestamp(),
+                page.isSnapshot(),
+                true,
+                page.isResumable(),
+                parts,
+                page.errors(),
+                page.fingerprint());
     }
 
     private void deliverEvent(Message.FeedPage page) {
         if (eventHandler.test(new ChangeEvent(request.viewNames(), schemas, page))) {
             cursor = page.isResumable() ? page.timestamp() : null;
             isCursorResumable = page.isResumable();
+            fingerprint = page.fingerprint();
         }
     }
 }

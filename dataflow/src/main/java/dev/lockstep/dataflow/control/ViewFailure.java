@@ -28,7 +28,13 @@ public record ViewFailure(FailureCause cause, List<Integer> viewIds, Set<String>
                         cause.timestamp(),
                         cause.catalogVersion(),
                         "it shares an operator with a suspended view",
-                        true);
+                        true,
+                        cause.isRetroactive());
+    }
+
+    /** See {@link FailureCause#isRetroactive}. */
+    public ViewFailure toRetroactive() {
+        return new ViewFailure(cause.withRetroactive(true), viewIds, stateNames);
     }
 
     public boolean isDeferred() {

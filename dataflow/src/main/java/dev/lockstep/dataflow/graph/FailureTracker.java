@@ -108,7 +108,8 @@ public final class FailureTracker {
 
     /** Returns the active views that have failed, by id. */
     public Map<Integer, FailureCause> listFailedViews() {
-        Map<Integer, FailureCause> views = new TreeMap<>(plans.getFailedViews());
+        Map<Integer, FailureCause> views =
+                new TreeMap<>(Maps.transformValues(plans.getFailedViews(), cause -> cause.withRetroactive(false)));
         views.putAll(unloggedViews);
         views.keySet().removeIf(viewId -> plans.getActiveGraph().getPlan().findSink(viewId) == null);
         return views;

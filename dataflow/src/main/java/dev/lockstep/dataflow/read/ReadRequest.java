@@ -33,6 +33,9 @@ public record ReadRequest(
         boolean keepsFailingRows) {
     public static final long START = 0;
 
+    /** The position of a request that reads no rows, and only keeps its timestamp readable for a scan that has paused. */
+    public static final long RENEWAL = Long.MAX_VALUE;
+
     public ReadRequest(int relationId, long timestamp, Expression filter, List<Integer> columns, long position) {
         this(relationId, timestamp, filter, columns, position, null, false);
     }

@@ -23,6 +23,8 @@ import java.util.concurrent.CompletableFuture;
 /** A feed as frames of the binary protocol. */
 final class BinaryFeedSink extends ChannelFeedSink {
     private final List<FeedView> views;
+
+    /** False for an older client, which would refuse view ids and fingerprints. */
     private final boolean sendsViewIds;
 
     private BinaryFeedSink(BinaryConnection connection, List<FeedView> views, boolean sendsViewIds) {
@@ -69,7 +71,8 @@ final class BinaryFeedSink extends ChannelFeedSink {
                                 request.afterTimestamp(),
                                 request.minIntervalMillis(),
                                 request.isCursorResumable(),
-                                connection.getLogin().catalogVersion()));
+                                connection.getLogin().catalogVersion(),
+                                request.afterFingerprint()));
     }
 
     @Override
@@ -99,7 +102,13 @@ final class BinaryFeedSink extends ChannelFeedSink {
                         .toList();
         FrameEncoder.writeFrame(
                 new Message.FeedPage(
-                        event.timestamp(), event.isSnapshot(), event.isComplete(), event.isResumable(), parts, errors),
+                        event.timestamp(),
+                        event.isSnapshot(),
+                        event.isComplete(),
+                        event.isResumable(),
+                        parts,
+                        errors,
+                        sendsViewIds ? event.fingerprint() : 0),
                 writer);
     }
 

@@ -112,8 +112,7 @@ public abstract class ChannelFeedSink extends ChannelInboundHandlerAdapter imple
                     event.timestamp(), event.isSnapshot(), false, event.isResumable(), List.of(part), List.of()));
         }
         if (event.isComplete()) {
-            handleEvent(new FeedEvent(
-                    event.timestamp(), event.isSnapshot(), true, event.isResumable(), List.of(), event.errors()));
+            handleEvent(event.withParts(List.of()));
         }
     }
 

@@ -12,10 +12,16 @@ import dev.lockstep.query.Snapshot;
 import dev.lockstep.query.feed.FeedEvent;
 import dev.lockstep.query.feed.FeedRequest;
 import dev.lockstep.query.feed.FeedView;
+import dev.lockstep.worker.output.ViewSelection;
 import dev.lockstep.worker.rpc.Futures;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Checks a feed request and positions its subscriber. Thread-safe; a subscriber is touched by one stage at a time. */
@@ -54,6 +60,7 @@ final class Admission {
             return (afterTimestamp == null
                             ? CompletableFuture.completedFuture(null)
                             : source.checkCursor(afterTimestamp))
+                    .thenCompose(_ -> checkFingerprint(subscriber))
                     .thenCompose(_ -> Futures.collectAll(errors))
                     .thenCompose(_ -> checkUnambiguous(subscriber, snapshot))
                     .thenCompose(_ -> checkRetention(subscriber, snapshot))
@@ -61,6 +68,23 @@ final class Admission {
                             .flatMap(error -> error.join().stream())
                             .toList());
         });
+    }
+
+    /** Compares the cursor's fingerprint with this history's, or prepares that of the snapshot. */
+    private CompletableFuture<Void> checkFingerprint(Subscriber subscriber) {
+        FeedRequest request = subscriber.request;
+        subscriber.clusterId = source.getClusterId();
+        if (request.afterTimestamp() == null) {
+            return source.fetchChecksum(subscriber.cursor)
+                    .thenAccept(checksum -> subscriber.snapshotChecksum = checksum);
+        }
+        return request.afterFingerprint() == 0
+                ? CompletableFuture.completedFuture(null)
+                : source.fetchChecksum(subscriber.cursor)
+                        .thenAccept(checksum -> Fingerprints.checkFingerprint(
+                                subscriber.cursor,
+                                request.afterFingerprint(),
+                                Fingerprints.computeFingerprint(subscriber.clusterId, checksum)));
     }
 
     private static void checkRequest(Subscriber subscriber, Snapshot snapshot) {
@@ -105,11 +129,17 @@ final class Admission {
             subscriber.wasSuspended[viewIndex] = state.isSuspended();
             Optional<FeedEvent.ViewError> error = Optional.ofNullable(state.error())
                     .map(cause -> new FeedEvent.ViewError(viewIndex, cause.code(), cause.getMessage()));
-            if (error.isEmpty() || !isResuming) {
+            if (error.isEmpty() || !isResuming || state.isSuspended()) {
                 return CompletableFuture.completedFuture(error);
             }
-            return source.findLastGoodTimestamp(view.id(), subscriber.cursor).thenApply(timestamp -> {
-                subscriber.viewCursors[viewIndex] = timestamp;
+            return source.findLastGoodTimestamp(view.id(), subscriber.cursor).handle((timestamp, failure) -> {
+                if (failure == null) {
+                    subscriber.viewCursors[viewIndex] = timestamp;
+                } else if (isExpiry(failure)) {
+                    subscriber.abandonWithheldChanges(viewIndex);
+                } else {
+                    throw LockstepException.from(failure);
+                }
                 return error;
             });
         });
@@ -117,10 +147,13 @@ final class Admission {
 
     /**
      * A subscriber whose snapshot fell into an error lacks the view's rows, yet has the same cursors as one that holds
-     * them. No delta is right for both, so such a cursor is refused unless the client vouches for it.
+     * them. No delta is right for both, so such a cursor is refused unless the client vouches for it, or has a
+     * fingerprint, which only a resumable event carries.
      */
     private CompletableFuture<?> checkUnambiguous(Subscriber subscriber, Snapshot strict) {
-        if (subscriber.request.isCursorResumable() || subscriber.getStartTimestamp() == subscriber.cursor) {
+        if (subscriber.request.isCursorResumable()
+                || subscriber.request.afterFingerprint() != 0
+                || subscriber.getStartTimestamp() == subscriber.cursor) {
             return CompletableFuture.completedFuture(List.of());
         }
         return source.getWithheldSnapshots(strict.timestamp()).thenAccept(withheld -> {
@@ -137,14 +170,44 @@ final class Admission {
 
     /** Asks the workers only if a cursor is old enough to be in doubt, since an outage extends the retention. */
     private CompletableFuture<?> checkRetention(Subscriber subscriber, Snapshot snapshot) {
-        long startTimestamp = subscriber.getStartTimestamp();
-        boolean isInDoubt = subscriber.views.stream()
-                .anyMatch(view -> snapshot.catalog().getRelation(view.id()) instanceof CatalogView definition
-                        && snapshot.timestamp() - startTimestamp
+        return checkHistory(
+                source,
+                subscriber,
+                viewIndex -> snapshot.catalog()
+                                        .getRelation(
+                                                subscriber.views.get(viewIndex).id())
+                                instanceof CatalogView definition
+                        && snapshot.timestamp() - subscriber.viewCursors[viewIndex]
                                 > definition.historyRetention().toMillis());
-        return isInDoubt
-                ? source.readHistory(Interest.createSelection(subscriber.interests.stream()), startTimestamp, 1)
-                : CompletableFuture.completedFuture(List.of());
+    }
+
+    /**
+     * Fails unless the history of each view whose index passes viewFilter reaches back to that view's own cursor. A view that
+     * was already in error at the subscriber's cursor needs its older deltas only when the error ends.
+     */
+    static CompletableFuture<?> checkHistory(FeedSource source, Subscriber subscriber, IntPredicate viewFilter) {
+        Map<Long, List<Integer>> indexesByCursor = IntStream.range(0, subscriber.views.size())
+                .filter(viewFilter)
+                .boxed()
+                .collect(Collectors.groupingBy(
+                        viewIndex -> subscriber.viewCursors[viewIndex], TreeMap::new, Collectors.toList()));
+        List<CompletableFuture<?>> checks = new ArrayList<>();
+        indexesByCursor.forEach((cursor, viewIndexes) -> {
+            ViewSelection selection =
+                    Interest.createSelection(viewIndexes.stream().map(subscriber.interests::get));
+            checks.add(source.readHistory(selection, cursor, 1).exceptionallyCompose(failure -> {
+                if (cursor == subscriber.cursor || !isExpiry(failure)) {
+                    return CompletableFuture.failedFuture(failure);
+                }
+                viewIndexes.forEach(subscriber::abandonWithheldChanges);
+                return source.readHistory(selection, subscriber.cursor, 1);
+            }));
+        });
+        return CompletableFuture.allOf(checks.toArray(CompletableFuture[]::new));
+    }
+
+    private static boolean isExpiry(Throwable failure) {
+        return LockstepException.from(failure).getCode() == ErrorCode.CURSOR_EXPIRED;
     }
 
     private static LockstepException createBeforeCreationError(FeedView view, long cursor) {

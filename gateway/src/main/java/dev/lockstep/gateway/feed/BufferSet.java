@@ -1,11 +1,11 @@
 package dev.lockstep.gateway.feed;
 
 import dev.lockstep.core.Batch;
+import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.MemoryAccount;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.dataflow.output.DeltaCodec;
 import dev.lockstep.dataflow.output.ViewDelta;
-import dev.lockstep.gateway.read.RowPage;
 import dev.lockstep.query.feed.FeedFormat;
 import dev.lockstep.query.feed.FeedView;
 import dev.lockstep.worker.output.CompletedTimestamp;
@@ -52,7 +52,7 @@ final class BufferSet {
         }
         DeltaBuffer buffer = addBuffer(new DeltaBuffer(topic, intervalMillis, startTimestamp, false, account));
         if (snapshot != null) {
-            new RowPage(snapshot, null).appendTo(buffer.getRows(), pool);
+            buffer.appendSnapshot(snapshot, pool);
         }
         buffer.subscriberCount++;
         return buffer;
@@ -68,10 +68,20 @@ final class BufferSet {
         return merged;
     }
 
+    /** Moves subscriberCount of a buffer's subscribers to a buffer that no other has, and returns that. */
+    DeltaBuffer splitBuffer(DeltaBuffer buffer, int subscriberCount) {
+        if (subscriberCount == buffer.subscriberCount) {
+            return buffer;
+        }
+        DeltaBuffer copy = addBuffer(buffer.createCopy());
+        copy.subscriberCount = subscriberCount;
+        buffer.subscriberCount -= subscriberCount;
+        return copy;
+    }
+
     /** Takes over a buffer, with its rows and subscribers, from a set that is being discarded. */
     DeltaBuffer importBuffer(DeltaBuffer source, BufferSet sourceSet) {
         Topic topic = getTopic(source.topic.view);
-        topic.filterError = source.topic.filterError == null ? topic.filterError : source.topic.filterError;
         DeltaBuffer buffer = addBuffer(
                 new DeltaBuffer(topic, source.intervalMillis, source.startTimestamp, source.isShared, account));
         buffer.importRows(source, sourceSet.pool, pool);
@@ -103,8 +113,14 @@ final class BufferSet {
         poolReservation.close();
     }
 
-    void reserveEncoding(DeltaBuffer buffer) {
-        buffer.reserveEncoding(pool, consolidator);
+    /** Prepares {@link #encodeRows}, or marks the buffer as failed. */
+    void prepareEncoding(DeltaBuffer buffer) {
+        try {
+            buffer.checkFilter(pool, consolidator);
+            buffer.reserveEncoding(pool, consolidator);
+        } catch (RuntimeException failure) {
+            buffer.markFailed(LockstepException.from(failure));
+        }
     }
 
     /**

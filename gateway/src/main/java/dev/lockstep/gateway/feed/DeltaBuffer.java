@@ -5,6 +5,8 @@ import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.MemoryAccount;
 import dev.lockstep.core.ValuePool;
+import dev.lockstep.core.Words;
+import dev.lockstep.gateway.read.RowPage;
 import dev.lockstep.query.feed.FeedFormat;
 import java.util.HashMap;
 import java.util.List;
@@ -32,7 +34,7 @@ final class DeltaBuffer {
     boolean isShared;
 
     int subscriberCount;
-    /** Set when the sum did not fit the account. The rows are lost, so the feeds must end. */
+    /** Set when the sum did not fit the account or could not be computed. The rows are lost, so the feeds must end. */
     @Nullable
     LockstepException overflow;
 
@@ -43,6 +45,7 @@ final class DeltaBuffer {
     private Batch rows;
     private long lastTimestamp;
     private boolean isConsolidated = true;
+    private boolean mayHaveFailingRows;
     private int consolidationRowCount = MIN_CONSOLIDATION_ROW_COUNT;
 
     DeltaBuffer(Topic topic, long intervalMillis, long startTimestamp, boolean isShared, MemoryAccount account) {
@@ -66,10 +69,50 @@ final class DeltaBuffer {
         }
     }
 
-    /** Appends one row of timestamp's delta. */
-    void appendRow(long timestamp, Batch source, int rowIndex, Consolidator consolidator) {
+    /** Appends one row of timestamp's delta. If the filter fails for it, a later delta may still retract it before the next event. */
+    void appendRow(long timestamp, Batch source, int rowIndex, boolean isFailing, Consolidator consolidator) {
         if (prepareAppend(timestamp, 1, consolidator)) {
             rows.appendRow(source, rowIndex, source.getWeight(rowIndex));
+            mayHaveFailingRows |= isFailing;
+        }
+    }
+
+    /** Adds a withheld snapshot to an empty buffer. Its rows have the topic's key, but need not pass the rest of its filter. */
+    void appendSnapshot(List<byte[]> batches, ValuePool pool) {
+        for (byte[] batch : batches) {
+            Batch decoded = new Batch(rows.getColumnCount());
+            new RowPage(List.of(batch), null).appendTo(decoded, pool);
+            for (int rowIndex = 0; rowIndex < decoded.getRowCount(); rowIndex++) {
+                long result = topic.evaluateRow(decoded, rowIndex, pool);
+                if (result == Words.TRUE || Words.isError(result)) {
+                    rows.appendRow(decoded, rowIndex, decoded.getWeight(rowIndex));
+                    mayHaveFailingRows |= Words.isError(result);
+                }
+            }
+        }
+        reservation.setSizeBytes(rows.getCapacityBytes());
+    }
+
+    /** Returns a buffer with the same rows and no subscribers. */
+    DeltaBuffer createCopy() {
+        DeltaBuffer copy = new DeltaBuffer(topic, intervalMillis, startTimestamp, false, account);
+        copy.overflow = overflow;
+        copy.isConsolidated = isConsolidated;
+        copy.mayHaveFailingRows = mayHaveFailingRows;
+        if (copy.reserveOrOverflow(rows.getCapacityBytes())) {
+            copy.rows.appendAll(rows);
+        }
+        return copy;
+    }
+
+    /** Throws if the filter fails for one of the rows that are about to be delivered. */
+    void checkFilter(ValuePool pool, Consolidator consolidator) {
+        if (mayHaveFailingRows) {
+            consolidate(consolidator);
+            for (int rowIndex = 0; rowIndex < rows.getRowCount(); rowIndex++) {
+                topic.matchesRow(rows, rowIndex, pool);
+            }
+            mayHaveFailingRows = false;
         }
     }
 
@@ -86,12 +129,17 @@ final class DeltaBuffer {
 
     /** Discards the rows, which need sizeBytes. The error is retryable if other buffers hold most of the memory. */
     void markOverflowed(long sizeBytes) {
-        overflow = LockstepException.format(
+        markFailed(LockstepException.format(
                 sizeBytes > account.getLimitBytes() / 4 ? ErrorCode.LIMIT_EXCEEDED : ErrorCode.OVERLOADED,
                 "the undelivered changes of view \"%s\" need sizeBytes=%d, and all feeds share %s, half of it for merged or withheld changes",
                 topic.view.name(),
                 sizeBytes,
-                account.describeLimit());
+                account.describeLimit()));
+    }
+
+    /** Discards the rows, so that the buffer's feeds end with failure. */
+    void markFailed(LockstepException failure) {
+        overflow = failure;
         isShared = false;
         releaseMemory();
     }
@@ -137,6 +185,7 @@ final class DeltaBuffer {
         reservation.setSizeBytes(rows.getCapacityBytes());
         overflow = source.overflow;
         isConsolidated = source.isConsolidated;
+        mayHaveFailingRows = source.mayHaveFailingRows;
         for (long[] column : rows.getColumns()) {
             for (int rowIndex = 0; rowIndex < rows.getRowCount(); rowIndex++) {
                 column[rowIndex] = pool.importWord(column[rowIndex], sourcePool);

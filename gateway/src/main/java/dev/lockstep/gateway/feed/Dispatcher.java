@@ -6,10 +6,12 @@ import dev.lockstep.worker.output.CompletedTimestamp;
 import dev.lockstep.worker.output.ViewSelection;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -96,14 +98,17 @@ final class Dispatcher {
         private final long startPosition;
         private final long startMillis = context.getMonotonicMillis();
         private long historyBytes;
+
+        /** Whether a view is read only from its own oldest cursor on, because another's is beyond its retention. */
+        private boolean selectsViewsByCursor;
+
         private @Nullable CompletableFuture<List<CompletedTimestamp>> prefetchedPage;
 
         CatchUp(FanOut fanOut, Executor executor, Runnable finishHandler) {
             this.fanOut = fanOut;
             this.executor = executor;
             this.finishHandler = finishHandler;
-            this.selection = Suppliers.memoize(() -> Interest.createSelection(
-                    fanOut.getSubscribers().stream().flatMap(subscriber -> subscriber.interests.stream())));
+            this.selection = Suppliers.memoize(() -> Interest.createSelection(streamInterests()));
             this.startPosition = fanOut.getPosition();
         }
 
@@ -156,7 +161,25 @@ final class Dispatcher {
         }
 
         private CompletableFuture<List<CompletedTimestamp>> readPage(long afterTimestamp) {
-            return context.source().readHistory(selection.get(), afterTimestamp, HISTORY_PAGE_BYTES);
+            if (!selectsViewsByCursor) {
+                return context.source().readHistory(selection.get(), afterTimestamp, HISTORY_PAGE_BYTES);
+            }
+            Map<Integer, Long> cursorsByViewId = fanOut.findOldestCursors();
+            ViewSelection needed = Interest.createSelection(streamInterests()
+                    .filter(interest ->
+                            cursorsByViewId.getOrDefault(interest.viewId(), Long.MAX_VALUE) <= afterTimestamp));
+            long endTimestamp = cursorsByViewId.values().stream()
+                    .filter(cursor -> cursor > afterTimestamp)
+                    .reduce(Long.MAX_VALUE, Math::min);
+            return context.source()
+                    .readHistory(needed, afterTimestamp, HISTORY_PAGE_BYTES)
+                    .thenApply(page -> page.stream()
+                            .filter(completed -> completed.timestamp() <= endTimestamp)
+                            .toList());
+        }
+
+        private Stream<Interest> streamInterests() {
+            return fanOut.getSubscribers().stream().flatMap(subscriber -> subscriber.interests.stream());
         }
 
         private void handlePage(List<CompletedTimestamp> page) {
@@ -182,15 +205,18 @@ final class Dispatcher {
                 idleGroups.add(this);
                 return;
             }
+            if (!selectsViewsByCursor) {
+                selectsViewsByCursor = true;
+                advance();
+                return;
+            }
             for (Subscriber subscriber : fanOut.getSubscribers()) {
-                context.whenComplete(
-                        context.source()
-                                .readHistory(
-                                        Interest.createSelection(subscriber.interests.stream()),
-                                        subscriber.getStartTimestamp(),
-                                        1),
-                        _ -> addSubscriber(subscriber),
-                        subscriber::fail);
+                if (!subscriber.isClosed()) {
+                    context.whenComplete(
+                            Admission.checkHistory(context.source(), subscriber, _ -> true),
+                            _ -> addSubscriber(subscriber),
+                            subscriber::fail);
+                }
             }
             fanOut.releaseMemory();
             finishHandler.run();

@@ -1,19 +1,29 @@
 package dev.lockstep.gateway.feed;
 
-import com.google.common.collect.Iterables;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
 import dev.lockstep.core.MemoryAccount;
+import dev.lockstep.dataflow.output.OutputChecksum;
 import dev.lockstep.dataflow.output.ViewError;
 import dev.lockstep.query.feed.FeedEvent;
 import dev.lockstep.worker.output.CompletedTimestamp;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.IdentityHashMap;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Subscribers that consume one sequence of timestamps together: the live one, or a stretch of history. It is owned by
@@ -24,6 +34,8 @@ import org.jspecify.annotations.Nullable;
  * they share buffers.
  */
 final class FanOut {
+    private static final Logger LOGGER = LoggerFactory.getLogger(FanOut.class);
+
     /** In history, merged events are spaced ever more widely, up to this, because only the last one matters. */
     private static final long MAX_CATCH_UP_SPACING_MILLIS = 8000;
 
@@ -59,6 +71,7 @@ final class FanOut {
 
     private final Consumer<Subscriber> blockedHandler;
     private List<ViewError> errors = List.of();
+    private OutputChecksum checksum = OutputChecksum.UNKNOWN;
     private long position;
     private long selectionVersion;
 
@@ -92,15 +105,9 @@ final class FanOut {
 
     /** Takes over the subscribers of other, whose position is not below this one's. */
     void adoptSubscribers(FanOut other) {
-        IdentityHashMap<DeltaBuffer, DeltaBuffer> imported = new IdentityHashMap<>();
         for (IntervalGroup group : other.groupsByInterval.values()) {
-            for (Member member : group.members) {
-                Arrays.setAll(
-                        member.buffers(),
-                        index -> imported.computeIfAbsent(
-                                member.buffers()[index], buffer -> buffers.importBuffer(buffer, other.buffers)));
-                addMember(member);
-            }
+            replaceBuffers(group.members, buffer -> buffers.importBuffer(buffer, other.buffers));
+            group.members.forEach(this::addMember);
         }
         other.releaseMemory();
     }
@@ -115,6 +122,17 @@ final class FanOut {
                 .flatMap(group -> group.members.stream())
                 .map(Member::subscriber)
                 .toList();
+    }
+
+    /** Returns, by view id, the least timestamp after which a subscriber needs the view's deltas. */
+    Map<Integer, Long> findOldestCursors() {
+        Map<Integer, Long> cursors = new HashMap<>();
+        for (Subscriber subscriber : getSubscribers()) {
+            for (int viewIndex = 0; viewIndex < subscriber.views.size(); viewIndex++) {
+                cursors.merge(subscriber.views.get(viewIndex).id(), subscriber.viewCursors[viewIndex], Math::min);
+            }
+        }
+        return cursors;
     }
 
     /** Applies the timestamps that follow the position, and delivers the events that are due. */
@@ -145,14 +163,16 @@ final class FanOut {
     private void applyRun(List<CompletedTimestamp> run, boolean isLive) {
         endFeedsOfRebuiltViews(run.getFirst().errors());
         flushBeforeNewErrors(run.getFirst().errors());
+        endFeedsOfRetroactiveFailures(run.getLast());
         buffers.appendDeltas(run);
         position = run.getLast().timestamp();
         errors = run.getLast().errors();
+        checksum = run.getLast().checksum();
         for (IntervalGroup group : groupsByInterval.values()) {
             if (group.isDue(position, isLive)) {
                 group.lastEventTimestamp = position;
                 group.catchUpSpacingMillis = Math.min(MAX_CATCH_UP_SPACING_MILLIS, 2 * group.getSpacingMillis(isLive));
-                flushGroup(group, Math.max(1, group.intervalMillis));
+                flushGroup(group, member -> position - member.subscriber().cursor >= Math.max(1, group.intervalMillis));
             } else if (position - Math.max(group.lastEventTimestamp, group.lastCleanupTimestamp)
                     >= CLEANUP_INTERVAL_MILLIS) {
                 group.lastCleanupTimestamp = position;
@@ -175,16 +195,55 @@ final class FanOut {
      * during the error is then known to hold the view as of that timestamp.
      */
     private void flushBeforeNewErrors(List<ViewError> nextErrors) {
-        for (ViewError error : nextErrors) {
-            if (findError(error.viewId()) == null && buffers.getViewIds().contains(error.viewId())) {
-                for (IntervalGroup group : groupsByInterval.values()) {
-                    if (group.members.stream()
-                            .anyMatch(member -> member.subscriber().getViewIds().contains(error.viewId()))) {
-                        flushGroup(group, 1);
+        if (nextErrors.equals(errors)) {
+            return;
+        }
+        Set<Integer> viewIds = nextErrors.stream()
+                .map(ViewError::viewId)
+                .filter(viewId ->
+                        findError(viewId) == null && buffers.getViewIds().contains((int) viewId))
+                .collect(Collectors.toSet());
+        if (viewIds.isEmpty()) {
+            return;
+        }
+        Predicate<Member> isAffected = member -> member.subscriber().cursor < position
+                && member.subscriber().views.stream().anyMatch(view -> viewIds.contains(view.id()));
+        for (IntervalGroup group : groupsByInterval.values()) {
+            separateBuffers(group.members.stream().filter(isAffected).toList());
+            flushGroup(group, isAffected);
+        }
+    }
+
+    /** Gives members buffers that they share only with each other, so that they can have an event that the others do not. */
+    private void separateBuffers(List<Member> members) {
+        Multiset<DeltaBuffer> used = HashMultiset.create();
+        members.forEach(member -> Collections.addAll(used, member.buffers()));
+        replaceBuffers(members, buffer -> buffers.splitBuffer(buffer, used.count(buffer)));
+    }
+
+    /** Calls replacer once for each distinct buffer of members. */
+    private static void replaceBuffers(List<Member> members, UnaryOperator<DeltaBuffer> replacer) {
+        Map<DeltaBuffer, DeltaBuffer> replacements = new HashMap<>();
+        for (Member member : members) {
+            Arrays.setAll(member.buffers(), index -> replacements.computeIfAbsent(member.buffers()[index], replacer));
+        }
+    }
+
+    /** A timestamp that may have been published with a view's rows is never delivered with the view's failure. */
+    private void endFeedsOfRetroactiveFailures(CompletedTimestamp completed) {
+        ViewError.listFailures(completed.errors()).forEach((viewId, cause) -> {
+            if (cause.isRetroactive() && buffers.getViewIds().contains((int) viewId)) {
+                for (Subscriber subscriber : getSubscribers()) {
+                    int viewIndex = subscriber.findViewIndex(viewId);
+                    if (viewIndex >= 0 && subscriber.cursor < completed.timestamp()) {
+                        subscriber.requireSnapshot(
+                                viewIndex,
+                                "is suspended from timestamp=%d, which may have been published with its rows: %s"
+                                        .formatted(cause.timestamp(), cause.message()));
                     }
                 }
             }
-        }
+        });
     }
 
     /** No delta leads from the last rows of a failed view to those after its rebuild. */
@@ -193,7 +252,7 @@ final class FanOut {
                 ViewError.listFailures(errors).keySet(),
                 ViewError.listFailures(nextErrors).keySet())) {
             for (Subscriber subscriber : getSubscribers()) {
-                int viewIndex = Iterables.indexOf(subscriber.views, view -> view.id() == viewId);
+                int viewIndex = subscriber.findViewIndex(viewId);
                 if (viewIndex >= 0 && subscriber.viewCursors[viewIndex] <= position) {
                     subscriber.failRebuiltView(viewIndex);
                 }
@@ -201,16 +260,21 @@ final class FanOut {
         }
     }
 
-    /** Delivers an event to each member whose cursor is at least minDistanceMillis below the position. */
-    private void flushGroup(IntervalGroup group, long minDistanceMillis) {
+    /** Delivers an event to the members that pass dueFilter, which share no buffer with the others. */
+    private void flushGroup(IntervalGroup group, Predicate<Member> dueFilter) {
         List<Member> flushed = new ArrayList<>(group.members.size());
         group.members.removeIf(member -> {
-            boolean isDue = position - member.subscriber().cursor >= minDistanceMillis;
+            boolean isDue = dueFilter.test(member);
             if (removeIfEnded(member, isDue)) {
                 return true;
             }
             if (isDue) {
-                deliverEvent(member);
+                try {
+                    deliverEvent(member);
+                } catch (RuntimeException failure) {
+                    LOGGER.error("The event at timestamp={} could not be delivered", position, failure);
+                    member.subscriber().fail(failure);
+                }
                 flushed.add(member);
             }
             return false;
@@ -222,11 +286,9 @@ final class FanOut {
         Subscriber subscriber = member.subscriber();
         for (DeltaBuffer buffer : member.buffers()) {
             if (isDue && findError(buffer.topic.view.id()) == null) {
-                buffers.reserveEncoding(buffer);
+                buffers.prepareEncoding(buffer);
             }
-            if (buffer.topic.filterError != null) {
-                subscriber.fail(buffer.topic.createFilterFailure(buffer.topic.filterError));
-            } else if (buffer.overflow != null) {
+            if (buffer.overflow != null) {
                 subscriber.fail(buffer.overflow);
             }
         }
@@ -255,15 +317,18 @@ final class FanOut {
                 subscriber.failRebuiltView(viewIndex);
                 return;
             }
+            if (subscriber.hasLostWithheldChanges[viewIndex]) {
+                subscriber.requireSnapshot(viewIndex, "was in error for longer than its withheld changes are kept");
+                return;
+            }
             for (EncodedRows rows : buffers.encodeRows(buffer, subscriber.format, position)) {
                 parts.add(rows.toPart(viewIndex));
             }
             subscriber.viewCursors[viewIndex] = position;
-            subscriber.withheldSnapshots.remove(viewIndex);
+            subscriber.releaseWithheldSnapshot(viewIndex);
         }
         subscriber.cursor = position;
-        subscriber.deliverEvent(
-                new FeedEvent(position, false, true, subscriber.withheldSnapshots.isEmpty(), parts, viewErrors));
+        subscriber.completeTimestamp(false, parts, viewErrors, checksum);
     }
 
     private void resetDeliveredBuffers(Member member) {

@@ -12,8 +12,14 @@ import java.util.function.Consumer;
  *
  * @param liveExecutor the thread that serves live subscribers and owns all of the pipeline's bookkeeping
  * @param bufferAccount limits all {@link DeltaBuffer}s together
+ * @param withheldAccount limits the snapshots of views in error, which are kept until their first good event
  */
-record FeedContext(Environment environment, FeedSource source, Executor liveExecutor, MemoryAccount bufferAccount) {
+record FeedContext(
+        Environment environment,
+        FeedSource source,
+        Executor liveExecutor,
+        MemoryAccount bufferAccount,
+        MemoryAccount withheldAccount) {
     /** Passes the outcome of future to one of two callbacks on the live thread. */
     <T> void whenComplete(CompletableFuture<T> future, Consumer<T> onSuccess, Consumer<LockstepException> onFailure) {
         environment.whenComplete(

@@ -32,6 +32,7 @@ public final class FeedHub implements FeedService {
     private final FeedContext context;
     private final AdmissionQueue admissionQueue;
     private final SnapshotPages snapshotPages;
+    private final SnapshotLeases snapshotLeases;
     private final Dispatcher dispatcher;
     private final Set<Subscriber> subscribers = new LinkedHashSet<>();
     private final Map<Subscriber, Runnable> blockedSubscribers = new HashMap<>();
@@ -52,9 +53,11 @@ public final class FeedHub implements FeedService {
                 environment,
                 source,
                 environment.createComputeExecutor("feed-live"),
-                new MemoryAccount("feed buffer memory", bufferLimitBytes));
+                new MemoryAccount("feed buffer memory", bufferLimitBytes),
+                new MemoryAccount("withheld snapshot memory", bufferLimitBytes / 4));
         selection = new LiveSelection(context);
         snapshotPages = new SnapshotPages(context);
+        snapshotLeases = new SnapshotLeases(context);
         admissionQueue = new AdmissionQueue(context, snapshotPages, this::startFeed);
         dispatcher = new Dispatcher(context, this::runWhenWritable);
         MeterRegistry metrics = environment.getMetrics();
@@ -73,7 +76,7 @@ public final class FeedHub implements FeedService {
     }
 
     private Feed openSharedFeed(FeedRequest request, FeedSink sink) {
-        Subscriber subscriber = new Subscriber(request, sink);
+        Subscriber subscriber = new Subscriber(request, sink, context.withheldAccount());
         context.liveExecutor().execute(() -> addSubscriber(subscriber));
         return new Feed() {
             @Override
@@ -102,6 +105,7 @@ public final class FeedHub implements FeedService {
                 dispatcher.publishTimestamp(completed);
                 admissionQueue.startGroup();
                 selection.update(subscribers);
+                snapshotLeases.renewLeases(completed.timestamp());
             });
         }
     }
@@ -153,8 +157,12 @@ public final class FeedHub implements FeedService {
 
     private void startFeed(Subscriber subscriber, List<FeedEvent.ViewError> errors) {
         subscriber.start();
-        Runnable dispatch = () -> dispatcher.addSubscriber(subscriber);
+        Runnable dispatch = () -> {
+            snapshotLeases.removeSubscriber(subscriber);
+            dispatcher.addSubscriber(subscriber);
+        };
         if (subscriber.request.afterTimestamp() == null) {
+            snapshotLeases.addSubscriber(subscriber);
             new SnapshotStream(context, snapshotPages, subscriber, errors, this::runWhenWritable, dispatch).start();
         } else {
             dispatch.run();

@@ -1,5 +1,6 @@
 package dev.lockstep.gateway.feed;
 
+import dev.lockstep.dataflow.output.OutputChecksum;
 import dev.lockstep.gateway.read.RowPage;
 import dev.lockstep.gateway.read.ViewState;
 import dev.lockstep.query.Snapshot;
@@ -25,14 +26,23 @@ public interface FeedSource {
     /** Fails with CURSOR_EXPIRED unless cursor, which is not above a strict timestamp, is a timestamp of this history. */
     CompletableFuture<Void> checkCursor(long cursor);
 
+    /** Returns the output checksum at a timestamp of this history. It is unknown where the history has expired. */
+    CompletableFuture<OutputChecksum> fetchChecksum(long timestamp);
+
+    /** Returns the cluster's id, which is known once a strict timestamp has been acquired. */
+    long getClusterId();
+
     /** Returns a view's state at the newest timestamp that is not above timestamp; fails with CURSOR_EXPIRED. */
     CompletableFuture<ViewState> getViewState(int viewId, long timestamp);
 
     /** Returns the last timestamp at which a view that is in error at timestamp was not; fails with CURSOR_EXPIRED. */
     CompletableFuture<Long> findLastGoodTimestamp(int viewId, long timestamp);
 
-    /** Reads the first page of the rows that pass the view's filter, whether or not the view is in error. */
+    /** Reads the first page of the rows that pass the view's filter. A view in error may add others that have the filter's key. */
     CompletableFuture<RowPage> readSnapshot(FeedView view, long timestamp);
+
+    /** Keeps timestamp readable, for all views, for as long as after a page of a snapshot. */
+    void renewSnapshot(int viewId, long timestamp);
 
     /** Durably records that a snapshot at timestamp withholds the rows of these views. */
     CompletableFuture<?> recordWithheldSnapshot(Set<Integer> viewIds, long timestamp);

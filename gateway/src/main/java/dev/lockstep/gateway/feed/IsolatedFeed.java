@@ -188,13 +188,7 @@ final class IsolatedFeed implements FeedSink, FeedService.Feed {
                     .forEach(encoded -> parts.add(encoded.toPart(part.viewIndex())));
         }
         if (event.isComplete() || !parts.isEmpty()) {
-            sink.handleEvent(new FeedEvent(
-                    event.timestamp(),
-                    event.isSnapshot(),
-                    event.isComplete(),
-                    event.isResumable(),
-                    parts,
-                    event.errors()));
+            sink.handleEvent(event.withParts(parts));
         }
         reservation.resize(filterBytes + queuedBytes.get());
     }

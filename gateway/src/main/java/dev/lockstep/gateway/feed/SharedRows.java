@@ -38,9 +38,6 @@ final class SharedRows {
         findCandidates(topic.key)
                 .filter(rowIndex -> topic.matchesRow(rows, rowIndex, pool))
                 .forEach(rowIndex -> selected.appendRow(rows, rowIndex, rows.getWeight(rowIndex)));
-        if (topic.filterError != null) {
-            throw topic.createFilterFailure(topic.filterError);
-        }
         return EncodedRows.encodeAll(format, view, timestamp, selected, pool);
     }
 

@@ -5,6 +5,7 @@ import dev.lockstep.core.LockstepException;
 import dev.lockstep.gateway.read.RowPage;
 import dev.lockstep.query.feed.FeedEvent;
 import dev.lockstep.query.feed.FeedFormat;
+import dev.lockstep.query.feed.FeedView;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -28,6 +29,7 @@ final class SnapshotStream {
     private final List<FeedEvent.ViewError> errors;
     private final Runnable completionHandler;
     private long withheldBytes;
+    private long reservedBytes;
 
     SnapshotStream(
             FeedContext context,
@@ -64,7 +66,7 @@ final class SnapshotStream {
         if (viewIndex < subscriber.views.size()) {
             sendPage(viewIndex, null);
         } else {
-            subscriber.deliverEvent(new FeedEvent(subscriber.cursor, true, true, errors.isEmpty(), List.of(), errors));
+            subscriber.completeTimestamp(true, List.of(), errors, subscriber.snapshotChecksum);
             completionHandler.run();
         }
     }
@@ -91,7 +93,7 @@ final class SnapshotStream {
     private void deliverParts(int viewIndex, List<EncodedRows> parts) {
         List<byte[]> withheld = subscriber.withheldSnapshots.get(viewIndex);
         if (withheld != null) {
-            parts.forEach(part -> withholdRows(viewIndex, withheld, part.bytes()));
+            parts.forEach(part -> withholdRows(viewIndex, withheld, part));
         } else if (!parts.isEmpty()) {
             subscriber.deliverEvent(new FeedEvent(
                     subscriber.cursor,
@@ -103,16 +105,26 @@ final class SnapshotStream {
         }
     }
 
-    private void withholdRows(int viewIndex, List<byte[]> withheld, byte[] rows) {
-        withheld.add(rows);
-        withheldBytes += rows.length;
-        if (withheldBytes > MAX_WITHHELD_BYTES) {
-            boolean isLoading = errors.stream().anyMatch(error -> error.code() == ErrorCode.SOURCE_UNAVAILABLE);
-            subscriber.fail(LockstepException.format(
-                    isLoading ? ErrorCode.SOURCE_UNAVAILABLE : ErrorCode.LIMIT_EXCEEDED,
-                    "view \"%s\" is in error, and its withheld snapshot exceeds %d bytes; subscribe once it is corrected",
-                    subscriber.views.get(viewIndex).name(),
-                    MAX_WITHHELD_BYTES));
+    private void withholdRows(int viewIndex, List<byte[]> withheld, EncodedRows rows) {
+        FeedView view = subscriber.views.get(viewIndex);
+        withheldBytes += rows.bytes().length;
+        // The encoded rows, their values in a pool, and a buffer that may have twice the capacity.
+        reservedBytes += 2L * rows.bytes().length
+                + 2L * rows.rowCount() * (view.columns().size() + 1) * Long.BYTES;
+        if (withheldBytes <= MAX_WITHHELD_BYTES && subscriber.tryReserveWithheldBytes(reservedBytes)) {
+            withheld.add(rows.bytes());
+            return;
         }
+        boolean isLoading = errors.stream().anyMatch(error -> error.code() == ErrorCode.SOURCE_UNAVAILABLE);
+        boolean isTooLarge = withheldBytes > MAX_WITHHELD_BYTES
+                || reservedBytes > context.withheldAccount().getLimitBytes();
+        ErrorCode code = isTooLarge ? ErrorCode.LIMIT_EXCEEDED : ErrorCode.OVERLOADED;
+        subscriber.fail(LockstepException.format(
+                isLoading ? ErrorCode.SOURCE_UNAVAILABLE : code,
+                "view \"%s\" is in error, and its withheld snapshot exceeds %d encoded bytes or what other feeds have left of %s; subscribe once it is corrected",
+                view.name(),
+                MAX_WITHHELD_BYTES,
+                context.withheldAccount().describeLimit()));
+        withheld.clear();
     }
 }

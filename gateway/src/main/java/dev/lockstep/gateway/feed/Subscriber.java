@@ -1,7 +1,10 @@
 package dev.lockstep.gateway.feed;
 
+import com.google.common.collect.Iterables;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.core.MemoryAccount;
+import dev.lockstep.dataflow.output.OutputChecksum;
 import dev.lockstep.query.feed.FeedEvent;
 import dev.lockstep.query.feed.FeedFormat;
 import dev.lockstep.query.feed.FeedRequest;
@@ -31,10 +34,18 @@ final class Subscriber {
 
     /** By view index, whether the view was suspended at the first cursor. */
     final boolean[] wasSuspended;
+    /** By view index, whether the history has lost the first deltas of an error, so that the feed must end with that error. */
+    final boolean[] hasLostWithheldChanges;
+
+    /** The memory of {@link #withheldSnapshots}, encoded and decoded. */
+    private final MemoryAccount.Reservation withheldReservation;
+
     /** By view index: the snapshot of a view that has been in error since, in {@link ColumnarFormat}. */
     final Map<Integer, List<byte[]>> withheldSnapshots = new HashMap<>(0);
 
     long cursor;
+    long clusterId;
+    OutputChecksum snapshotChecksum = OutputChecksum.UNKNOWN;
 
     /** See {@link LiveSelection}. */
     long selectionVersion;
@@ -45,7 +56,8 @@ final class Subscriber {
     /** The first catalog version at which the user was checked, which tells it from a later user of the same name. */
     volatile long loginVersion;
 
-    Subscriber(FeedRequest request, FeedSink sink) {
+    Subscriber(FeedRequest request, FeedSink sink, MemoryAccount withheldAccount) {
+        this.withheldReservation = withheldAccount.openReservation();
         this.request = request;
         this.loginVersion = request.loginVersion();
         this.views = request.views();
@@ -54,6 +66,7 @@ final class Subscriber {
         this.format = sink.getFormat();
         this.viewCursors = new long[views.size()];
         this.wasSuspended = new boolean[viewCursors.length];
+        this.hasLostWithheldChanges = new boolean[viewCursors.length];
     }
 
     void setCursor(long timestamp) {
@@ -72,6 +85,33 @@ final class Subscriber {
 
     Set<Integer> getViewIds() {
         return views.stream().map(FeedView::id).collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    /** Returns the view's index in the request, or -1. */
+    int findViewIndex(int viewId) {
+        return Iterables.indexOf(views, view -> view.id() == viewId);
+    }
+
+    /** Lets the feed continue from its cursor for as long as the view at viewIndex stays in error. */
+    void abandonWithheldChanges(int viewIndex) {
+        hasLostWithheldChanges[viewIndex] = true;
+        viewCursors[viewIndex] = cursor;
+    }
+
+    /** Returns whether the feed is open and sizeBytes are reserved for all its withheld snapshots. */
+    boolean tryReserveWithheldBytes(long sizeBytes) {
+        boolean isReserved = withheldReservation.tryResize(sizeBytes);
+        if (isClosed) {
+            withheldReservation.close();
+            return false;
+        }
+        return isReserved;
+    }
+
+    void releaseWithheldSnapshot(int viewIndex) {
+        if (withheldSnapshots.remove(viewIndex) != null && withheldSnapshots.isEmpty()) {
+            withheldReservation.close();
+        }
     }
 
     boolean isWritable() {
@@ -94,21 +134,36 @@ final class Subscriber {
         }
     }
 
+    /** Delivers the event that ends the timestamp at the cursor, at which the cluster's output has checksum. */
+    void completeTimestamp(
+            boolean isSnapshot, List<FeedEvent.Part> parts, List<FeedEvent.ViewError> errors, OutputChecksum checksum) {
+        boolean isResumable = withheldSnapshots.isEmpty();
+        long fingerprint = isResumable ? Fingerprints.computeFingerprint(clusterId, checksum) : 0;
+        deliverEvent(new FeedEvent(cursor, isSnapshot, true, isResumable, parts, errors, fingerprint));
+    }
+
     synchronized void fail(Throwable failure) {
         if (!isClosed) {
-            isClosed = true;
+            close();
             sink.handleFailure(LockstepException.from(failure));
         }
     }
 
     void close() {
         isClosed = true;
+        withheldReservation.close();
     }
 
     void failRebuiltView(int viewIndex) {
+        requireSnapshot(viewIndex, "was rebuilt");
+    }
+
+    /** Ends the feed with CURSOR_EXPIRED. The reason is a predicate whose subject is the view. */
+    void requireSnapshot(int viewIndex, String reason) {
         fail(LockstepException.format(
                 ErrorCode.CURSOR_EXPIRED,
-                "view \"%s\" was rebuilt; subscribe without a cursor",
-                views.get(viewIndex).name()));
+                "view \"%s\" %s; subscribe without a cursor",
+                views.get(viewIndex).name(),
+                reason));
     }
 }

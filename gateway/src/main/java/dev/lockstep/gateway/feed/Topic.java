@@ -25,9 +25,6 @@ final class Topic {
     final FeedView view;
     final @Nullable Key key;
     final List<DeltaBuffer> buffers = new ArrayList<>(1);
-    /** The error that the filter has yielded for some row, which ends the topic's feeds. */
-    @Nullable
-    ErrorCode filterError;
 
     private final @Nullable RowFilter residual;
 
@@ -43,19 +40,21 @@ final class Topic {
         return key == null && residual == null;
     }
 
-    LockstepException createFilterFailure(ErrorCode code) {
+    private LockstepException createFilterFailure(ErrorCode code) {
         return LockstepException.format(
                 code, "the filter of view \"%s\" failed on a row: %s", view.name(), code.getWireName());
     }
 
-    /** Tests a row that is known to have the topic's key. */
+    /** Returns the filter's word, which may be an error, for a row that is known to have the topic's key. */
+    long evaluateRow(Batch rows, int rowIndex, ValuePool pool) {
+        return residual == null ? Words.TRUE : residual.evaluateRow(rows, rowIndex, pool);
+    }
+
+    /** Tests a row that is known to have the topic's key, and throws if the filter fails for it. */
     boolean matchesRow(Batch rows, int rowIndex, ValuePool pool) {
-        if (residual == null) {
-            return true;
-        }
-        long result = residual.evaluateRow(rows, rowIndex, pool);
+        long result = evaluateRow(rows, rowIndex, pool);
         if (Words.isError(result)) {
-            filterError = Words.toError(result);
+            throw createFilterFailure(Words.toError(result));
         }
         return result == Words.TRUE;
     }

@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.ByteReader;
+import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.ValuePool;
+import dev.lockstep.core.Words;
 import dev.lockstep.dataflow.output.DeltaCodec;
 import dev.lockstep.dataflow.output.ViewDelta;
 import dev.lockstep.expression.Expression;
@@ -17,12 +19,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Routes the rows of one view's delta to the buffers of its topics. The cost of a row is one hash lookup for each
  * indexed column, however many keyed topics there are, plus one evaluation for each topic without a key.
  */
 final class ViewRouter {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ViewRouter.class);
+
     /** Most rows have no subscriber, and a sparse table rejects them in one probe. */
     private static final float INDEX_LOAD_FACTOR = 0.2f;
 
@@ -97,25 +104,42 @@ final class ViewRouter {
         return queuedDeltas.size() == 1;
     }
 
-    /** Routes the queue. A timestamp whose rows take more than maxDecodedBytes overflows the buffers that need it. */
+    /** Routes the queue. A delta that is malformed, or takes more than maxDecodedBytes, ends only the feeds that need it. */
     void routeQueuedDeltas(DeltaCodec codec, Batch scratch, long maxDecodedBytes) {
         for (int index = 0; index < queuedDeltas.size(); index++) {
             QueuedDelta delta = queuedDeltas.get(index);
-            long decodedBytes = ((long) scratch.getRowCount() + delta.rowCount()) * (columnCount + 1) * Long.BYTES;
-            if (decodedBytes <= maxDecodedBytes) {
-                codec.decode(new ByteReader(delta.bytes()), scratch, pool);
-            } else {
-                getTopics().stream()
-                        .flatMap(topic -> topic.buffers.stream())
-                        .filter(buffer -> delta.timestamp() > buffer.startTimestamp)
-                        .forEach(buffer -> buffer.markOverflowed(decodedBytes));
-            }
-            if (index + 1 == queuedDeltas.size() || queuedDeltas.get(index + 1).timestamp() != delta.timestamp()) {
-                routeRows(delta.timestamp(), scratch);
+            QueuedDelta next = index + 1 < queuedDeltas.size() ? queuedDeltas.get(index + 1) : null;
+            try {
+                long decodedBytes = getDecodedBytes(delta.rowCount());
+                if (decodedBytes <= maxDecodedBytes) {
+                    codec.decode(new ByteReader(delta.bytes()), scratch, pool);
+                } else {
+                    streamBuffersBefore(delta.timestamp()).forEach(buffer -> buffer.markOverflowed(decodedBytes));
+                }
+                if (next == null
+                        || next.timestamp() != delta.timestamp()
+                        || getDecodedBytes((long) scratch.getRowCount() + next.rowCount()) > maxDecodedBytes) {
+                    routeRows(delta.timestamp(), scratch);
+                    scratch.clear();
+                }
+            } catch (RuntimeException failure) {
+                LOGGER.error("The delta at timestamp={} could not be routed", delta.timestamp(), failure);
+                streamBuffersBefore(delta.timestamp())
+                        .forEach(buffer -> buffer.markFailed(LockstepException.from(failure)));
                 scratch.clear();
             }
         }
         queuedDeltas.clear();
+    }
+
+    private long getDecodedBytes(long rowCount) {
+        return rowCount * (columnCount + 1) * Long.BYTES;
+    }
+
+    private Stream<DeltaBuffer> streamBuffersBefore(long timestamp) {
+        return getTopics().stream()
+                .flatMap(topic -> topic.buffers.stream())
+                .filter(buffer -> buffer.startTimestamp < timestamp);
     }
 
     private void routeRows(long timestamp, Batch rows) {
@@ -152,9 +176,10 @@ final class ViewRouter {
     }
 
     private void appendIfMatching(Topic topic, long timestamp, Batch rows, int rowIndex) {
-        if (topic.matchesRow(rows, rowIndex, pool)) {
+        long result = topic.evaluateRow(rows, rowIndex, pool);
+        if (result == Words.TRUE || Words.isError(result)) {
             for (int index = 0; index < topic.buffers.size(); index++) {
-                topic.buffers.get(index).appendRow(timestamp, rows, rowIndex, consolidator);
+                topic.buffers.get(index).appendRow(timestamp, rows, rowIndex, result != Words.TRUE, consolidator);
             }
         }
     }

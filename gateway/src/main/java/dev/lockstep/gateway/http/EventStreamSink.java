@@ -28,13 +28,12 @@ import java.util.concurrent.atomic.AtomicLong;
 final class EventStreamSink extends ChannelFeedSink {
     private static final String CONTENT_TYPE = "text/event-stream";
     private static final String RETRY_FIELD = "retry: 250\n";
-    /** Marks the id of an event that is not a cursor. It leaves the numeric value alone. */
-    private static final String NOT_RESUMABLE_PREFIX = "0";
 
     private final HttpExchange exchange;
     private final List<FeedView> views;
     private final byte[][] quotedNames;
     private final long maxSnapshotRowCount;
+    private final boolean hasFingerprints;
     private final BitSet writtenViews = new BitSet();
     private long snapshotRowCount;
     private boolean isInEvent;
@@ -42,22 +41,18 @@ final class EventStreamSink extends ChannelFeedSink {
     private int openViewIndex = -1;
 
     EventStreamSink(
-            HttpExchange exchange, AtomicLong sharedQueuedBytes, List<FeedView> views, long maxSnapshotRowCount) {
+            HttpExchange exchange,
+            AtomicLong sharedQueuedBytes,
+            List<FeedView> views,
+            long maxSnapshotRowCount,
+            boolean hasFingerprints) {
         super(exchange.channel, sharedQueuedBytes);
         this.exchange = exchange;
         this.views = views;
         this.quotedNames =
                 views.stream().map(view -> JsonSupport.encodeValue(view.name())).toArray(byte[][]::new);
         this.maxSnapshotRowCount = maxSnapshotRowCount;
-    }
-
-    /** Returns the header, or an empty string. */
-    static String getLastEventId(HttpExchange exchange) {
-        return exchange.request.headers().get("last-event-id", "");
-    }
-
-    static boolean isResumable(String eventId) {
-        return eventId.length() == 1 || !eventId.startsWith(NOT_RESUMABLE_PREFIX);
+        this.hasFingerprints = hasFingerprints;
     }
 
     /** Answers with an empty stream, after which an EventSource reconnects, whereas it gives up on status 503. */
@@ -115,7 +110,7 @@ final class EventStreamSink extends ChannelFeedSink {
             if (failure.getCode().isRetryable()) {
                 sendRetry(exchange, failure);
             } else if (failure.getCause() instanceof AmbiguousCursorException
-                    && !getLastEventId(exchange).isEmpty()) {
+                    && !EventId.getLastEventId(exchange).isEmpty()) {
                 sendRestart(failure);
             } else {
                 exchange.sendFailure(failure);
@@ -147,8 +142,8 @@ final class EventStreamSink extends ChannelFeedSink {
         String event = "%sid: %s%s\nevent: error\ndata: %s\n\n"
                 .formatted(
                         RETRY_FIELD,
-                        NOT_RESUMABLE_PREFIX,
-                        getLastEventId(exchange),
+                        EventId.NOT_RESUMABLE_PREFIX,
+                        EventId.getLastEventId(exchange),
                         new String(JsonSupport.encodeFailure(failure), UTF_8));
         exchange.sendResponse(HttpResponseStatus.OK, CONTENT_TYPE, event.getBytes(UTF_8));
     }
@@ -164,9 +159,12 @@ final class EventStreamSink extends ChannelFeedSink {
         }
     }
 
-    private static void writeId(FeedEvent event, ByteWriter writer) {
-        JsonSupport.writeAscii(event.isResumable() ? "id: " : "id: " + NOT_RESUMABLE_PREFIX, writer);
+    private void writeId(FeedEvent event, ByteWriter writer) {
+        JsonSupport.writeAscii(event.isResumable() ? "id: " : "id: " + EventId.NOT_RESUMABLE_PREFIX, writer);
         TextOutput.writeLong(event.timestamp(), writer);
+        if (hasFingerprints && event.isResumable()) {
+            TextOutput.writeLong(event.fingerprint(), writer.writeByte(EventId.SEPARATOR));
+        }
         writer.writeByte('\n');
     }
 

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 record SubscribeEndpoint(ConnectionContext context) {
     private static final String FILTER_PREFIX = "filter.";
     private static final Set<String> PARAMETER_NAMES =
-            Set.of("views", "after", "cluster_id", "resumable", "min_interval_ms", "max_snapshot_rows");
+            Set.of("views", "after", "cluster_id", "fingerprints", "resumable", "min_interval_ms", "max_snapshot_rows");
     private static final long CHECK_INTERVAL_MILLIS = 1000;
     /** A gateway that is cut off from the cluster closes its streams, so that a load balancer can move them. */
     private static final long MAX_STALL_MILLIS = 5000;
@@ -40,7 +40,9 @@ record SubscribeEndpoint(ConnectionContext context) {
         exchange.checkParameterNames(name -> PARAMETER_NAMES.contains(name)
                 || (name.startsWith(FILTER_PREFIX) && viewNames.contains(name.substring(FILTER_PREFIX.length()))));
         viewNames.forEach(principal::checkView);
-        Long cursor = getCursor(exchange, parameters);
+        EventId eventId = EventId.findCursor(exchange);
+        Long cursor = eventId == null ? null : eventId.timestamp();
+        long fingerprint = eventId == null ? 0 : eventId.fingerprint();
         Catalog catalog = context.gateway().fetchCatalog().join();
         principal.checkCredentials(catalog, context.gateway());
         checkClusterId(exchange, cursor);
@@ -62,12 +64,14 @@ record SubscribeEndpoint(ConnectionContext context) {
                 cursor,
                 getInteger(parameters, "min_interval_ms", 0),
                 Boolean.parseBoolean(parameters.get("resumable")),
-                principal.loginVersion());
+                principal.loginVersion(),
+                fingerprint);
         EventStreamSink sink = new EventStreamSink(
                 exchange,
                 context.queuedFeedBytes(),
                 views,
-                getInteger(parameters, "max_snapshot_rows", Long.MAX_VALUE));
+                getInteger(parameters, "max_snapshot_rows", Long.MAX_VALUE),
+                fingerprint != 0 || Boolean.parseBoolean(parameters.get("fingerprints")));
         exchange.channel
                 .eventLoop()
                 .execute(() -> sink.openFeed(context.gateway().getFeeds(), request));
@@ -101,16 +105,6 @@ record SubscribeEndpoint(ConnectionContext context) {
             sink.handleFailure(failure);
             exchange.channel.closeFuture().awaitUninterruptibly();
         }
-    }
-
-    private static @Nullable Long getCursor(HttpExchange exchange, Map<String, String> parameters) {
-        String lastEventId = EventStreamSink.getLastEventId(exchange);
-        if (lastEventId.isEmpty()) {
-            return HttpExchange.parseInteger("after", parameters.get("after"));
-        }
-        return EventStreamSink.isResumable(lastEventId)
-                ? HttpExchange.parseInteger("Last-Event-ID", lastEventId)
-                : null;
     }
 
     private static long getInteger(Map<String, String> parameters, String name, long defaultValue) {

@@ -41,9 +41,7 @@ public final class ClusterScan implements RowScan {
     /** Workers suspend a slow view as soon as they hear of its drop. */
     private CompletableFuture<Result> explainFailure(LockstepException failure) {
         return switch (failure.getCode()) {
-            case CURSOR_EXPIRED ->
-                throw LockstepException.format(
-                        ErrorCode.TIMESTAMP_COMPACTED, "timestamp=%d is older than what is kept", request.timestamp());
+            case CURSOR_EXPIRED -> throw ViewStates.createCompactedError(request.timestamp());
             case LIMIT_EXCEEDED ->
                 viewStates
                         .checkNotDropped(request.relationId())

@@ -4,10 +4,13 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.dataflow.output.OutputChecksum;
 import dev.lockstep.worker.output.CompletedTimestamp;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
@@ -21,6 +24,9 @@ public final class CursorValidator {
 
     /** The latest consecutive timestamps that this gateway has published. */
     private final LongArrayList timestamps = new LongArrayList();
+
+    /** The output checksum at each of {@link #timestamps}. */
+    private final List<OutputChecksum> checksums = new ArrayList<>();
 
     private final Map<Long, CompletableFuture<Boolean>> pendingLookups = new HashMap<>();
 
@@ -42,10 +48,22 @@ public final class CursorValidator {
         if (timestamps.isEmpty() || timestamps.topLong() != completed.previousTimestamp()) {
             timestamps.clear();
             timestamps.add(completed.previousTimestamp());
+            checksums.clear();
+            checksums.add(OutputChecksum.UNKNOWN);
         } else if (timestamps.size() == MAX_TIMESTAMP_COUNT) {
             timestamps.removeElements(0, MAX_TIMESTAMP_COUNT / 2);
+            checksums.subList(0, MAX_TIMESTAMP_COUNT / 2).clear();
         }
         timestamps.add(completed.timestamp());
+        checksums.add(completed.checksum());
+    }
+
+    /** Returns the output checksum at a timestamp, once that is published. It is unknown beyond the history. */
+    public CompletableFuture<OutputChecksum> fetchChecksum(long timestamp) {
+        return timeline.awaitTimestamp(timestamp).thenCompose(_ -> {
+            int index = findIndex(timestamp);
+            return index > 0 ? completedFuture(checksums.get(index)) : viewStates.readChecksum(timestamp);
+        });
     }
 
     /** Fails with CURSOR_EXPIRED unless cursor, which is not above a strict timestamp, is a timestamp. */
@@ -61,7 +79,7 @@ public final class CursorValidator {
 
     private CompletableFuture<Boolean> isTimestamp(long cursor) {
         if (!timestamps.isEmpty() && cursor >= timestamps.getLong(0)) {
-            return completedFuture(Arrays.binarySearch(timestamps.elements(), 0, timestamps.size(), cursor) >= 0);
+            return completedFuture(findIndex(cursor) >= 0);
         }
         CompletableFuture<Boolean> lookup = pendingLookups.computeIfAbsent(cursor, this::searchHistory);
         return lookup.whenComplete((_, _) -> pendingLookups.remove(cursor, lookup));
@@ -69,5 +87,9 @@ public final class CursorValidator {
 
     private CompletableFuture<Boolean> searchHistory(long cursor) {
         return viewStates.readPage(cursor, 1).thenApply(page -> page.getFirst().previousTimestamp() == cursor);
+    }
+
+    private int findIndex(long timestamp) {
+        return Arrays.binarySearch(timestamps.elements(), 0, timestamps.size(), timestamp);
     }
 }

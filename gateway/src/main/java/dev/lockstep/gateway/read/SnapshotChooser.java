@@ -4,21 +4,20 @@ import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.query.ReadOptions;
 import dev.lockstep.query.Snapshot;
-import dev.lockstep.sequencer.ClusterHistory;
+import dev.lockstep.sequencer.SequencerClient;
 import dev.lockstep.transport.Environment;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the timestamps of reads. Confined to the event loop.
  *
  * <p>Staleness does not rest on wall clocks. A probe asks the sequencers for a strict timestamp; once that is published,
- * the published state holds everything committed before the probe was sent, which the monotonic clock dates. The wall
- * clock can only raise the estimate, as it must while timestamps catch up after an outage.
+ * the published state holds everything committed before the probe was sent, which the monotonic clock dates. Wall
+ * clocks can only raise the estimate, as they must while timestamps catch up after an outage.
  */
 public final class SnapshotChooser {
     private static final Duration PROBE_INTERVAL = Duration.ofMillis(100);
@@ -33,7 +32,7 @@ public final class SnapshotChooser {
     private static final long MIN_REAL_TIMESTAMP = 1_000_000_000_000L;
 
     private final Environment environment;
-    private final Supplier<ClusterHistory> history;
+    private final SequencerClient sequencer;
     private final CatalogCache catalogs;
     private final Timeline timeline;
     private final TimestampAges ages = new TimestampAges();
@@ -44,9 +43,9 @@ public final class SnapshotChooser {
     private @Nullable CompletableFuture<Snapshot> gatheredReads;
 
     public SnapshotChooser(
-            Environment environment, Supplier<ClusterHistory> history, CatalogCache catalogs, Timeline timeline) {
+            Environment environment, SequencerClient sequencer, CatalogCache catalogs, Timeline timeline) {
         this.environment = environment;
-        this.history = history;
+        this.sequencer = sequencer;
         this.catalogs = catalogs;
         this.timeline = timeline;
         environment.getScheduler().scheduleRepeating(PROBE_INTERVAL, this::sendProbe);
@@ -65,7 +64,12 @@ public final class SnapshotChooser {
         }
         return Math.max(
                 environment.getClock().getMonotonicMillis() - freshAsOfMillis,
-                environment.getClock().getWallMillis() - timeline.getPublishedTimestamp());
+                getWallMillis() - timeline.getPublishedTimestamp());
+    }
+
+    /** Returns the later of this gateway's clock and the sequencers', so that neither can understate an age by being behind. */
+    private long getWallMillis() {
+        return Math.max(environment.getClock().getWallMillis(), sequencer.getMaxWallMillis());
     }
 
     public CompletableFuture<Snapshot> acquireSnapshot(ReadOptions options) {
@@ -74,7 +78,7 @@ public final class SnapshotChooser {
             return chooseSnapshot(options);
         }
         return chooseSnapshot(options).thenApply(snapshot -> {
-            if (history.get().isForeign(minTimestamp)) {
+            if (sequencer.getHistory().isForeign(minTimestamp)) {
                 throw LockstepException.format(
                         ErrorCode.HISTORY_MISMATCH,
                         "min_timestamp=%d is from a time when this cluster did not run, so from another cluster or a history that a restore has discarded",
@@ -118,6 +122,9 @@ public final class SnapshotChooser {
     }
 
     private CompletableFuture<Snapshot> acquireEarlier(long timestamp) {
+        if (timestamp <= 0) {
+            throw ViewStates.createCompactedError(timestamp);
+        }
         if (timestamp <= timeline.getPublishedTimestamp()) {
             return CompletableFuture.completedFuture(new Snapshot(timestamp, catalogs.getCatalog(), true));
         }
@@ -156,7 +163,8 @@ public final class SnapshotChooser {
                     timestamp,
                     catalogs.getCatalogAt(timestamp),
                     false,
-                    ages.getMinTimestamp(environment.getClock(), maxStalenessMillis));
+                    ages.getMinTimestamp(
+                            environment.getClock().getMonotonicMillis(), getWallMillis(), maxStalenessMillis));
         });
     }
 

@@ -23,14 +23,17 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Timeline {
     private static final long WAIT_TIMEOUT_MILLIS = 10_000;
-    private static final int MAX_CHANGE_COUNT = 4096;
 
-    /** What holds from one timestamp until the next change. */
+    /** What holds from one timestamp until the next change. The errors leave out their row counts, which may change with every timestamp. */
     record State(long activeCatalogVersion, List<ViewError> errors) {
         static final State INITIAL = new State(0, List.of());
 
         static State of(CompletedTimestamp completed) {
-            return new State(completed.activeCatalogVersion(), completed.errors());
+            return new State(
+                    completed.activeCatalogVersion(),
+                    completed.errors().stream()
+                            .map(error -> new ViewError(error.viewId(), error.code(), 1, error.failure()))
+                            .toList());
         }
 
         @Nullable
@@ -46,10 +49,9 @@ public final class Timeline {
     private record Activation(long version, long timestamp) {}
 
     private final Environment environment;
-    private final NavigableMap<Long, State> statesByTimestamp = new TreeMap<>();
+    private final StateChanges changes = new StateChanges();
     private final NavigableMap<Long, CompletableFuture<Void>> timestampWaiters = new TreeMap<>();
     private final NavigableMap<Long, CompletableFuture<Void>> versionWaiters = new TreeMap<>();
-    private State state = State.INITIAL;
     private double backfillProgress = 1;
     private volatile Map<Integer, FailureCause> failedViews = Map.of();
     private volatile Activation activation = new Activation(0, 0);
@@ -92,20 +94,14 @@ public final class Timeline {
                     .formatted(completed.timestamp(), publishedTimestamp));
         }
         if (completed.previousTimestamp() != publishedTimestamp) {
-            statesByTimestamp.clear();
+            changes.clearChanges();
         }
-        State next = State.of(completed);
-        if (statesByTimestamp.isEmpty() || !next.equals(state)) {
-            statesByTimestamp.put(completed.timestamp(), next);
-            failedViews = ViewError.listFailures(next.errors());
+        if (changes.addTimestamp(completed)) {
+            failedViews = ViewError.listFailures(completed.errors());
         }
-        if (statesByTimestamp.size() > MAX_CHANGE_COUNT) {
-            statesByTimestamp.pollFirstEntry();
+        if (completed.activeCatalogVersion() != activation.version()) {
+            activation = new Activation(completed.activeCatalogVersion(), completed.timestamp());
         }
-        if (next.activeCatalogVersion() != activation.version()) {
-            activation = new Activation(next.activeCatalogVersion(), completed.timestamp());
-        }
-        state = next;
         backfillProgress = completed.backfillProgress();
         publishedTimestamp = completed.timestamp();
         publishedMillis = environment.getClock().getMonotonicMillis();
@@ -123,7 +119,7 @@ public final class Timeline {
 
     /** Completes once a catalog version is active, however long its backfill takes. */
     public CompletableFuture<Void> awaitCatalogVersion(long version) {
-        if (version <= state.activeCatalogVersion()) {
+        if (version <= activation.version()) {
             return CompletableFuture.completedFuture(null);
         }
         return versionWaiters
@@ -134,8 +130,11 @@ public final class Timeline {
     /** Returns the state at a published timestamp, or null if this gateway did not see it. */
     @Nullable
     State findState(long timestamp) {
-        Map.Entry<Long, State> entry = statesByTimestamp.floorEntry(timestamp);
-        return entry == null ? null : entry.getValue();
+        return changes.findState(timestamp);
+    }
+
+    StateChanges getChanges() {
+        return changes;
     }
 
     private CompletableFuture<Void> createWaiter(long timestamp) {

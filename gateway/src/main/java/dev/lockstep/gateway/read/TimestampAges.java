@@ -2,7 +2,6 @@ package dev.lockstep.gateway.read;
 
 import com.google.common.math.LongMath;
 import com.google.common.primitives.Longs;
-import dev.lockstep.transport.Clock;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -27,8 +26,8 @@ final class TimestampAges {
      * Returns the least timestamp that is known to be at most maxAgeMillis old. Before the oldest retained probe,
      * timestamps are taken to advance at the rate of real time. They do not after an outage, so the wall clock limits the result too.
      */
-    long getMinTimestamp(Clock clock, long maxAgeMillis) {
-        long cutoffMillis = LongMath.saturatedSubtract(clock.getMonotonicMillis(), maxAgeMillis);
+    long getMinTimestamp(long monotonicMillis, long wallMillis, long maxAgeMillis) {
+        long cutoffMillis = LongMath.saturatedSubtract(monotonicMillis, maxAgeMillis);
         Map.Entry<Long, Long> probe = timestampsBySentMillis.ceilingEntry(cutoffMillis);
         if (probe == null) {
             return Long.MAX_VALUE;
@@ -36,7 +35,7 @@ final class TimestampAges {
         boolean isOldest = probe.getKey().equals(timestampsBySentMillis.firstKey());
         return Longs.max(
                 1,
-                LongMath.saturatedSubtract(clock.getWallMillis(), maxAgeMillis),
+                LongMath.saturatedSubtract(wallMillis, maxAgeMillis),
                 probe.getValue() + 1 - (isOldest ? LongMath.saturatedSubtract(probe.getKey(), cutoffMillis) : 0));
     }
 }

@@ -3,6 +3,7 @@ package dev.lockstep.gateway.read;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.dataflow.control.FailureCause;
+import dev.lockstep.dataflow.output.OutputChecksum;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogRelation;
 import dev.lockstep.worker.client.WorkerClient;
@@ -20,15 +21,16 @@ import java.util.function.Supplier;
 public final class ViewStates {
     private static final int MAX_CACHED_COUNT = 1024;
     private static final int HISTORY_PAGE_BYTES = 1 << 20;
-    private static final long MIN_SEARCH_STEP_MILLIS = 250;
+    private static final long SEARCH_WINDOW_MILLIS = StateChanges.MAX_CHANGE_COUNT;
 
-    private record ViewTimestamp(int viewId, long timestamp) {}
+    private record Window(long afterTimestamp, long endTimestamp) {}
 
     private final CatalogCache catalogs;
     private final Timeline timeline;
     private final WorkerClient workers;
     private final SequencedMap<Long, CompletableFuture<Timeline.State>> historicalStates = new LinkedHashMap<>();
-    private final SequencedMap<ViewTimestamp, CompletableFuture<Long>> lastGoodTimestamps = new LinkedHashMap<>();
+    private final SequencedMap<Long, CompletableFuture<OutputChecksum>> checksums = new LinkedHashMap<>();
+    private final SequencedMap<Window, CompletableFuture<StateChanges>> windows = new LinkedHashMap<>();
     private final SequencedMap<Long, CompletableFuture<WithheldSnapshots>> withheldSnapshots = new LinkedHashMap<>();
 
     public ViewStates(CatalogCache catalogs, Timeline timeline, WorkerClient workers) {
@@ -65,7 +67,16 @@ public final class ViewStates {
     public CompletableFuture<Boolean> isCatalogActive(long version, long timestamp) {
         return timeline.awaitTimestamp(timestamp)
                 .thenCompose(_ -> getState(timestamp))
-                .thenApply(state -> version <= state.activeCatalogVersion());
+                .thenApply(state -> version <= state.activeCatalogVersion())
+                .exceptionally(failure -> {
+                    LockstepException cause = LockstepException.from(failure);
+                    throw cause.getCode() == ErrorCode.CURSOR_EXPIRED ? createCompactedError(timestamp) : cause;
+                });
+    }
+
+    static LockstepException createCompactedError(long timestamp) {
+        return LockstepException.format(
+                ErrorCode.TIMESTAMP_COMPACTED, "timestamp=%d is older than what is kept", timestamp);
     }
 
     /** Fails with UNDEFINED_TABLE if the newest catalog lacks the view. */
@@ -74,12 +85,12 @@ public final class ViewStates {
                 .thenApply(snapshot -> snapshot.catalog().getRelation(viewId));
     }
 
-    /** Returns the last timestamp at which a view that is in error at timestamp was not. */
+    /** Returns the last timestamp at which a view that is in error at timestamp was not. All views and cursors share the reads. */
     public CompletableFuture<Long> findLastGoodTimestamp(int viewId, long timestamp) {
-        return computeCached(
-                lastGoodTimestamps,
-                new ViewTimestamp(viewId, timestamp),
-                () -> searchBackward(viewId, timestamp, MIN_SEARCH_STEP_MILLIS));
+        long earlier = timeline.getChanges().skipErrorBackward(viewId, timestamp);
+        return timeline.findState(earlier) != null
+                ? CompletableFuture.completedFuture(earlier)
+                : searchBackward(viewId, earlier, SEARCH_WINDOW_MILLIS);
     }
 
     /** Any timestamp after strictTimestamp follows, in the sequencers' log, all that was recorded before its read. */
@@ -90,6 +101,10 @@ public final class ViewStates {
                 strictTimestamp,
                 () -> timeline.awaitTimestamp(laterTimestamp)
                         .thenCompose(_ -> workers.getCoordinator().getWithheldSnapshots(laterTimestamp)));
+    }
+
+    CompletableFuture<OutputChecksum> readChecksum(long timestamp) {
+        return computeCached(checksums, timestamp, () -> workers.readChecksum(timestamp));
     }
 
     private CompletableFuture<Timeline.State> getState(long timestamp) {
@@ -109,36 +124,40 @@ public final class ViewStates {
                         : readState(page.getFirst().previousTimestamp()));
     }
 
-    /** Searches the windows before errorTimestamp, each twice as long as the last, or half if history ends in it. */
-    private CompletableFuture<Long> searchBackward(int viewId, long errorTimestamp, long stepMillis) {
-        long afterTimestamp = Math.max(0, errorTimestamp - stepMillis);
-        return scanWindow(viewId, afterTimestamp, errorTimestamp, 0)
-                .handle((lastGood, failure) -> {
-                    if (failure == null && (lastGood > 0 || afterTimestamp == 0)) {
-                        return CompletableFuture.completedFuture(lastGood);
-                    }
+    /** Searches the aligned windows from timestamp backward, and halves their length where the history begins. */
+    private CompletableFuture<Long> searchBackward(int viewId, long timestamp, long windowMillis) {
+        if (timestamp == 0) {
+            return CompletableFuture.completedFuture(0L);
+        }
+        long afterTimestamp = (timestamp - 1) / windowMillis * windowMillis;
+        long alignedEnd = afterTimestamp + windowMillis;
+        Window window =
+                new Window(afterTimestamp, alignedEnd <= timeline.getPublishedTimestamp() ? alignedEnd : timestamp);
+        return computeCached(
+                        windows, window, () -> scanWindow(afterTimestamp, window.endTimestamp(), new StateChanges()))
+                .handle((changes, failure) -> {
                     if (failure == null) {
-                        return searchBackward(viewId, afterTimestamp, 2 * stepMillis);
+                        long earlier = changes.skipErrorBackward(viewId, timestamp);
+                        return earlier == timestamp || changes.findState(earlier) != null
+                                ? CompletableFuture.completedFuture(earlier)
+                                : searchBackward(viewId, earlier, windowMillis);
                     }
                     boolean isExpired = LockstepException.from(failure).getCode() == ErrorCode.CURSOR_EXPIRED;
-                    return isExpired && stepMillis > MIN_SEARCH_STEP_MILLIS
-                            ? searchBackward(viewId, errorTimestamp, stepMillis / 2)
+                    return isExpired && windowMillis > 1
+                            ? searchBackward(viewId, timestamp, windowMillis / 2)
                             : CompletableFuture.<Long>failedFuture(failure);
                 })
                 .thenCompose(Function.identity());
     }
 
-    private CompletableFuture<Long> scanWindow(int viewId, long afterTimestamp, long endTimestamp, long lastGoodSoFar) {
+    private CompletableFuture<StateChanges> scanWindow(long afterTimestamp, long endTimestamp, StateChanges changes) {
         return readPage(afterTimestamp, HISTORY_PAGE_BYTES).thenCompose(page -> {
-            long lastGood = page.stream()
-                    .filter(completed -> completed.timestamp() <= endTimestamp
-                            && Timeline.State.of(completed).findError(viewId) == null)
-                    .mapToLong(CompletedTimestamp::timestamp)
-                    .max()
-                    .orElse(lastGoodSoFar);
+            page.stream()
+                    .filter(completed -> completed.timestamp() <= endTimestamp)
+                    .forEach(changes::addTimestamp);
             return page.getLast().timestamp() >= endTimestamp
-                    ? CompletableFuture.completedFuture(lastGood)
-                    : scanWindow(viewId, page.getLast().timestamp(), endTimestamp, lastGood);
+                    ? CompletableFuture.completedFuture(changes)
+                    : scanWindow(page.getLast().timestamp(), endTimestamp, changes);
         });
     }
 

@@ -37,6 +37,9 @@ final class CheckingSubscriber {
     /** Whether the sink becomes unwritable after each part of a snapshot. */
     boolean blocksInSnapshot;
 
+    /** Whether it takes a new snapshot if a cursor within an error is refused. */
+    boolean restartsInError = true;
+
     Long cursor;
     LockstepException failure;
     int eventCount;
@@ -90,8 +93,8 @@ final class CheckingSubscriber {
         if (intervalMillis == 0) {
             assertThat(source.getPreviousTimestamp(event.timestamp())).isEqualTo(cursor);
         } else if (event.timestamp() - cursor < intervalMillis) {
-            assertThat(source.isFollowedByNewError(event.timestamp()))
-                    .as("only a new error ends an interval early")
+            assertThat(source.isFollowedByNewError(views, event.timestamp()))
+                    .as("only a new error of its own views ends an interval early")
                     .isTrue();
         }
     }
@@ -168,7 +171,8 @@ final class CheckingSubscriber {
         @Override
         public void handleFailure(LockstepException cause) {
             failure = cause;
-            if (cause.getCode() == ErrorCode.CURSOR_EXPIRED
+            if (restartsInError
+                    && cause.getCode() == ErrorCode.CURSOR_EXPIRED
                     && views.stream().anyMatch(view -> source.isInError(view.id(), cursor))) {
                 assertThat(request.isCursorResumable())
                         .as("a vouched cursor is never ambiguous")

@@ -10,6 +10,7 @@ import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TextWords;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Words;
+import dev.lockstep.dataflow.control.FailureCause;
 import dev.lockstep.dataflow.output.DeltaCodec;
 import dev.lockstep.dataflow.output.OutputChecksum;
 import dev.lockstep.dataflow.output.ViewDelta;
@@ -31,12 +32,16 @@ import dev.lockstep.worker.output.DeltaSplitter;
 import dev.lockstep.worker.output.ViewSelection;
 import dev.lockstep.worker.topology.WithheldSnapshots;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -44,6 +49,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Views of (bigint, text, bigint) rows that change at random, with their whole history as the oracle. */
 final class FakeFeedSource implements FeedSource {
@@ -71,6 +77,16 @@ final class FakeFeedSource implements FeedSource {
     int historyReadCount;
     int snapshotReadCount;
     long oldestRetainedTimestamp;
+    final Map<Integer, Long> oldestTimestampsByViewId = new TreeMap<>();
+
+    /** The views that the next timestamps report as suspended. */
+    final Map<Integer, FailureCause> failuresByViewId = new TreeMap<>();
+
+    /** The views whose next deltas cannot be decoded. */
+    final Set<Integer> malformedViewIds = new TreeSet<>();
+
+    /** If set, the only changes of view 1 at the next timestamps. */
+    Deque<Map<Row, Long>> scriptedDeltas;
 
     FakeFeedSource(Environment environment) {
         this.environment = environment;
@@ -116,6 +132,14 @@ final class FakeFeedSource implements FeedSource {
         viewsInError.add(viewId);
     }
 
+    /** Makes the next timestamp replace the rows of view 1, which then changes only through {@link #scriptedDeltas}. */
+    void replaceRows(Row... rows) {
+        Map<Row, Long> delta = new LinkedHashMap<>();
+        getContents(1, getLatestTimestamp()).forEach((row, weight) -> addWeight(delta, row, -weight));
+        List.of(rows).forEach(row -> addWeight(delta, row, 1));
+        scriptedDeltas = new ArrayDeque<>(List.of(delta));
+    }
+
     long getLatestTimestamp() {
         return steps.lastKey();
     }
@@ -129,12 +153,20 @@ final class FakeFeedSource implements FeedSource {
     }
 
     boolean isInError(int viewId, long timestamp) {
-        return steps.floorEntry(timestamp).getValue().output().errors().stream()
-                .anyMatch(error -> error.viewId() == viewId);
+        return findError(viewId, timestamp) != null;
     }
 
-    boolean isFollowedByNewError(long timestamp) {
-        return VIEW_IDS.stream().anyMatch(id -> !isInError(id, timestamp) && isInError(id, steps.higherKey(timestamp)));
+    private ViewError findError(int viewId, long timestamp) {
+        return steps.floorEntry(timestamp).getValue().output().errors().stream()
+                .filter(error -> error.viewId() == viewId)
+                .findFirst()
+                .orElse(null);
+    }
+
+    boolean isFollowedByNewError(List<FeedView> views, long timestamp) {
+        return views.stream()
+                .map(FeedView::id)
+                .anyMatch(id -> !isInError(id, timestamp) && isInError(id, steps.higherKey(timestamp)));
     }
 
     /** Computes the next timestamp and, unless a fault loses it, publishes it. */
@@ -143,14 +175,20 @@ final class FakeFeedSource implements FeedSource {
         Map<Integer, Map<Row, Long>> contents = new TreeMap<>();
         List<ViewDelta> deltas = new ArrayList<>();
         for (int viewId : VIEW_IDS) {
-            Map<Row, Long> delta = createDelta(previous.contents().get(viewId));
+            Map<Row, Long> delta = viewId == 1 && scriptedDeltas != null
+                    ? Objects.requireNonNullElse(scriptedDeltas.poll(), Map.of())
+                    : createDelta(previous.contents().get(viewId));
             contents.put(viewId, new LinkedHashMap<>(previous.contents().get(viewId)));
             delta.forEach((row, weight) -> addWeight(contents.get(viewId), row, weight));
             if (!delta.isEmpty()) {
                 ByteWriter writer = new ByteWriter();
                 ValuePool pool = new ValuePool();
                 new DeltaCodec().encode(toBatch(delta.entrySet(), pool), pool, writer);
-                deltas.add(new ViewDelta(viewId, delta.size(), 0, writer.toByteArray()));
+                deltas.add(new ViewDelta(
+                        viewId,
+                        delta.size(),
+                        0,
+                        malformedViewIds.contains(viewId) ? new byte[] {-1} : writer.toByteArray()));
             }
             if (hasFaults
                     && random.nextInt(viewsInError.contains(viewId) ? 40 : 150) == 0
@@ -159,8 +197,10 @@ final class FakeFeedSource implements FeedSource {
             }
         }
         long timestamp = steps.lastKey() + 1 + random.nextInt(40);
-        List<ViewError> errors = viewsInError.stream()
-                .map(id -> new ViewError(id, ErrorCode.DIVISION_BY_ZERO, 1))
+        List<ViewError> errors = Stream.concat(
+                        viewsInError.stream().map(id -> new ViewError(id, ErrorCode.DIVISION_BY_ZERO, 1)),
+                        failuresByViewId.keySet().stream()
+                                .map(id -> new ViewError(id, ErrorCode.LIMIT_EXCEEDED, 1, failuresByViewId.get(id))))
                 .toList();
         CompletedTimestamp output =
                 new CompletedTimestamp(timestamp, steps.lastKey(), 1, 1, OutputChecksum.UNKNOWN, 0, deltas, errors);
@@ -204,7 +244,9 @@ final class FakeFeedSource implements FeedSource {
             ViewSelection selection, long afterTimestamp, int maxBytes) {
         historyReadCount++;
         return reply(() -> {
-            if (afterTimestamp < oldestRetainedTimestamp) {
+            if (afterTimestamp < oldestRetainedTimestamp
+                    || Arrays.stream(selection.views().ids())
+                            .anyMatch(id -> afterTimestamp < oldestTimestampsByViewId.getOrDefault(id, 0L))) {
                 throw new LockstepException(ErrorCode.CURSOR_EXPIRED, "afterTimestamp=" + afterTimestamp);
             }
             if (hasFaults && random.nextInt(10) == 0) {
@@ -223,12 +265,20 @@ final class FakeFeedSource implements FeedSource {
     }
 
     @Override
+    public CompletableFuture<OutputChecksum> fetchChecksum(long timestamp) {
+        return CompletableFuture.completedFuture(OutputChecksum.UNKNOWN);
+    }
+
+    @Override
+    public long getClusterId() {
+        return 1;
+    }
+
+    @Override
     public CompletableFuture<ViewState> getViewState(int viewId, long timestamp) {
         return reply(() -> timestamp < steps.firstKey()
                 ? new ViewState(false, null)
-                : new ViewState(
-                        true,
-                        isInError(viewId, timestamp) ? new ViewError(viewId, ErrorCode.DIVISION_BY_ZERO, 1) : null));
+                : new ViewState(true, findError(viewId, timestamp)));
     }
 
     @Override
@@ -243,9 +293,14 @@ final class FakeFeedSource implements FeedSource {
     public CompletableFuture<RowPage> readSnapshot(FeedView view, long timestamp) {
         snapshotReadCount++;
         return readPage(getContents(view.id(), timestamp).entrySet().stream()
-                .filter(entry -> matchesFilter(view, entry.getKey()))
+                .filter(entry ->
+                        (isInError(view.id(), timestamp) && Interest.of(view).equals(Interest.ofWholeView(view.id())))
+                                || matchesFilter(view, entry.getKey()))
                 .toList());
     }
+
+    @Override
+    public void renewSnapshot(int viewId, long timestamp) {}
 
     @Override
     public CompletableFuture<?> recordWithheldSnapshot(Set<Integer> viewIds, long timestamp) {

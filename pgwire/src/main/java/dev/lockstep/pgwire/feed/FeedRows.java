@@ -65,8 +65,8 @@ public record FeedRows(List<Column> columns, boolean isJson) {
         return rows;
     }
 
-    /** Appends the rows that follow a complete event's changes: one for each view in error, and the end. */
-    void appendClosingRows(FeedEvent event, List<FeedView> views, ValuePool pool, Batch rows) {
+    /** Appends the rows that follow a complete event's changes: one for each view in error, and the end, whose weight may be the fingerprint. */
+    void appendClosingRows(FeedEvent event, boolean hasFingerprints, List<FeedView> views, ValuePool pool, Batch rows) {
         for (FeedEvent.ViewError error : event.errors()) {
             String kind = "error: " + error.code().getWireName();
             rows.appendRow(
@@ -77,7 +77,9 @@ public record FeedRows(List<Column> columns, boolean isJson) {
                             pool),
                     1);
         }
-        rows.appendRow(createRow(event.timestamp(), event.isResumable() ? "end" : "end: not_resumable", null, pool), 1);
+        long[] end = createRow(event.timestamp(), event.isResumable() ? "end" : "end: not_resumable", null, pool);
+        end[PREFIX.size() - 1] = hasFingerprints && event.isResumable() ? event.fingerprint() : Words.NULL;
+        rows.appendRow(end, 1);
     }
 
     private long[] createRow(long timestamp, String kind, @Nullable String viewName, ValuePool pool) {

@@ -26,6 +26,7 @@ public final class Subscription implements RowCursor {
     private final ValuePool pool = new ValuePool();
     private final Batch rows;
     private final QueryMemory.Reservation reservation;
+    private final boolean hasFingerprints;
     private @Nullable ColumnCodec codec;
     private boolean isAtTimestampEnd;
 
@@ -37,6 +38,7 @@ public final class Subscription implements RowCursor {
     public Subscription(
             Statement.Subscribe statement, FeedService feeds, SqlSession session, @Nullable RowEncoder encoder) {
         this.session = session;
+        hasFingerprints = statement.hasFingerprints();
         reservation = session.getWaiter().openHeapReservation();
         views = statement.views().stream()
                 .map(item -> new FeedView(
@@ -51,7 +53,8 @@ public final class Subscription implements RowCursor {
                 statement.afterTimestamp(),
                 statement.minIntervalMillis(),
                 statement.isCursorResumable(),
-                session.getLogin().catalogVersion());
+                session.getLogin().catalogVersion(),
+                statement.afterFingerprint());
         events.openFeed(feeds, request, session.getWaiter());
     }
 
@@ -67,7 +70,7 @@ public final class Subscription implements RowCursor {
                 client.flushIfFull();
             }
             if (event.isComplete()) {
-                layout.appendClosingRows(event, views, pool, rows);
+                layout.appendClosingRows(event, hasFingerprints, views, pool, rows);
                 encoder.writeRows(rows, pool, client.getOutput());
                 client.flushIfFull();
             }
@@ -89,7 +92,7 @@ public final class Subscription implements RowCursor {
             }
             isAtTimestampEnd = event.isComplete();
             if (isAtTimestampEnd) {
-                layout.appendClosingRows(event, views, pool, rows);
+                layout.appendClosingRows(event, hasFingerprints, views, pool, rows);
             }
         } while (rows.isEmpty());
         return rows;

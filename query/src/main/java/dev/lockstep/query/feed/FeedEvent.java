@@ -11,6 +11,7 @@ import java.util.List;
  * @param isResumable false while a view has been in error ever since the snapshot. The subscriber lacks that view's
  *     rows, which a cursor cannot express, so resuming from this timestamp fails with {@code CURSOR_EXPIRED}
  * @param errors the views that are in error and whose changes are withheld; empty unless the event is complete
+ * @param fingerprint identifies the cluster and its output up to the timestamp of a complete, resumable event; otherwise 0
  */
 public record FeedEvent(
         long timestamp,
@@ -18,7 +19,21 @@ public record FeedEvent(
         boolean isComplete,
         boolean isResumable,
         List<Part> parts,
-        List<ViewError> errors) {
+        List<ViewError> errors,
+        long fingerprint) {
+    public FeedEvent(
+            long timestamp,
+            boolean isSnapshot,
+            boolean isComplete,
+            boolean isResumable,
+            List<Part> parts,
+            List<ViewError> errors) {
+        this(timestamp, isSnapshot, isComplete, isResumable, parts, errors, 0);
+    }
+
+    public FeedEvent withParts(List<Part> newParts) {
+        return new FeedEvent(timestamp, isSnapshot, isComplete, isResumable, newParts, errors, fingerprint);
+    }
 
     /** Rows of the view at viewIndex in the request, in the sink's format. The bytes are shared and read-only. */
     public record Part(int viewIndex, int rowCount, byte[] bytes) {}

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param isCursorResumable whether the client vouches that the cursor's event was {@link FeedEvent#isResumable}
  * @param loginVersion see {@link dev.lockstep.query.Login#catalogVersion}, or Long.MAX_VALUE for whoever has the name
  *     when the feed starts
+ * @param afterFingerprint the {@link FeedEvent#fingerprint} of the cursor's event, which this history must reproduce; 0 if unknown
  */
 public record FeedRequest(
         String userName,
@@ -19,14 +20,15 @@ public record FeedRequest(
         @Nullable Long afterTimestamp,
         long minIntervalMillis,
         boolean isCursorResumable,
-        long loginVersion) {
+        long loginVersion,
+        long afterFingerprint) {
     public FeedRequest(
             String userName,
             List<FeedView> views,
             @Nullable Long afterTimestamp,
             long minIntervalMillis,
             boolean isCursorResumable) {
-        this(userName, views, afterTimestamp, minIntervalMillis, isCursorResumable, Long.MAX_VALUE);
+        this(userName, views, afterTimestamp, minIntervalMillis, isCursorResumable, Long.MAX_VALUE, 0);
     }
 
     public FeedRequest(String userName, List<FeedView> views, @Nullable Long afterTimestamp, long minIntervalMillis) {
@@ -34,6 +36,13 @@ public record FeedRequest(
     }
 
     public FeedRequest withViews(List<FeedView> newViews) {
-        return new FeedRequest(userName, newViews, afterTimestamp, minIntervalMillis, isCursorResumable, loginVersion);
+        return new FeedRequest(
+                userName,
+                newViews,
+                afterTimestamp,
+                minIntervalMillis,
+                isCursorResumable,
+                loginVersion,
+                afterFingerprint);
     }
 }

@@ -114,7 +114,7 @@ public final class PointQueries {
                 operands.getFirst(), new Literal(value, operands.getLast().type())));
         ReadRequest request = new ReadRequest(
                 template.relationId, snapshot.timestamp(), filter, template.columnIndexes, ReadRequest.START);
-        return backend.openScan(snapshot, request)
+        return UserScans.openScan(backend, template.key.userName, snapshot, request)
                 .fetchPages()
                 .thenApply(scan -> decodeResult(template, snapshot, scan));
     }

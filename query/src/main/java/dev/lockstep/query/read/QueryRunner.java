@@ -109,7 +109,12 @@ public final class QueryRunner {
     private RowSource openScan(int relationId, Expression filter, List<Integer> columns) {
         ReadRequest request =
                 new ReadRequest(relationId, snapshot.timestamp(), bindNow(filter), columns, ReadRequest.START);
-        return new ScanSource(sent -> backend.openScan(snapshot, sent), request, waiter, meter, pool);
+        return new ScanSource(
+                sent -> UserScans.openScan(backend, waiter.getUserName(), snapshot, sent),
+                request,
+                waiter,
+                meter,
+                pool);
     }
 
     private Expression bindNow(Expression expression) {

@@ -47,7 +47,8 @@ public final class SequencerProtocol {
     public record LogEnd(
             long timestamp, long uptimeMillis, @Nullable ClusterHistory history) {}
 
-    public record StrictResponse(StrictTimestamp strict, LogEnd logEnd) {}
+    /** @param wallMillis the median of the sequencers' clocks, or 0 if the leader has not heard from a majority recently */
+    public record StrictResponse(StrictTimestamp strict, LogEnd logEnd, long wallMillis) {}
 
     /** Whether the answering member leads in {@code term}, and the current addresses of the group. */
     public record LeaderStatus(boolean isLeader, int term, List<Address> members) {}

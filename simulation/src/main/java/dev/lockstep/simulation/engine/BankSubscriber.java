@@ -33,6 +33,7 @@ final class BankSubscriber extends BankClient {
     private List<RowMultiset> contents = List.of();
     private @Nullable Long cursor;
     private boolean isResumable;
+    private long fingerprint;
     private boolean hasSeenSuspension;
     private @Nullable Connection connection;
 
@@ -45,7 +46,14 @@ final class BankSubscriber extends BankClient {
         Connection(Gateway gateway) {
             feed = gateway.getFeeds()
                     .openFeed(
-                            new FeedRequest(Gateway.SUPERUSER_NAME, views, cursor, minIntervalMillis, isResumable),
+                            new FeedRequest(
+                                    Gateway.SUPERUSER_NAME,
+                                    views,
+                                    cursor,
+                                    minIntervalMillis,
+                                    isResumable,
+                                    Long.MAX_VALUE,
+                                    fingerprint),
                             this);
         }
 
@@ -183,6 +191,7 @@ final class BankSubscriber extends BankClient {
         }
         cursor = timestamp;
         isResumable = event.isResumable();
+        fingerprint = event.fingerprint();
         recordProgress(timestamp);
     }
 }

@@ -176,12 +176,16 @@ public final class Binder {
         }
         long minIntervalMillis = options.takeNonNegativeInteger("min_interval_ms", 0);
         boolean isCursorResumable = options.takeBoolean("resumable");
+        long afterFingerprint = options.takeBigint("after_fingerprint", 0);
+        boolean hasFingerprints = options.takeBoolean("fingerprints") || afterFingerprint != 0;
         options.checkAllTaken();
         return new Statement.Subscribe(
                 views,
                 new RowExpressionBinder(context).evaluateTimestamp(syntax.after(), "AFTER"),
                 minIntervalMillis,
-                isCursorResumable);
+                isCursorResumable,
+                hasFingerprints,
+                afterFingerprint);
     }
 
     private Statement bindExplainView(@Nullable String viewName) {

@@ -43,6 +43,10 @@ final class Options {
         return value;
     }
 
+    long takeBigint(String name, long defaultValue) {
+        return takeValue(name, DataType.BIGINT) instanceof Long given ? given : defaultValue;
+    }
+
     char takeCharacter(String name, char defaultValue) {
         String text = takeText(name);
         if (text != null

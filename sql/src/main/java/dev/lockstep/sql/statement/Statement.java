@@ -91,7 +91,9 @@ public sealed interface Statement {
             List<SubscribedView> views,
             @Nullable Long afterTimestamp,
             long minIntervalMillis,
-            boolean isCursorResumable)
+            boolean isCursorResumable,
+            boolean hasFingerprints,
+            long afterFingerprint)
             implements Statement {}
 
     /** A cursor over a {@link Select} or a {@link Subscribe}. */

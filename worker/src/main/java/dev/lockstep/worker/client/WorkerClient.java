@@ -7,6 +7,7 @@ import dev.lockstep.dataflow.ShardStatistics;
 import dev.lockstep.dataflow.output.OutputChecksum;
 import dev.lockstep.dataflow.read.ReadPage;
 import dev.lockstep.dataflow.read.ReadRequest;
+import dev.lockstep.expression.Expressions;
 import dev.lockstep.sequencer.SequencerClient;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.Environment;
@@ -24,6 +25,7 @@ import dev.lockstep.worker.rpc.Futures;
 import dev.lockstep.worker.rpc.ReplicaCaller;
 import dev.lockstep.worker.topology.Checkpoint;
 import dev.lockstep.worker.topology.GroupRange;
+import dev.lockstep.worker.topology.HistoryHold;
 import dev.lockstep.worker.topology.Layout;
 import dev.lockstep.worker.topology.OutputSeal;
 import dev.lockstep.worker.topology.Topology;
@@ -93,6 +95,11 @@ public final class WorkerClient {
         discardListener = listener;
     }
 
+    /** Returns the hold called {@code name} in the newest topology that this client has received. */
+    public @Nullable HistoryHold findHold(String name) {
+        return topology.holds().get(name);
+    }
+
     /** Asks for these rows in later timestamps, each of which says what {@code version} it covers. Versions must grow. */
     public void setSelection(long version, ViewSelection selection) {
         liveOutput.setSelection(version, selection);
@@ -121,8 +128,8 @@ public final class WorkerClient {
                 : gatherHistory(selection, afterTimestamp, maxBytes, isForFeed);
     }
 
-    /** No feed can resume where the history has expired, so the checksum there need not be known. */
-    private CompletableFuture<OutputChecksum> readChecksum(long timestamp) {
+    /** Reads the checksum at a timestamp from the history. It is unknown where that has expired, and no feed can resume there. */
+    public CompletableFuture<OutputChecksum> readChecksum(long timestamp) {
         return gatherHistory(ViewSelection.EMPTY, timestamp - 1, 1, false)
                 .thenApply(page -> page.getFirst().checksum())
                 .exceptionallyCompose(failure -> LockstepException.from(failure).getCode() == ErrorCode.CURSOR_EXPIRED
@@ -176,22 +183,41 @@ public final class WorkerClient {
             List<ShardPosition> positions = shards.mapToObj(shard -> new ShardPosition(shard, ReadRequest.START))
                     .toList();
             return readPages(
-                    layout, new ScanPosition(request, shardCount, positions, replayBase), partitionHash.isPresent());
+                    layout,
+                    new ScanPosition(request, shardCount, layout.getGroupCount(), positions, replayBase),
+                    partitionHash.isPresent());
         });
     }
 
-    /** Reads the next pages. If the number of shards has changed, it fails as retryable and the scan must start again. */
+    /** Reads the next pages. If the number of shards or groups has changed, it fails as retryable and the scan must start again. */
     public CompletableFuture<ScanResult> continueScan(ScanPosition position) {
-        if (findLayout(position.shardCount()) == null) {
+        if (findLayout(position) == null) {
             return CompletableFuture.failedFuture(LockstepException.format(
                     ErrorCode.UNAVAILABLE,
-                    "the cluster changed from shardCount=%d during the scan",
-                    position.shardCount()));
+                    "the cluster changed from shardCount=%d in groupCount=%d during the scan",
+                    position.shardCount(),
+                    position.groupCount()));
         }
         return callWithRetries(_ -> {
-            Layout layout = findLayout(position.shardCount());
+            Layout layout = findLayout(position);
             return layout == null ? continueScan(position) : readPages(layout, position, false);
         });
+    }
+
+    /** Renews the lease on a timestamp on all shards, as each page of a scan of {@code relationId} does on its own shard. */
+    public CompletableFuture<?> renewLease(int relationId, long timestamp) {
+        byte[] request =
+                new ReadRequest(relationId, timestamp, Expressions.TRUE, List.of(), ReadRequest.RENEWAL).encode();
+        return callWithRetries(layout -> Futures.collectAll(IntStream.range(0, layout.getShardCount())
+                .mapToObj(shard -> Futures.collectAll(layout.getReplicas(layout.getGroupOfShard(shard)).stream()
+                        .map(replica -> caller.call(
+                                        List.of(replica),
+                                        ShardRead.SCAN,
+                                        new ShardRead(layout.generation(), shard, timestamp, request),
+                                        SCAN_HEDGE_DELAY)
+                                .handle((_, failure) -> failure == null))
+                        .toList()))
+                .toList()));
     }
 
     /** Returns the statistics of every shard, from one replica each. */
@@ -227,7 +253,11 @@ public final class WorkerClient {
                     remaining.isEmpty()
                             ? null
                             : new ScanPosition(
-                                    position.request(), position.shardCount(), remaining, position.replayBase()));
+                                    position.request(),
+                                    position.shardCount(),
+                                    position.groupCount(),
+                                    remaining,
+                                    position.replayBase()));
         });
     }
 
@@ -247,9 +277,11 @@ public final class WorkerClient {
                 isLookup ? LOOKUP_HEDGE_DELAY : SCAN_HEDGE_DELAY);
     }
 
-    private @Nullable Layout findLayout(int shardCount) {
+    private @Nullable Layout findLayout(ScanPosition position) {
         return Stream.of(topology.serving(), topology.retiring())
-                .filter(layout -> layout != null && layout.getShardCount() == shardCount)
+                .filter(layout -> layout != null
+                        && layout.getShardCount() == position.shardCount()
+                        && layout.getGroupCount() == position.groupCount())
                 .findFirst()
                 .orElse(null);
     }

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,8 +23,8 @@ import org.slf4j.LoggerFactory;
  * Decides the failures that workers propose. A proposer does not finish its timestamp, so once all replicas of a group have
  * proposed one, that timestamp is unpublished and a view can fail at it. If a replica finishes it instead, the view stays.
  *
- * <p>A silent replica is not awaited. Should it have published the timestamp, those rows were right, and the gateways end the
- * feeds that could otherwise mix the two outcomes.
+ * <p>A silent replica is not awaited. It may have published the timestamp, as may a former replica or another layout. The failure is then
+ * marked as retroactive, and the gateways end the view's feeds instead of giving a timestamp a second outcome.
  *
  * <p>A pending layout computes timestamps that the serving one publishes. A limit that only it meets costs a rescaling
  * at most two attempts. The first failure is rejected, because a newer checkpoint may skip the only timestamp that exceeds the limit. In
@@ -46,12 +47,14 @@ public final class FailureArbiter {
     private record Proposal(Address worker, Request request) {}
 
     private final WorkerHealth health;
+    private final ReplayTracker replays;
     private final Map<Proposal, CompletableFuture<Verdict>> verdicts = new LinkedHashMap<>();
 
     /** The pending generations after the serving one that could not compute a view. */
     private final NavigableSet<Long> failedGenerations = new TreeSet<>();
 
-    FailureArbiter(WorkerHealth health) {
+    FailureArbiter(WorkerHealth health, LongSupplier latestTimestamp) {
+        this.replays = new ReplayTracker(health, latestTimestamp);
         this.health = health;
     }
 
@@ -61,10 +64,12 @@ public final class FailureArbiter {
 
     void clearProposals() {
         verdicts.clear();
+        replays.clearObservations();
     }
 
     /** Answers the proposals that {@code topology} decides, and returns it with the next failure to commit, if there is one. */
     Topology decideProposals(Topology topology) {
+        replays.observeGroups(topology);
         recordPendingFailures(topology);
         for (Proposal proposal : List.copyOf(verdicts.keySet())) {
             boolean hasNewerFailure = topology.listViewFailures(proposal.request.generation).stream()
@@ -87,10 +92,21 @@ public final class FailureArbiter {
                         failure.viewIds(),
                         failure.cause().timestamp(),
                         failure.cause().message());
-                return topology.withViewFailure(proposal.request.generation, failure);
+                return topology.withViewFailure(
+                        proposal.request.generation,
+                        isUnpublished(topology, proposal) ? failure : failure.toRetroactive());
             }
         }
         return topology;
+    }
+
+    private boolean isUnpublished(Topology topology, Proposal proposal) {
+        Request request = proposal.request;
+        return topology.isServing(request.generation)
+                && request.getTimestamp() > topology.getSeal().timestamp()
+                && !replays.mayBeReplaying(
+                        getLayout(topology, proposal).findGroup(proposal.worker), request.getTimestamp())
+                && listPeers(topology, proposal).allMatch(peer -> hasProposed(peer, request));
     }
 
     private void recordPendingFailures(Topology topology) {
@@ -124,7 +140,7 @@ public final class FailureArbiter {
                 failure.cause().message());
         Layout serving = requireNonNull(topology.serving());
         return failedGenerations.size() > MAX_RESTART_COUNT
-                ? topology.withViewFailure(generation, failure)
+                ? topology.withViewFailure(generation, failure.toRetroactive())
                 : topology.withLayouts(serving, null, topology.retiring())
                         .withViewFailure(serving.generation(), failure.toDeferred());
     }

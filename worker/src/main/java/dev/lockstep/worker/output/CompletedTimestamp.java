@@ -145,7 +145,7 @@ public record CompletedTimestamp(
 
     /** Returns the approximate size, which is positive even without deltas. */
     public long getSizeBytes() {
-        long sizeBytes = 64;
+        long sizeBytes = 64 + 32L * errors.size();
         for (ViewDelta delta : deltas) {
             sizeBytes += 32 + delta.bytes().length;
         }

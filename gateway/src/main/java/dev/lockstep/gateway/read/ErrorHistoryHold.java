@@ -1,0 +1,113 @@
+package dev.lockstep.gateway.read;
+
+import dev.lockstep.dataflow.output.ViewError;
+import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.catalog.CatalogView;
+import dev.lockstep.worker.client.WorkerClient;
+import dev.lockstep.worker.output.CompletedTimestamp;
+import dev.lockstep.worker.topology.HistoryHold;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds the history of views in error. A cursor within an error needs the view's deltas from the start of that error, so their
+ * retention must count from its end. Confined to the event loop.
+ *
+ * <p>All gateways maintain one hold. Each adds a view that it has seen in error for half of the view's retention, and removes one
+ * only after it has itself seen no error for the whole retention, so they never undo each other's changes.
+ */
+public final class ErrorHistoryHold {
+    /** Not the name of any connector's hold. */
+    private static final String NAME = "views in error";
+
+    private static final long MAX_UNHELD_MILLIS = 30_000;
+    private static final long CHECK_INTERVAL_MILLIS = 250;
+
+    /** Like the retention, the time that this class measures leaves out outages. */
+    private static final long MAX_MILLIS_PER_TIMESTAMP = 1_000;
+
+    /** @param afterTimestamp the view's last good timestamp, or 0 if the gateway did not see it */
+    private record Episode(long afterTimestamp, long startMillis, long lastMillis) {}
+
+    private final Supplier<@Nullable HistoryHold> holdReader;
+    private final Function<@Nullable HistoryHold, CompletableFuture<?>> holdWriter;
+    private final Map<Integer, Episode> episodesByViewId = new HashMap<>();
+    private CompletableFuture<?> write = CompletableFuture.completedFuture(null);
+    private long lastTimestamp;
+    private long serviceMillis;
+    private long checkMillis;
+
+    /** Both functions use null for the absence of the hold. */
+    ErrorHistoryHold(
+            Supplier<@Nullable HistoryHold> holdReader,
+            Function<@Nullable HistoryHold, CompletableFuture<?>> holdWriter) {
+        this.holdReader = holdReader;
+        this.holdWriter = holdWriter;
+    }
+
+    public static ErrorHistoryHold create(WorkerClient workers) {
+        return new ErrorHistoryHold(
+                () -> workers.findHold(NAME),
+                hold -> hold == null
+                        ? workers.getCoordinator().releaseHistory(NAME)
+                        : workers.getCoordinator().holdHistory(NAME, hold.viewIds(), hold.afterTimestamp()));
+    }
+
+    public void publishTimestamp(CompletedTimestamp completed, Catalog catalog) {
+        long previousMillis = serviceMillis;
+        serviceMillis += Math.min(completed.timestamp() - completed.previousTimestamp(), MAX_MILLIS_PER_TIMESTAMP);
+        for (ViewError error : completed.errors()) {
+            if (error.failure() == null) {
+                Episode episode = episodesByViewId.get(error.viewId());
+                episodesByViewId.put(
+                        error.viewId(),
+                        episode == null || episode.lastMillis < previousMillis
+                                ? new Episode(lastTimestamp, serviceMillis, serviceMillis)
+                                : new Episode(episode.afterTimestamp, episode.startMillis, serviceMillis));
+            }
+        }
+        lastTimestamp = completed.timestamp();
+        if (write.isDone() && serviceMillis - checkMillis >= CHECK_INTERVAL_MILLIS) {
+            checkMillis = serviceMillis;
+            updateHold(catalog);
+        }
+    }
+
+    private void updateHold(Catalog catalog) {
+        episodesByViewId.entrySet().removeIf(entry -> isExpired(catalog, entry.getKey(), entry.getValue().lastMillis));
+        HistoryHold hold = holdReader.get();
+        Set<Integer> heldIds = hold == null ? Set.of() : hold.viewIds();
+        Set<Integer> viewIds = new TreeSet<>(heldIds);
+        viewIds.removeIf(viewId ->
+                viewId < catalog.getNextId() && !episodesByViewId.containsKey(viewId) && isExpired(catalog, viewId, 0));
+        long afterTimestamp = hold == null || viewIds.isEmpty() ? Long.MAX_VALUE : hold.afterTimestamp();
+        for (Map.Entry<Integer, Episode> entry : episodesByViewId.entrySet()) {
+            Episode episode = entry.getValue();
+            long unheldMillis = Math.min(MAX_UNHELD_MILLIS, getRetentionMillis(catalog, entry.getKey()) / 2);
+            if (episode.lastMillis - episode.startMillis >= unheldMillis && viewIds.add(entry.getKey())) {
+                afterTimestamp = Math.min(afterTimestamp, episode.afterTimestamp);
+            }
+        }
+        if (!viewIds.equals(heldIds)) {
+            write = holdWriter.apply(viewIds.isEmpty() ? null : new HistoryHold(viewIds, afterTimestamp));
+        }
+    }
+
+    /** Returns whether the cursors of an error that was last seen at lastMillis are beyond the view's retention. */
+    private boolean isExpired(Catalog catalog, int viewId, long lastMillis) {
+        return serviceMillis - lastMillis > getRetentionMillis(catalog, viewId);
+    }
+
+    /** Returns -1 for a table or a dropped view. */
+    private static long getRetentionMillis(Catalog catalog, int viewId) {
+        return catalog.findRelation(viewId) instanceof CatalogView view
+                ? view.historyRetention().toMillis()
+                : -1;
+    }
+}

@@ -1,0 +1,31 @@
+# R4: a recent, valid cursor got cursor_expired
+
+**Found by** independent model-run tests of the clients, of a recorded history and of the documented limits.
+
+## A long error
+
+**Cause.** A cursor within an error needs the view's deltas since its last good timestamp. The retention applied to that timestamp, for the feed's healthy views too.
+
+**Fix.** Each view is checked and read from its own cursor. The gateways hold the history of a view in error, as a sink does, until its retention has passed after the error's end. Workers cannot
+decide that themselves, because a group sees only its own shards' errors. A suspended view needs no earlier deltas at all.
+
+A hold reaches back one hour, so that a forgotten error cannot fill the log nodes. A feed that reconnects in an older error now continues, with its other views, until the error ends; it then gets `cursor_expired`.
+
+**Cost.** Up to an hour of history for a view in error. While one is held, its older cursors may be accepted beyond the retention.
+
+**Tests.** `LongFeedTest.countsTheRetentionOfWithheldChangesFromTheEndOfTheirError`; `FeedIsolationTest.resumesInAnErrorThatIsOlderThanTheRetentionOfTheOtherViews` and
+`continuesUntilTheEndOfAnErrorWhoseFirstChangesHaveExpired`.
+
+## Another client's snapshot: not fixed for a bare cursor
+
+A subscriber whose snapshot fell into the error lacks the view's rows. It receives the same timestamps as one that holds them, so two equal requests need different first good events. A cursor with its
+fingerprint now counts as resumable, like one with `resumable=true`.
+
+| Option | Verdict |
+|---|---|
+| Trust a bare cursor | A client that ignores `"resumable":false` gets a delta without its base: a wrong answer in place of a refusal. |
+| Send the last good rows with the snapshot | Shows rows of a view in error, which may never have had any. |
+| Refuse snapshots during an error | One view in error would keep a dashboard from all its others. |
+| Record when the second client disconnects | Helps only if no such client stays, and costs a replicated write for each disconnect. |
+
+`FeedIsolationTest.resumesABareCursorAfterAnotherClientsSnapshotInTheSameError` is the expected failure.

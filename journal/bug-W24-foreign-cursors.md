@@ -1,0 +1,27 @@
+# W24: a feed accepted another history's cursor
+
+**Found by** an independent model-run test of the documented limits. Two idle clusters issued the same timestamp within a minute, and the second
+resumed the first one's feed from it, over HTTP and SQL.
+
+**Cause.** A cursor is a bare timestamp. The same gap exists after a restore with clocks that are set back, for the steps across a long outage, and for
+output after the last seal when all gateways and workers are lost.
+
+**Fix, in part.** Each resumable event has a fingerprint of the cluster's id and output checksum, and a cursor that comes with it is compared with the
+history; see [history-epochs.md](history-epochs.md). The Java client always presents it. HTTP and SQL show it with `fingerprints`, because an event's id is promised to be its timestamp.
+
+**Not fixed: a bare cursor.** The script that found the bug still fails, and no fix exists while timestamps are milliseconds and clusters do not know of each other.
+A healthy cluster issues at least 4 of each second's 1,000 numbers, and up to 500 for clients that wait for their commits. So no more than 250 idle
+clusters, or 2 busy ones, can have disjoint timestamps. Where two share a number, the foreign request is byte for byte one that must be accepted.
+
+| Option | Verdict |
+|---|---|
+| A residue class for each cluster | Over all pairs of clusters the chance of a shared timestamp stays the same: most pairs share none, and the rest share all. It also raises the commit latency to the modulus. |
+| A second `id:` line without data, which only `EventSource` remembers | Breaks every client that reads each `id:` as a timestamp, and does nothing for SQL. |
+| A cookie with the cluster's id | One browser's feeds overwrite each other's. |
+| Refusing `AS OF` within a skipped interval | The sequencers cannot tell an outage from a restore, and `AS OF` must work for any time of the last 60 s. The answer is this history's state at that time. `min_timestamp` gives the refusal to a client that needs it. |
+
+**Cost.** 8 bytes in each event of the binary protocol, about 3 MB of checksums on a gateway, and one history read for a fingerprint that is older than the gateway.
+
+**Tests.** `ForeignCursorsTest.refusesItsOwnTimestampWithTheFingerprintOfAnotherClusterOrOutput` and `changesTheFingerprintWithTheOutput`;
+`SubscribeTest.passesFingerprintsInBothDirections`. The simulation's subscribers present fingerprints, so a false refusal fails it.
+`ConcurrentClustersTest` is the expected failure for a bare cursor.

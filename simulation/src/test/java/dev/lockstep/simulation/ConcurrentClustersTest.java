@@ -1,0 +1,72 @@
+package dev.lockstep.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lockstep.change.ChangeSegmentBuilder;
+import dev.lockstep.gateway.Gateway;
+import dev.lockstep.simulation.cluster.EnvironmentDecorator;
+import dev.lockstep.simulation.cluster.SimulatedCluster;
+import dev.lockstep.simulation.engine.EngineCluster;
+import dev.lockstep.simulation.engine.EngineShape;
+import dev.lockstep.simulation.engine.SchemaChanger;
+import dev.lockstep.testing.KnownBug;
+import dev.lockstep.transport.simulation.Simulation;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Two clusters that run at the same time, each with a view of the same name. */
+class ConcurrentClustersTest {
+    private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+    @Test
+    @KnownBug(id = "W24", failure = "the other cluster's cursor is accepted")
+    void refusesABareCursorThatBothClustersHaveIssued() {
+        Simulation first = new Simulation(1);
+        Simulation second = new Simulation(2);
+        EngineCluster firstEngine = createCluster(first);
+        EngineCluster secondEngine = createCluster(second);
+        try (SimulatedCluster _ = firstEngine.getCluster();
+                SimulatedCluster _ = secondEngine.getCluster()) {
+            Gateway other = createView(first, firstEngine);
+            Gateway gateway = createView(second, secondEngine);
+            long timestamp = 0;
+            for (int commitCount = 0; timestamp != other.getPublishedTimestamp(); commitCount++) {
+                assertThat(commitCount).as("the clusters share a timestamp").isLessThan(5_000);
+                second.runFor(Duration.ofMillis(second.getRandom().nextInt(20)));
+                timestamp = second.runUntilComplete(
+                        gateway.beginTransaction().commit(new ChangeSegmentBuilder().buildChunk()), TIMEOUT);
+                while (other.getPublishedTimestamp() < timestamp) {
+                    first.runFor(Duration.ofMillis(10));
+                }
+            }
+
+            RecordingSink sink = new RecordingSink(gateway, "row_count", timestamp);
+            second.runFor(Duration.ofSeconds(2));
+
+            assertThat(sink.failure)
+                    .as("the other cluster's cursor is accepted")
+                    .isNotNull();
+        }
+    }
+
+    private static EngineCluster createCluster(Simulation simulation) {
+        return new EngineCluster(
+                simulation, EnvironmentDecorator.NONE, EngineShape.createSingleGroup(simulation.getRandom()));
+    }
+
+    private static Gateway createView(Simulation simulation, EngineCluster engine) {
+        simulation.runFor(Duration.ofSeconds(1));
+        Gateway gateway = engine.pickGateway();
+        simulation.runUntil(gateway::isServing, TIMEOUT);
+        SchemaChanger.runStatements(
+                simulation,
+                gateway,
+                gateway.getCachedCatalog(),
+                List.of(
+                        "CREATE TABLE entries (id bigint)",
+                        "CREATE MATERIALIZED VIEW row_count AS SELECT count(*) FROM entries"));
+        simulation.runFor(Duration.ofSeconds(3));
+        return gateway;
+    }
+}
