@@ -36,3 +36,9 @@ trimmed exactly to the position is still indistinguishable: Kafka keeps nothing 
 
 `KafkaSourceIT.usesStartOffsetsOnlyAtItsFirstStart`, `stopsIfCompactionHasDeletedUnreadRecords` and
 `stopsOnlyIfItsLastRecordIsDeletedWhileItIsDisconnected`.
+
+## Throughput
+
+`ConnectorThroughputIT` read 112,000, 165,000 and 115,000 records/s with the consumer, and 57,000 and 69,000 with raw fetches, on 8 shared
+cores at a load average of about 70. The runs did not alternate, and a third was void because its producer timed out. The likely cause is
+that the source no longer fetches while it applies; that was not profiled.
