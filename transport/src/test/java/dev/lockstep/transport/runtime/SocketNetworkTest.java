@@ -169,7 +169,11 @@ class SocketNetworkTest {
             Thread.sleep(5);
         }
         network.setAliases(Set.of(otherAddress));
-        network.sendMessage(otherAddress, Lane.LIVE, new byte[] {2});
+        while (server.inbox().isEmpty()) {
+            // The refused connection may still be dropping its queue.
+            network.sendMessage(otherAddress, Lane.LIVE, new byte[] {2});
+            Thread.sleep(5);
+        }
 
         assertThat(server.inbox().take().message()).containsExactly(2);
     }
