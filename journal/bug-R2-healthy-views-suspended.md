@@ -13,7 +13,7 @@
 **Tests.** `SuspendedViewTest.keepsViewWithExpensiveLinearWorkInOneLargeTransaction` and `PlanChangeTest.replacesViewDuringItsSlowTimestamp`.
 
 A `CREATE` that failed at a work limit also suspended the views whose aggregate it would have shared; see
-[the planner's bounds on merging](bug-H2-merged-operators-too-wide.md).
+[the planner's bounds on merging](bug-H2-exception-in-plan-change.md).
 
 A new view can still exceed a state limit in an operator that it would share, as a member of a family does. The gateway that drops it
 now rebuilds the other suspended views in the same change (`FailedCreateTest`), but their cursors expire, which is an expected failure

@@ -19,7 +19,7 @@ documented limits.
 
 - A join reads another view's groups only if each of its views raises the errors of all those keys anyway.
 - `FILTER` also guards the delimiter, the sort keys and subqueries.
-- A guarded subquery that can fail is joined with the rows that reach it, and the other rows are padded.
+- A guarded subquery that can fail is evaluated only for the bindings of the rows that reach it.
 - A fourth branch gives a row whose comparison fails that error as its value, by the internal function `IS_ERROR`.
 - An outer join with a fallible condition becomes an inner join if a predicate rejects its padded rows. A constant is propagated
   to a joined subquery that can fail, and a correlated condition on group keys is repeated below the grouping.
@@ -28,7 +28,7 @@ documented limits.
 
 A grouped subquery still evaluates groups that only a join would discard, as PostgreSQL does when it cannot push a condition down.
 
-**Cost.** Only queries with an expression that can fail get other plans: two branches for a guarded subquery, and a fourth for a
+**Cost.** Only queries with an expression that can fail get other plans: a domain for a guarded subquery, and a fourth branch for a
 comparison with the clock.
 
 **Tests.** `ScriptTest` with `guards.sql` and `hidden-errors.sql`.

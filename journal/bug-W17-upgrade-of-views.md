@@ -26,7 +26,6 @@ The same upgrade, as binding revision 3, corrects the views that the fixes of th
   views that are right.
 - Suspended views get one more attempt, since their merged operator may have been the cause.
 
-**Cost.** Rebuilt views lose their cursors. A revision 2 view keeps its logical plan if its zone shows only in constants, or is
-ambiguous; only recreating it applies the binder's fixes.
+**Cost.** Rebuilt views lose their cursors. [W37](bug-W37-upgrade-keeps-zoned-plan.md) covers a zone that shows only in constants.
 
 **Tests.** `ViewUpgradeTest`, and `ReleasedPlansIT` on a cluster that revision 2 wrote.

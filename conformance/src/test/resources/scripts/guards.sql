@@ -16,6 +16,14 @@ SELECT id, CASE WHEN branch = 2 THEN (SELECT b.id FROM loans b WHERE b.branch = 
 SELECT id, CASE WHEN branch = 2 THEN EXISTS (SELECT FROM loans c WHERE c.id = (SELECT id FROM loans b WHERE b.branch = a.branch)) END FROM loans a;
 SELECT id, CASE WHEN term <> 0 THEN CASE WHEN 10 / term IN (SELECT id FROM accounts) THEN (SELECT count(*) FROM accounts WHERE id < 15 / term) END END FROM loans;
 SELECT term, CASE WHEN term <> 0 AND count(*) > 0 THEN (SELECT count(*) FROM accounts WHERE id < 10 / coalesce(term, 0)) END FROM loans GROUP BY term;
+SELECT string_agg(name, ',' ORDER BY (SELECT count(*) FROM accounts WHERE id / term > 0), id) FILTER (WHERE term <> 0) FROM loans;
+-- The condition of such a CASE fails only for a row that reaches it.
+SELECT id FROM loans l WHERE term = 0 OR CASE WHEN 10 / term > 0 THEN (SELECT sum(id * id) FROM accounts WHERE id = l.id) END > 5;
+SELECT id, coalesce(nullif(branch, 2), CASE WHEN 10 / term > 0 THEN (SELECT sum(id * id) FROM accounts WHERE id = l.id) END) FROM loans l;
+SELECT id FROM (SELECT id, CASE WHEN 10 / term > 0 THEN (SELECT sum(id * id) FROM accounts WHERE id = l.id) END FROM loans l) s;
+SELECT id, CASE WHEN 10 / term > 0 THEN (SELECT sum(id * id) FROM accounts WHERE id = l.id) END FROM loans l;
+-- Many guarded subqueries.
+SELECT id, CASE WHEN term = 2 THEN (SELECT sum(id * 2) FROM accounts WHERE id = l.id) WHEN term = 3 THEN (SELECT sum(id * 3) FROM accounts WHERE id = l.id) WHEN term = 4 THEN (SELECT sum(id * 4) FROM accounts WHERE id = l.id) WHEN term = 5 THEN (SELECT sum(id * 5) FROM accounts WHERE id = l.id) WHEN term = 6 THEN (SELECT sum(id * 6) FROM accounts WHERE id = l.id) WHEN term = 7 THEN (SELECT sum(id * 7) FROM accounts WHERE id = l.id) WHEN term = 8 THEN (SELECT sum(id * 8) FROM accounts WHERE id = l.id) WHEN term = 9 THEN (SELECT sum(id * 9) FROM accounts WHERE id = l.id) WHEN term = 10 THEN (SELECT sum(id * 10) FROM accounts WHERE id = l.id) WHEN term = 11 THEN (SELECT sum(id * 11) FROM accounts WHERE id = l.id) WHEN term = 12 THEN (SELECT sum(id * 12) FROM accounts WHERE id = l.id) WHEN term = 13 THEN (SELECT sum(id * 13) FROM accounts WHERE id = l.id) WHEN term = 14 THEN (SELECT sum(id * 14) FROM accounts WHERE id = l.id) WHEN term = 15 THEN (SELECT sum(id * 15) FROM accounts WHERE id = l.id) WHEN term = 16 THEN (SELECT sum(id * 16) FROM accounts WHERE id = l.id) END FROM loans l;
 -- CASE, FILTER, AND and OR guard a comparison with the clock.
 SELECT id, CASE WHEN NOT isfinite(maturity) THEN 'perpetual' WHEN maturity - now()::date <= 30 THEN 'short' ELSE 'long' END FROM loans;
 SELECT id, CASE WHEN term = 0 THEN NULL ELSE maturity + 360 / term < now() END FROM loans;

@@ -58,8 +58,8 @@ final class ViewRebinder {
     }
 
     /**
-     * Returns null if the text is no longer valid, names other relations than it did, or needs a zone that is unknown. Throws
-     * FEATURE_NOT_SUPPORTED for a query whose result would differ from PostgreSQL's.
+     * Returns null if the text is no longer valid, or names other relations than it did. Throws FEATURE_NOT_SUPPORTED for a query
+     * whose result would differ from PostgreSQL's, or whose zone is unknown.
      */
     private static @Nullable CatalogView tryBindText(Catalog catalog, CatalogView view) {
         try {

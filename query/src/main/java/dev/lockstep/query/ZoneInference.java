@@ -1,6 +1,7 @@
 package dev.lockstep.query;
 
 import dev.lockstep.core.DataType;
+import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.Call;
@@ -11,12 +12,15 @@ import dev.lockstep.expression.value.TimeZoneNames;
 import dev.lockstep.plan.catalog.CatalogView;
 import dev.lockstep.plan.logical.LogicalPlan;
 import dev.lockstep.plan.logical.LogicalPlans;
+import java.time.ZoneId;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Recovers the zone of a view of binding revision 2, which did not store it. Outside UTC, the plan names the zone in each call that
@@ -29,6 +33,11 @@ final class ZoneInference {
      * @param hasUnzonedNode whether a cast or call needs a zone and names none
      */
     private record Traces(Set<Expression> constants, boolean hasUnzonedNode) {
+        /** Returns whether {@code other} has these traces, and perhaps more that a correction has added. */
+        boolean isKeptIn(Traces other) {
+            return other.constants.containsAll(constants) && (other.hasUnzonedNode || !hasUnzonedNode);
+        }
+
         static Traces of(LogicalPlan plan) {
             return new Traces(
                     streamNodes(plan)
@@ -42,16 +51,41 @@ final class ZoneInference {
 
     private ZoneInference() {}
 
-    /** Returns the only binding that agrees with {@code storedPlan}, or null. */
-    static @Nullable CatalogView findBinding(LogicalPlan storedPlan, Function<SqlTimeZone, CatalogView> binder) {
+    /** Returns the binding that agrees with {@code storedPlan}. Throws FEATURE_NOT_SUPPORTED if there is none, or several differ. */
+    static CatalogView findBinding(LogicalPlan storedPlan, Function<SqlTimeZone, CatalogView> binder) {
         Traces stored = Traces.of(storedPlan);
-        List<CatalogView> matches = Stream.concat(
+        List<CatalogView> candidates = Stream.concat(
                         Stream.of(SqlTimeZone.UTC), streamNamedZones(storedPlan).filter(zone -> !zone.isUtc()))
                 .distinct()
                 .map(binder)
-                .filter(bound -> Traces.of(bound.plan()).equals(stored))
                 .toList();
-        return matches.size() == 1 ? matches.getFirst() : null;
+        return candidates.stream()
+                .filter(bound -> bound.plan().equals(storedPlan))
+                .findFirst()
+                .or(() -> findOnlyMatch(candidates, stored::equals))
+                .or(() -> findOnlyMatch(candidates, stored::isKeptIn))
+                // The zone shows only in constants, so every zone that yields them gives the same plan.
+                .or(() -> streamAllZones()
+                        .map(binder)
+                        .filter(bound -> stored.isKeptIn(Traces.of(bound.plan()))
+                                && streamNamedZones(bound.plan()).noneMatch(zone -> zone.equals(bound.zone())))
+                        .findFirst())
+                .orElseThrow(() ->
+                        new LockstepException(ErrorCode.FEATURE_NOT_SUPPORTED, "the view's time zone is unknown"));
+    }
+
+    private static Optional<CatalogView> findOnlyMatch(List<CatalogView> candidates, Predicate<Traces> isMatch) {
+        List<CatalogView> matches = candidates.stream()
+                .filter(bound -> isMatch.test(Traces.of(bound.plan())))
+                .toList();
+        return matches.size() == 1 ? Optional.of(matches.getFirst()) : Optional.empty();
+    }
+
+    /** Starts with the whole hours, which serve unless the constants lie on both sides of a transition. */
+    private static Stream<SqlTimeZone> streamAllZones() {
+        return Stream.concat(
+                IntStream.rangeClosed(-12, 14).mapToObj(hours -> TimeZoneNames.getFixedZone(hours * 3_600L)),
+                ZoneId.getAvailableZoneIds().stream().sorted().flatMap(ZoneInference::parseZone));
     }
 
     private static Stream<SqlTimeZone> streamNamedZones(LogicalPlan plan) {

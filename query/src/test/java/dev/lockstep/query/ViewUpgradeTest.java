@@ -44,7 +44,9 @@ final class ViewUpgradeTest {
             UTC;         at::date <= '2026-03-02' AND at AT TIME ZONE 'Europe/Rome' >= '2026-03-02';   1
             Europe/Rome; at::date = '2026-03-02' AND at AT TIME ZONE 'Europe/Rome' >= '2026-03-02';    1
             UTC;         at >= '2026-03-01';                                                           1
-            Europe/Rome; at >= '2026-03-02';                                                           2
+            Europe/Rome; at >= '2026-03-02';                                                           1
+            Asia/Kolkata; at >= '2026-03-02 05:00';                                                    1
+            Europe/Rome; at >= '2026-03-02' AND at < '2026-07-01';                                     1
             """)
     void bindsAViewAgainOnlyInItsOwnZone(String zoneName, String condition, String expectedRow) {
         runScript(

@@ -6,18 +6,21 @@ import dev.lockstep.expression.value.SqlTimeZone;
 import dev.lockstep.expression.value.TimeZoneNames;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Expiry of a table's rows. At timestamp t the table holds no row with {@code column + period <= t}; a row whose column
  * is NULL never expires.
  *
  * @param columnIndex a timestamp or timestamptz column
- * @param zone in which a timestamp column is read; UTC for a timestamptz column
+ * @param zone in which a timestamp column is read and its default is computed; null for a timestamptz column, and for a retention
+ *     that was stored before catalog format 4, whose column is read in UTC
  */
-public record TableRetention(int columnIndex, Duration period, SqlTimeZone zone) {
-    /** Creates a retention whose column is in UTC. */
+public record TableRetention(
+        int columnIndex, Duration period, @Nullable SqlTimeZone zone) {
+    /** Creates a retention without a zone. */
     public TableRetention(int columnIndex, Duration period) {
-        this(columnIndex, period, SqlTimeZone.UTC);
+        this(columnIndex, period, null);
     }
 
     /**
@@ -26,7 +29,7 @@ public record TableRetention(int columnIndex, Duration period, SqlTimeZone zone)
      */
     public long getCutoffMicros(long timestamp) {
         long instant = TimeUnit.MILLISECONDS.toMicros(timestamp - period.toMillis());
-        return zone.isUtc()
+        return zone == null || zone.isUtc()
                 ? instant
                 : Math.min(zone.toLocal(instant), zone.toLocal(zone.findNextTransition(instant)) - 1);
     }
@@ -34,13 +37,13 @@ public record TableRetention(int columnIndex, Duration period, SqlTimeZone zone)
     void writeTo(ByteWriter writer) {
         writer.writeVarint(columnIndex)
                 .writeVarint(period.toMillis())
-                .writeString(TimeZoneNames.getUnambiguousName(zone));
+                .writeNullable(zone, (value, _) -> writer.writeString(TimeZoneNames.getUnambiguousName(value)));
     }
 
     static TableRetention readFrom(ByteReader reader, int formatVersion) {
         return new TableRetention(
                 reader.readVarintAsInt(),
                 Duration.ofMillis(reader.readVarint()),
-                formatVersion >= 4 ? TimeZoneNames.getZone(reader.readString()) : SqlTimeZone.UTC);
+                formatVersion >= 4 ? reader.readNullable(_ -> TimeZoneNames.getZone(reader.readString())) : null);
     }
 }

@@ -17,6 +17,7 @@ import dev.lockstep.sql.syntax.StatementSyntax.CreateConnector;
 import dev.lockstep.sql.syntax.StatementSyntax.ObjectKind;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 
 /** Applies CREATE and ALTER of sources and sinks to a catalog. Both also add the missing {@link ConnectorTable}s. */
 final class ConnectorBinder {
@@ -92,7 +93,7 @@ final class ConnectorBinder {
         if (previous != null
                 && (current == null
                         || current.columnIndex() != previous.columnIndex()
-                        || !current.zone().equals(previous.zone())
+                        || !Objects.equals(current.zone(), previous.zone())
                         || current.period().compareTo(previous.period()) > 0)) {
             CatalogConnector.findMirror(catalog, altered.id())
                     .ifPresent(

@@ -83,7 +83,7 @@ final class TableBinder {
                     RETENTION_COLUMN,
                     "must name a timestamp or timestamptz column, not one of type " + kind.getSqlName());
         }
-        return new TableRetention(columnIndex, period, kind == TypeKind.TIMESTAMP ? zone : SqlTimeZone.UTC);
+        return new TableRetention(columnIndex, period, kind == TypeKind.TIMESTAMP ? zone : null);
     }
 
     /** Keys compare by identity, so a type in which different values can be equal cannot be part of one. */

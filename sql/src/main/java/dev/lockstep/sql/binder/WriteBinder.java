@@ -151,10 +151,7 @@ final class WriteBinder {
         access.requireGrant(Privilege.WRITE, table.id());
         return context.getZone().isUtc()
                 ? table
-                : new CatalogTable(
-                        table.definition(),
-                        table.defaults().stream().map(context::finish).toList(),
-                        table.retention());
+                : new CatalogTable(table.definition(), table.listDefaults(context.getZone()), table.retention());
     }
 
     /** Returns the indexes of the named columns, or of all columns if none is named. */

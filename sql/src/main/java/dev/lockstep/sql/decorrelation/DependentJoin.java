@@ -52,6 +52,31 @@ public final class DependentJoin {
                 correlation, new Aggregate(hasAllBindings ? domainSource : outer, bindings, List.of()));
     }
 
+    private DependentJoin(DependentJoin original, Expression guard) {
+        this.outer = original.outer;
+        this.domainSource = new LogicalPlan.Filter(outer, guard);
+        this.positions = original.positions;
+        this.subplan = original.subplan;
+        this.correlation = original.correlation;
+        this.bindings = original.bindings.stream()
+                .map(binding -> Plans.restrict(guard, binding))
+                .toList();
+        this.pushdown = new DomainPushdown(correlation, new Aggregate(domainSource, original.bindings, List.of()));
+    }
+
+    /**
+     * Returns a join whose {@link #joinValue} and {@link #markExistence} evaluate the subplan only for the outer rows that satisfy
+     * {@code guard}. The result for the other rows is arbitrary.
+     */
+    public DependentJoin restrictTo(Expression guard) {
+        return new DependentJoin(this, guard);
+    }
+
+    /** Returns the outer rows with the column of a subplan that has at most one row. */
+    public LogicalPlan joinValue() {
+        return pushdown.joinOnBindings(JoinKind.LEFT, outer, bindings, pushdown.rewrite(subplan));
+    }
+
     /** Returns the join of any kind but FULL, with the columns that an ordinary join of that kind has. */
     public LogicalPlan join(JoinKind kind) {
         return switch (kind) {

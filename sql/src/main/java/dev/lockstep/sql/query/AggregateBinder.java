@@ -49,7 +49,7 @@ final class AggregateBinder {
                         ? owner.getInputOrdering()
                         : ordering)
                 .stream()
-                        .map(key -> key.mapExpression(value -> Aggregates.guardOperand(value, filter)))
+                        .map(key -> key.mapExpression(value -> Aggregates.guardOperand(value, filter, scope)))
                         .toList();
         return new Aggregates(call, arguments, filter, scope, (function, primitiveArguments, type) -> {
                     boolean distinct =

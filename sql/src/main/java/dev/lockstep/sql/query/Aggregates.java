@@ -53,6 +53,7 @@ final class Aggregates {
     private final FunctionCall call;
     private final List<Expression> arguments;
     private final @Nullable Expression filter;
+    private final Scope scope;
     private final PrimitiveFactory primitives;
 
     Aggregates(
@@ -68,6 +69,7 @@ final class Aggregates {
                         .map(argument -> SubqueryGuard.guardResult(List.of(), filter, argument, scope))
                         .toList();
         this.filter = filter;
+        this.scope = scope;
         this.primitives = primitives;
     }
 
@@ -107,7 +109,7 @@ final class Aggregates {
                         AggregateFunction.STRING_AGG,
                         List.of(
                                 applyFilter(coerceArgument(0, DataType.TEXT)),
-                                guardOperand(coerceArgument(1, DataType.TEXT), filter)),
+                                guardOperand(coerceArgument(1, DataType.TEXT), filter, scope)),
                         DataType.TEXT);
             default -> computeDispersion(countedValue);
         };
@@ -197,8 +199,10 @@ final class Aggregates {
     }
 
     /** Keeps a delimiter or sort key of {@code string_agg} from failing for a row that {@code filter} rejects. */
-    static Expression guardOperand(Expression operand, @Nullable Expression filter) {
-        return filter == null || operand instanceof Literal ? operand : Plans.restrict(filter, operand);
+    static Expression guardOperand(Expression operand, @Nullable Expression filter, Scope scope) {
+        return filter == null || operand instanceof Literal
+                ? operand
+                : Plans.restrict(filter, SubqueryGuard.guardResult(List.of(), filter, operand, scope));
     }
 
     /** Every aggregate skips NULL, so FILTER replaces the value of a rejected row by NULL. */

@@ -207,24 +207,20 @@ final class RowSource {
         return true;
     }
 
-    /** Returns the plan with one more column, which holds the value of a {@link SubqueryValue} or an {@link Existence}. */
-    private LogicalPlan joinSubquery(VariableDefinition definition) {
-        return definition instanceof SubqueryValue subquery
-                ? prepareJoin(subquery.plan()).join(subquery.joinKind())
-                : prepareJoin(((Existence) definition).plan()).markExistence();
-    }
-
-    /** Joins the subquery with the rows that satisfy the guard, and pads the others. */
+    /** A row whose guard is an error does not reach the subquery. Its CASE yields that error, which the query may yet hide. */
     private LogicalPlan joinGuarded(Guarded guarded) {
-        VariableDefinition subquery = context.getDefinition(guarded.subquery());
-        subquery.getDependencies().forEach(this::provideVariable);
-        Expression guard =
-                new Expression.Coalesce(List.of(lower(guarded.guard()), Expressions.FALSE), DataType.BOOLEAN);
-        RowSource reached = new RowSource(context, level, new Filter(plan, guard), positions, isGrouped);
-        LogicalPlan padded = Plans.appendColumns(
-                new Filter(plan, Expressions.not(guard)),
-                List.of(new Literal(null, guarded.subquery().type())));
-        return new LogicalPlan.UnionAll(List.of(reached.joinSubquery(subquery), padded));
+        Expression guard = lower(guarded.guard());
+        Expression fails = new Call(ScalarFunction.IS_ERROR, List.of(guard), DataType.BOOLEAN);
+        Expression isReached =
+                new Expression.Case(List.of(new Expression.When(fails, Expressions.FALSE)), guard, DataType.BOOLEAN);
+        plan = Plans.appendColumns(plan, List.of(isReached));
+        Expression guardColumn = Plans.getColumns(plan).getLast();
+        VariableDefinition definition = context.getDefinition(guarded.subquery());
+        return definition instanceof SubqueryValue subquery
+                ? prepareJoin(subquery.plan()).restrictTo(guardColumn).joinValue()
+                : prepareJoin(((Existence) definition).plan())
+                        .restrictTo(guardColumn)
+                        .markExistence();
     }
 
     private void provideVariable(ColumnReference variable) {
@@ -237,7 +233,9 @@ final class RowSource {
                 Expression value = lower(alias.value());
                 extend(Plans.appendColumns(plan, List.of(value)), List.of(variable));
             }
-            case SubqueryValue _, Existence _ -> extend(joinSubquery(definition), List.of(variable));
+            case SubqueryValue subquery ->
+                extend(prepareJoin(subquery.plan()).join(subquery.joinKind()), List.of(variable));
+            case Existence existence -> extend(prepareJoin(existence.plan()).markExistence(), List.of(variable));
             case Guarded guarded -> extend(joinGuarded(guarded), List.of(variable));
             case InputColumn column -> {
                 if (isGrouped) {

@@ -35,7 +35,7 @@ sealed interface VariableDefinition {
     /** Whether {@code plan} has a row. */
     record Existence(QueryLevel level, LogicalPlan plan) implements VariableDefinition {}
 
-    /** The value of {@code subquery}, which is evaluated only for the rows that satisfy {@code guard}; NULL for the others. */
+    /** The value of {@code subquery}, which is evaluated only for the rows that satisfy {@code guard}; arbitrary for the others. */
     record Guarded(QueryLevel level, Expression guard, ColumnReference subquery) implements VariableDefinition {}
 
     /** Returns the variables that must be available before this one can be computed on demand. */

@@ -140,7 +140,7 @@ final class SystemTables {
         if (!(attribute.relation() instanceof CatalogTable table)) {
             return null;
         }
-        Expression value = table.defaults().get(attribute.index());
+        Expression value = table.declaredDefaults().get(attribute.index());
         return value instanceof Literal literal && literal.value() == null ? null : ExpressionFormatter.format(value);
     }
 }

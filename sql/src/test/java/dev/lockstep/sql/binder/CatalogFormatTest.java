@@ -34,8 +34,7 @@ class CatalogFormatTest {
         Catalog decoded = CatalogCodec.decode(Base64.getDecoder().decode(FORMAT_3));
 
         assertThat(decoded.findUser("u").nonce()).isEqualTo(CatalogUser.NO_NONCE);
-        assertThat(decoded.getTable("t").retention())
-                .isEqualTo(new TableRetention(0, Duration.ofHours(1), SqlTimeZone.UTC));
+        assertThat(decoded.getTable("t").retention()).isEqualTo(new TableRetention(0, Duration.ofHours(1)));
         assertThat(((CatalogView) decoded.getRelation("v")).zone()).isNull();
         assertThat(CatalogCodec.decode(CatalogCodec.encode(decoded)).getRelations())
                 .isEqualTo(decoded.getRelations());

@@ -1,0 +1,31 @@
+package dev.lockstep.query;
+
+import static dev.lockstep.query.Scripts.runScript;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+final class RetentionDefaultTest {
+    @ParameterizedTest
+    @CsvSource({
+        "Asia/Tokyo, UTC",
+        "Asia/Tokyo, America/New_York",
+        "UTC, America/New_York",
+        "America/New_York, Asia/Tokyo"
+    })
+    void computesTheDefaultInTheZoneOfTheRetention(String tableZone, String writerZone) {
+        try (EmbeddedBackend backend = new EmbeddedBackend(1)) {
+            SqlSession session = backend.openSession();
+            runScript(session, """
+                    SET TIME ZONE '%s';
+                    CREATE TABLE t (id integer, at timestamp DEFAULT now()) WITH (retention = '4 hours', retention_column = at)""".formatted(tableZone));
+            runScript(session, "SET TIME ZONE '%s'; INSERT INTO t (id) VALUES (1)".formatted(writerZone));
+
+            String query =
+                    "SELECT id FROM t WHERE at AT TIME ZONE '%s' BETWEEN now() - interval '30 minutes' AND now() + interval '90 minutes'"
+                            .formatted(tableZone);
+            assertThat(runScript(session, query)).containsExactly("1");
+        }
+    }
+}
