@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -90,7 +91,7 @@ class ForeignCursorsTest {
                                 .subscribe(
                                         SubscriptionRequest.of(table + "_total").withCursor(cursor, other), _ -> {})
                                 .getCompletion()
-                                .join())
+                                .get(1, TimeUnit.MINUTES))
                         .hasMessageContaining("fingerprint=" + other);
             }
         }

@@ -62,6 +62,22 @@ class LongFeedTest {
         assertThat(expired.failure.getCode()).isEqualTo(ErrorCode.CURSOR_EXPIRED);
     }
 
+    @Test
+    void keepsACursorWithinAShortErrorForTheWholeRetention() {
+        createViews(1, "10 seconds");
+        setDivisor(0);
+        simulation.runFor(Duration.ofSeconds(4));
+        long cursor = setDivisor(0);
+        setDivisor(2);
+        simulation.runFor(Duration.ofSeconds(8));
+
+        RecordingSink resumed = new RecordingSink(gateway, "ratio_0", cursor);
+        simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(resumed.failure).isNull();
+        assertThat(resumed.rowCount).isEqualTo(2);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void sharesTheSearchForTheStartOfErrorsBetweenViewsAndCursors(boolean restartsGateways) {

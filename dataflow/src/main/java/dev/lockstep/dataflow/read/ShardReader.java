@@ -93,6 +93,10 @@ public final class ShardReader {
             return read(selectEarlierMissedUpdates(request));
         }
         checkTimestamp(request.timestamp());
+        if (request.position() == ReadRequest.RENEWAL) {
+            snapshots.renewLease(request.timestamp(), Map.of());
+            return ReadPage.of(new Batch(0), store.getPool(), ReadPage.END, List.of());
+        }
         return switch (tables.findTableAt(request.relationId(), request.timestamp())) {
             case KeylessTable table ->
                 buildPage(request, table.getRowCount(), page -> readChunks(table, request, page));

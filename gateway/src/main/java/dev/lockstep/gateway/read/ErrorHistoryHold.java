@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * Holds the history of views in error. A cursor within an error needs the view's deltas from the start of that error, so their
  * retention must count from its end. Confined to the event loop.
  *
- * <p>All gateways maintain one hold. Each adds a view that it has seen in error for half of the view's retention, and removes one
+ * <p>All gateways maintain one hold. Each adds a view at most half of its retention after it has seen an error begin, and removes one
  * only after it has itself seen no error for the whole retention, so they never undo each other's changes.
  */
 public final class ErrorHistoryHold {
@@ -32,7 +32,11 @@ public final class ErrorHistoryHold {
     /** Like the retention, the time that this class measures leaves out outages. */
     private static final long MAX_MILLIS_PER_TIMESTAMP = 1_000;
 
-    /** @param afterTimestamp the view's last good timestamp, or 0 if the gateway did not see it */
+    /**
+     * A view's errors that are less than its retention apart.
+     *
+     * @param afterTimestamp the last good timestamp before them, or 0 if the gateway did not see it
+     */
     private record Episode(long afterTimestamp, long startMillis, long lastMillis) {}
 
     private final Supplier<@Nullable HistoryHold> holdReader;
@@ -60,16 +64,13 @@ public final class ErrorHistoryHold {
     }
 
     public void publishTimestamp(CompletedTimestamp completed, Catalog catalog) {
-        long previousMillis = serviceMillis;
         serviceMillis += Math.min(completed.timestamp() - completed.previousTimestamp(), MAX_MILLIS_PER_TIMESTAMP);
         for (ViewError error : completed.errors()) {
             if (error.failure() == null) {
-                Episode episode = episodesByViewId.get(error.viewId());
-                episodesByViewId.put(
+                episodesByViewId.merge(
                         error.viewId(),
-                        episode == null || episode.lastMillis < previousMillis
-                                ? new Episode(lastTimestamp, serviceMillis, serviceMillis)
-                                : new Episode(episode.afterTimestamp, episode.startMillis, serviceMillis));
+                        new Episode(lastTimestamp, serviceMillis, serviceMillis),
+                        (first, _) -> new Episode(first.afterTimestamp, first.startMillis, serviceMillis));
             }
         }
         lastTimestamp = completed.timestamp();
@@ -90,7 +91,7 @@ public final class ErrorHistoryHold {
         for (Map.Entry<Integer, Episode> entry : episodesByViewId.entrySet()) {
             Episode episode = entry.getValue();
             long unheldMillis = Math.min(MAX_UNHELD_MILLIS, getRetentionMillis(catalog, entry.getKey()) / 2);
-            if (episode.lastMillis - episode.startMillis >= unheldMillis && viewIds.add(entry.getKey())) {
+            if (serviceMillis - episode.startMillis >= unheldMillis && viewIds.add(entry.getKey())) {
                 afterTimestamp = Math.min(afterTimestamp, episode.afterTimestamp);
             }
         }

@@ -26,6 +26,9 @@ public final class Subscriber implements Actor {
     private static final Duration MAX_CONNECTION_DURATION = Duration.ofSeconds(4);
     private static final int OLD_STATE_COUNT = 20;
 
+    /** The only reason for which a recent cursor may be refused, and only if it is bare and within an error. */
+    private static final String AMBIGUOUS_CURSOR_TEXT = "may come from a snapshot that withheld";
+
     private static final ImmutableSet<String> EXPIRED_CODES = ImmutableSet.of("cursor_expired", "72000");
 
     public enum Transport {
@@ -124,11 +127,13 @@ public final class Subscriber implements Actor {
             if (!EXPIRED_CODES.contains(failure.getCode())) {
                 throw failure.addSource(source);
             }
+            boolean isAmbiguous = !request.isResumable()
+                    && String.valueOf(failure.getMessage()).contains(AMBIGUOUS_CURSOR_TEXT);
             context.recordExpiry(
                     source + " (" + failure.getMessage() + ")",
                     Retention.CURSORS,
                     current.timestamp(),
-                    request.isResumable() ? List.of() : request.selections(),
+                    isAmbiguous ? request.selections() : List.of(),
                     random);
         }
     }
