@@ -8,7 +8,10 @@
 | A negative `as_of` gave 500 | The timestamp reached the query's executor | `timestamp_compacted`, as for any time that is too old |
 | `REFRESH` of a healthy view needed no `ADMIN` | The grant was checked after the case without effect | It is checked first |
 
-A related lead: a scan continued in any layout with its shard count, although a restore into other groups may order the rows of a keyless table differently. It now also needs its group count, and otherwise
-fails as retryable. That was not reproduced.
+`ANALYZE` before a query of a backfilling view no longer gives `72000`: since queries under a pending catalog are checked at their snapshot, they wait like any other.
+That was confirmed on a running cluster, and has no test of its own.
 
-**Tests.** `ReadChecksTest`.
+A related lead: a scan continued in any layout with its shard count, although a restore into other groups may order the rows of a keyless table differently. It now also needs its group count, and otherwise
+fails as retryable. Wrong rows were not reproduced.
+
+**Tests.** `ReadChecksTest`; `RescalingTest.continuesNoScanInOtherGroupsWithTheSameShardCount`.

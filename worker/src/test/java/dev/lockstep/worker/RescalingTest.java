@@ -1,5 +1,14 @@
 package dev.lockstep.worker;
 
+import dev.lockstep.worker.coordinator.CoordinatorConfiguration;
+import dev.lockstep.state.memory.MemoryBudget;
+import java.util.stream.LongStream;
+import java.util.OptionalLong;
+import dev.lockstep.worker.client.WorkerClient;
+import dev.lockstep.worker.client.ScanPosition;
+import dev.lockstep.expression.Expressions;
+import dev.lockstep.dataflow.read.ReadRequest;
+import dev.lockstep.change.ChangeShape;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.transport.simulation.SimulatedNode;
@@ -33,6 +42,34 @@ class RescalingTest {
             assertThat(cluster.getStatus().groupCount()).isEqualTo(3);
             assertThat(cluster.getClient().getMaxStallMillis()).isLessThan(MAX_STALL_MILLIS);
             cluster.verifyResults();
+        }
+    }
+
+    @Test
+    void continuesNoScanInOtherGroupsWithTheSameShardCount() {
+        CoordinatorConfiguration coordinator = TestCluster.COORDINATOR.withReplicaCount(1).withCheckpointInterval(Duration.ofMinutes(5));
+        try (TestCluster cluster = new TestCluster(12, 2, TestCluster.WORKER, coordinator)) {
+            cluster.getClient().stopTraffic();
+            WorkerClient workers = cluster.getClient().getWorkers();
+            cluster.changeCatalog("CREATE TABLE entries (id bigint)");
+            int[] tableId = new int[1];
+            cluster.waitFor(cluster.getClient().submitChanges((catalog, builder) -> {
+                tableId[0] = catalog.getTable("entries").id();
+                ChangeShape insert = ChangeShape.forInsert(catalog.getTable("entries").definition());
+                LongStream.range(0, 40_000).forEach(id -> builder.addChange(insert, id));
+            }));
+            cluster.runForSeconds(1);
+            ReadRequest request = new ReadRequest(tableId[0], cluster.getClient().getPublishedTimestamp(), Expressions.TRUE, List.of(0), ReadRequest.START);
+            ScanPosition position = cluster.waitFor(workers.startScan(request, OptionalLong.empty())).next();
+
+            cluster.getWorkers().forEach(worker -> cluster.waitFor(workers.getCoordinator().setDraining(worker.getAddress(), true)));
+            cluster.addWorker(WorkerConfiguration.createDefault(2, MemoryBudget.createUnlimited()));
+            cluster.waitForState(cluster.getWorkers().getFirst(), State.DRAINED);
+            cluster.runForSeconds(1);
+
+            assertThat(cluster.waitFor(workers.getStatistics())).hasSize(position.shardCount());
+            String outcome = cluster.waitFor(workers.continueScan(position).handle((_, failure) -> String.valueOf(failure)));
+            assertThat(outcome).contains("changed from shardCount=2");
         }
     }
 
