@@ -1,20 +1,20 @@
 package dev.lockstep.worker;
 
-import dev.lockstep.worker.coordinator.CoordinatorConfiguration;
-import dev.lockstep.state.memory.MemoryBudget;
-import java.util.stream.LongStream;
-import java.util.OptionalLong;
-import dev.lockstep.worker.client.WorkerClient;
-import dev.lockstep.worker.client.ScanPosition;
-import dev.lockstep.expression.Expressions;
-import dev.lockstep.dataflow.read.ReadRequest;
-import dev.lockstep.change.ChangeShape;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lockstep.change.ChangeShape;
+import dev.lockstep.dataflow.read.ReadRequest;
+import dev.lockstep.expression.Expressions;
+import dev.lockstep.state.memory.MemoryBudget;
 import dev.lockstep.transport.simulation.SimulatedNode;
+import dev.lockstep.worker.client.ScanPosition;
+import dev.lockstep.worker.client.WorkerClient;
+import dev.lockstep.worker.coordinator.CoordinatorConfiguration;
 import dev.lockstep.worker.coordinator.WorkerClusterStatus.State;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -47,7 +47,8 @@ class RescalingTest {
 
     @Test
     void continuesNoScanInOtherGroupsWithTheSameShardCount() {
-        CoordinatorConfiguration coordinator = TestCluster.COORDINATOR.withReplicaCount(1).withCheckpointInterval(Duration.ofMinutes(5));
+        CoordinatorConfiguration coordinator =
+                TestCluster.COORDINATOR.withReplicaCount(1).withCheckpointInterval(Duration.ofMinutes(5));
         try (TestCluster cluster = new TestCluster(12, 2, TestCluster.WORKER, coordinator)) {
             cluster.getClient().stopTraffic();
             WorkerClient workers = cluster.getClient().getWorkers();
@@ -55,20 +56,31 @@ class RescalingTest {
             int[] tableId = new int[1];
             cluster.waitFor(cluster.getClient().submitChanges((catalog, builder) -> {
                 tableId[0] = catalog.getTable("entries").id();
-                ChangeShape insert = ChangeShape.forInsert(catalog.getTable("entries").definition());
+                ChangeShape insert =
+                        ChangeShape.forInsert(catalog.getTable("entries").definition());
                 LongStream.range(0, 40_000).forEach(id -> builder.addChange(insert, id));
             }));
             cluster.runForSeconds(1);
-            ReadRequest request = new ReadRequest(tableId[0], cluster.getClient().getPublishedTimestamp(), Expressions.TRUE, List.of(0), ReadRequest.START);
-            ScanPosition position = cluster.waitFor(workers.startScan(request, OptionalLong.empty())).next();
+            ReadRequest request = new ReadRequest(
+                    tableId[0],
+                    cluster.getClient().getPublishedTimestamp(),
+                    Expressions.TRUE,
+                    List.of(0),
+                    ReadRequest.START);
+            ScanPosition position = cluster.waitFor(workers.startScan(request, OptionalLong.empty()))
+                    .next();
 
-            cluster.getWorkers().forEach(worker -> cluster.waitFor(workers.getCoordinator().setDraining(worker.getAddress(), true)));
+            cluster.getWorkers()
+                    .forEach(
+                            worker -> cluster.waitFor(workers.getCoordinator().setDraining(worker.getAddress(), true)));
             cluster.addWorker(WorkerConfiguration.createDefault(2, MemoryBudget.createUnlimited()));
-            cluster.waitForState(cluster.getWorkers().getFirst(), State.DRAINED);
+            cluster.waitUntil(status -> status.groupCount() == 1);
+            cluster.getWorkers().subList(0, 2).forEach(worker -> cluster.waitForState(worker, State.DRAINED));
             cluster.runForSeconds(1);
 
             assertThat(cluster.waitFor(workers.getStatistics())).hasSize(position.shardCount());
-            String outcome = cluster.waitFor(workers.continueScan(position).handle((_, failure) -> String.valueOf(failure)));
+            String outcome =
+                    cluster.waitFor(workers.continueScan(position).handle((_, failure) -> String.valueOf(failure)));
             assertThat(outcome).contains("changed from shardCount=2");
         }
     }
