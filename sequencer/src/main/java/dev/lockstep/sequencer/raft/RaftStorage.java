@@ -1,5 +1,7 @@
 package dev.lockstep.sequencer.raft;
 
+import java.util.function.Supplier;
+import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -87,6 +89,8 @@ final class RaftStorage {
                 .thenCombine(log, (snapshotFile, logFile) -> {
                     storage.snapshot = snapshotFile.getSnapshot();
                     logFile.getFrames().forEach(storage::replayFrame);
+                    // The reader stays reachable while the caller folds the entries.
+                    logFile.getFrames().clear();
                     storage.discardUnreachableEntries();
                     // What was read may not be durable yet, if only the process crashed.
                     storage.recordChange();
@@ -107,12 +111,20 @@ final class RaftStorage {
         return entries.values();
     }
 
-    /** Returns the entries after the snapshot that the file marks as committed. */
-    List<Entry> getCommittedEntries() {
+    /**
+     * Passes each entry after the snapshot that the file marks as committed to {@code apply}, and replaces them by a snapshot of
+     * {@code takeChunks}. Each is freed at once, and the log is rewritten only after that snapshot is durable, so large entries are
+     * never in the heap twice.
+     */
+    void foldCommittedEntries(Consumer<Entry> apply, Supplier<List<byte[]>> takeChunks) {
         Entry last = entries.get(committedPosition.index());
-        return last == null || last.term() != committedPosition.term()
-                ? List.of()
-                : List.copyOf(entries.headMap(last.index(), true).values());
+        if (last == null || last.term() != committedPosition.term()) {
+            return;
+        }
+        while (entries.containsKey(last.index())) {
+            apply.accept(entries.pollFirstEntry().getValue());
+        }
+        saveSnapshot(new Snapshot(committedPosition, takeChunks.get()));
     }
 
     LogPosition getLastPosition() {
@@ -180,7 +192,7 @@ final class RaftStorage {
         appendFrame(new Truncation(firstIndex));
     }
 
-    /** Saves a snapshot. One that only summarizes the local log delays nothing; one from the leader delays all changes. */
+    /** Saves a snapshot. One that only summarizes the local log delays nothing; one whose entries the log lacks delays all changes. */
     void saveSnapshot(Snapshot next) {
         Entry last = entries.get(next.position().index());
         boolean isInstalled = last == null || last.term() != next.position().term();

@@ -39,20 +39,17 @@ final class StateMachineAdapter implements StateMachine {
      * which would apply them only after an election, in one task that outlasts the new leader's timeout.
      */
     void compactStoredLog() {
-        List<Entry> entries = storage.getCommittedEntries();
         Snapshot base = storage.getSnapshot();
         if (base != null) {
             machine.installSnapshot(base.chunks());
         }
-        if (entries.isEmpty()) {
-            return;
-        }
-        entries.stream()
-                .map(Entry::command)
-                .filter(command -> command.length > 0)
-                .forEach(machine::applyCommand);
-        Entry last = entries.getLast();
-        storage.saveSnapshot(new Snapshot(new LogPosition(last.term(), last.index()), machine.takeSnapshot()));
+        storage.foldCommittedEntries(
+                entry -> {
+                    if (entry.command().length > 0) {
+                        machine.applyCommand(entry.command());
+                    }
+                },
+                machine::takeSnapshot);
     }
 
     @Override
