@@ -19,3 +19,4 @@ A dialer closes a connection to a node with another address. Addresses from `--j
 
 **Tests.** `SequencerFailureTest.transfersTheLeadershipToAMemberThatMoreNodesReach` and
 `SocketNetworkTest.deliversToANodeWithAnotherAddressOnlyThroughAnAlias`.
+`SequencerFailureTest.commitsWhileEveryMemberLacksALinkToSomeNode` shows the remaining case, and is expected to fail.

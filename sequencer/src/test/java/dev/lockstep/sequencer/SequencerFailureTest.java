@@ -268,4 +268,23 @@ class SequencerFailureTest {
         follower.getDisk().setCapacityBytes(1L << 30);
         cluster.waitUntil(sequencer::isCaughtUp);
     }
+
+    /** Followers do not relay requests, and no member reaches more nodes than the leader. */
+    @Test
+    @KnownBug(id = "H13", failure = "no leader among sequencers")
+    void commitsWhileEveryMemberLacksALinkToSomeNode() {
+        TestCluster cluster = new TestCluster(1, 3);
+        InputEntry entry = cluster.createEntry(null, 0, 1, 0);
+        List<Address> followers = cluster.getFollowerMachines().stream()
+                .map(SimulatedNode::getAddress)
+                .toList();
+        cluster.simulation
+                .getNetwork()
+                .partition(followers, List.of(cluster.logMachines.getFirst().getAddress()));
+        cluster.simulation
+                .getNetwork()
+                .partition(List.of(cluster.getLeaderMachine().getAddress()), List.of(new Address("client", 0)));
+
+        assertThat(cluster.submitEntry(entry)).isInstanceOf(EntryOutcome.Accepted.class);
+    }
 }
