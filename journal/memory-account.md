@@ -48,8 +48,6 @@ A text key costs two more cache misses to intern, and one for each stored handle
 
 ## Not solved
 
-- Row bitmaps, free lists, delta tables' buckets and the keys deleted since a checkpoint are on the heap and not counted.
-- Values that a timestamp computes and discards are freed only at its end.
+- Row bitmaps and delta tables' buckets are on the heap and not counted. For the other holders, see bug-H3 and bug-H21.
 - History is not yet flat. At scale 0.02 and 60,000 transactions/s, state grew by 2.4 MB/s over three minutes, of which 1.8 spilled.
   The rest is probably the delta tables' unpacked rows, which was not measured.
-- Admission counts a transaction's encoded size, and its state can be several times that.

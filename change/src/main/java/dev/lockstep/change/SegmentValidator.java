@@ -74,6 +74,11 @@ public final class SegmentValidator {
         }
     }
 
+    /** Returns the changes of the segment that has just passed {@link #validate}, without their long values. */
+    public ChangeList getChanges() {
+        return changes;
+    }
+
     private int[] decode(ChangeSegment segment) {
         try {
             if (segment.hasPermanentOverflows()) {

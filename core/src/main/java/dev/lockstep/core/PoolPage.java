@@ -95,6 +95,10 @@ final class PoolPage {
         return isFirst;
     }
 
+    void removeSweepCandidate(int index) {
+        candidateWords[index / Long.SIZE] &= ~(1L << index);
+    }
+
     /** Unmarks the marked entries, and passes their indexes to {@code consumer}. */
     void drainSweepCandidates(IntConsumer consumer) {
         for (; candidateSummary != 0; candidateSummary &= candidateSummary - 1) {

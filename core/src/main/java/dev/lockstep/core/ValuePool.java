@@ -24,6 +24,9 @@ public final class ValuePool {
 
     private static final int PREFETCH_BLOCK_SIZE = 256;
 
+    /** A shorter value takes about as much as its row, and waits for the sweep. */
+    private static final int MIN_TEMPORARY_LENGTH = 64;
+
     /** Entries are in pages and the index is in partitions, so that growth never copies much at once. */
     private @Nullable PoolPage[] pages = new PoolPage[1];
 
@@ -33,6 +36,10 @@ public final class ValuePool {
     private long[] pageAddresses = new long[1];
 
     private final PoolMemory memory;
+    /** The long values that were added since {@link #beginTemporaryValues}. */
+    private final IntStack temporaryEntries = new IntStack();
+
+    private boolean listsTemporaryEntries;
     private final BitSet fullPages = new BitSet();
     private final IntStack pagesToSweep = new IntStack();
     private int[] sweepBlock = new int[0];
@@ -186,6 +193,39 @@ public final class ValuePool {
         sweepBlock();
     }
 
+    /** Starts a computation whose intermediate results {@link #freeTemporaryValues} frees. No sweep may come between the two. */
+    public void beginTemporaryValues() {
+        listsTemporaryEntries = true;
+    }
+
+    /** Frees the long values that were added since {@link #beginTemporaryValues}, unless they have references or are in {@code results}. */
+    public void freeTemporaryValues(Batch results) {
+        listsTemporaryEntries = false;
+        if (temporaryEntries.isEmpty()) {
+            return;
+        }
+        addReferences(results, 1);
+        while (!temporaryEntries.isEmpty()) {
+            int entry = temporaryEntries.pop();
+            if (getPage(entry).isUnreferenced(getIndex(entry))) {
+                // The page stays even if it is empty, because the next sweep visits it.
+                getPage(entry).removeSweepCandidate(getIndex(entry));
+                removeEntry(entry);
+            }
+        }
+        addReferences(results, -1);
+    }
+
+    private void addReferences(Batch rows, int count) {
+        for (long[] words : rows.getColumns()) {
+            for (int row = 0; row < rows.getRowCount(); row++) {
+                if (Words.isHandle(words[row])) {
+                    getPage(words[row]).addReferences(getIndex(words[row]), count);
+                }
+            }
+        }
+    }
+
     /** Discards all values of a pool whose memory has been freed, so that a later use of a handle throws. */
     public void detachMemory() {
         pages = new PoolPage[0];
@@ -210,6 +250,7 @@ public final class ValuePool {
         for (int index = 0; index < sweepBlockSize; index++) {
             if (getPage(sweepBlock[index]).isUnreferenced(getIndex(sweepBlock[index]))) {
                 removeEntry(sweepBlock[index]);
+                freePageIfEmpty(sweepBlock[index] >>> PoolPage.INDEX_BITS);
             }
         }
         sweepBlockSize = 0;
@@ -262,6 +303,9 @@ public final class ValuePool {
         entryCount++;
         contentBytes += length;
         addSweepCandidate(entry);
+        if (listsTemporaryEntries && length >= MIN_TEMPORARY_LENGTH) {
+            temporaryEntries.push(entry);
+        }
         return entry;
     }
 
@@ -296,6 +340,10 @@ public final class ValuePool {
             openPageIndex = Math.min(openPageIndex, pageIndex);
         }
         page.removeEntry(getIndex(entry));
+    }
+
+    private void freePageIfEmpty(int pageIndex) {
+        PoolPage page = Objects.requireNonNull(pages[pageIndex]);
         if (page.isEmpty() && pageIndex > 0) {
             page.free();
             pages[pageIndex] = null;

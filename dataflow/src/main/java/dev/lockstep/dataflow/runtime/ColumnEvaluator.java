@@ -48,7 +48,14 @@ public final class ColumnEvaluator {
         void computeColumns(Batch rows, long[][] columns) {
             if (indexes.length > 0) {
                 Batch output = scratch.allocateBatch(indexes.length);
-                getKernel(rows.getRowCount()).apply(rows, output, noErrors);
+                Kernel current = getKernel(rows.getRowCount());
+                ValuePool pool = context.getShard().getPool();
+                pool.beginTemporaryValues();
+                try {
+                    current.apply(rows, output, noErrors);
+                } finally {
+                    pool.freeTemporaryValues(output);
+                }
                 for (int index = 0; index < indexes.length; index++) {
                     columns[indexes[index]] = output.getColumn(index);
                 }

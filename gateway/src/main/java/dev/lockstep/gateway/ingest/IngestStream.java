@@ -189,6 +189,7 @@ public final class IngestStream {
         entry.lastChunkMillis = service.environment.getClock().getMonotonicMillis();
         entry.firstChunkMillis = entry == openEntry ? entry.firstChunkMillis : entry.lastChunkMillis;
         entry.sizeBytes += segment.bytes().length;
+        entry.rowBytes += segment.rowBytes();
         LockstepException violation = findViolation(entry, segment, isLast);
         if (violation != null) {
             addRefusal(violation);
@@ -198,7 +199,7 @@ public final class IngestStream {
             entry.refusal = validationFailure != null ? validationFailure : service.findOverload();
         }
         if (entry.refusal == null) {
-            entry.refusal = service.admission.admitSegment(segment.bytes(), entry.sizeBytes, isLast);
+            entry.refusal = service.admission.admitSegment(segment.bytes(), entry.sizeBytes + entry.rowBytes, isLast);
         }
         if (entry.refusal != null && resolver == null) {
             addRefusal(entry.refusal);

@@ -49,6 +49,10 @@ final class PendingEntry {
 
     long sizeBytes;
 
+    /** See {@link ValidSegment#rowBytes}. */
+    long rowBytes;
+
+
     /** The monotonic times at which the first and the latest chunk arrived. */
     long firstChunkMillis;
 

@@ -1,5 +1,9 @@
 package dev.lockstep.gateway.ingest;
 
+import java.util.stream.Collectors;
+import dev.lockstep.core.ValuePool;
+import dev.lockstep.core.ColumnCodec;
+import dev.lockstep.change.ChangeList;
 import dev.lockstep.change.ChangeSegment;
 import dev.lockstep.change.SegmentSummary;
 import dev.lockstep.change.SegmentValidator;
@@ -29,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A segment that is safe to put into the log while its tables exist.
  *
+ * @param rowBytes the memory that its inserts take in tables with a primary key, which may be far more than their encoding
  * @param userName the user who must still be allowed to write the tables at the commit, or null for the system
  * @param checkedVersion the catalog version under which that was checked, or 0
  * @param requiredGrants the other grants that the user must still hold at the commit
@@ -38,6 +43,7 @@ public record ValidSegment(
         byte[] bytes,
         int transactionCount,
         List<TableDefinition> tables,
+        long rowBytes,
         @Nullable String userName,
         long checkedVersion,
         Set<Grant> requiredGrants,
@@ -48,18 +54,20 @@ public record ValidSegment(
     /** A validator whose buffers may have grown beyond this is not pooled. */
     private static final long MAX_POOLED_WORD_COUNT = 1 << 18;
 
+    private static final long INDEX_ENTRY_BYTES = 16;
+
     public ValidSegment(byte[] bytes, int transactionCount, List<TableDefinition> tables) {
-        this(bytes, transactionCount, tables, null, 0, Set.of(), null);
+        this(bytes, transactionCount, tables, estimateRowBytes(bytes, tables), null, 0, Set.of(), null);
     }
 
     /** Returns a segment that commits only while the user may write its tables and holds grants. */
     public ValidSegment withUser(String name, Set<Grant> grants) {
-        return new ValidSegment(bytes, transactionCount, tables, name, 0, Set.copyOf(grants), sourceId);
+        return new ValidSegment(bytes, transactionCount, tables, rowBytes, name, 0, Set.copyOf(grants), sourceId);
     }
 
     /** Returns a segment that commits only while the source with this id exists. */
     public ValidSegment withSource(int id) {
-        return new ValidSegment(bytes, transactionCount, tables, userName, 0, requiredGrants, id);
+        return new ValidSegment(bytes, transactionCount, tables, rowBytes, userName, 0, requiredGrants, id);
     }
 
     /** Validates a client's segment on the calling thread, against the tables and the user's grants in catalog. */
@@ -81,6 +89,7 @@ public record ValidSegment(
         SegmentSummary summary =
                 requireTransaction(validator.validate(segment, id -> tablesById.computeIfAbsent(id, resolver)));
         List<TableDefinition> tables = List.copyOf(tablesById.values());
+        long rowBytes = estimateRowBytes(validator.getChanges(), tables);
         long maxColumnCount = 0;
         for (TableDefinition table : tables) {
             maxColumnCount = Math.max(maxColumnCount, table.columns().size());
@@ -89,16 +98,34 @@ public record ValidSegment(
             IDLE_VALIDATORS.offer(validator);
         }
         return new ValidSegment(
-                segment.getBytes(), summary.transactionCount(), tables, userName, catalog.getVersion(), Set.of(), null);
+                segment.getBytes(), summary.transactionCount(), tables, rowBytes, userName, catalog.getVersion(), Set.of(), null);
     }
 
     static ValidSegment validate(
             ChangeSegment segment, SegmentValidator validator, IntFunction<TableDefinition> tables) {
         SegmentSummary summary = requireTransaction(validator.validate(segment, tables));
-        return new ValidSegment(
-                segment.getBytes(),
-                summary.transactionCount(),
-                summary.tableIds().stream().sorted().map(tables::apply).toList());
+        List<TableDefinition> written = summary.tableIds().stream().sorted().map(tables::apply).toList();
+        long rowBytes = estimateRowBytes(validator.getChanges(), written);
+        return new ValidSegment(segment.getBytes(), summary.transactionCount(), written, rowBytes, null, 0, Set.of(), null);
+    }
+
+    private static long estimateRowBytes(byte[] segment, List<TableDefinition> tables) {
+        ChangeList changes = new ChangeList();
+        if (tables.stream().anyMatch(TableDefinition::hasPrimaryKey)) {
+            ChangeSegment.wrap(segment).appendTo(changes, new ColumnCodec(), new ValuePool());
+        }
+        return estimateRowBytes(changes, tables);
+    }
+
+    private static long estimateRowBytes(ChangeList changes, List<TableDefinition> tables) {
+        Set<Integer> keyedIds = tables.stream()
+                .filter(TableDefinition::hasPrimaryKey)
+                .map(TableDefinition::id)
+                .collect(Collectors.toSet());
+        return changes.getGroups().stream()
+                .filter(group -> group.shape().getKind().isInsert() && keyedIds.contains(group.shape().getTableId()))
+                .mapToLong(group -> group.words().getRowCount() * (INDEX_ENTRY_BYTES + (long) Long.BYTES * group.words().getColumnCount()))
+                .sum();
     }
 
     private static SegmentSummary requireTransaction(SegmentSummary summary) {

@@ -62,7 +62,7 @@ public final class WriteAdmission {
     /**
      * Returns why a valid segment is refused, or null.
      *
-     * @param entryBytes the size of the segment together with the earlier chunks of its transaction
+     * @param entryBytes the estimated state of the segment together with the earlier chunks of its transaction
      */
     @Nullable
     LockstepException admitSegment(byte[] segment, long entryBytes, boolean isLast) {

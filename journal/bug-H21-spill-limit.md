@@ -1,0 +1,18 @@
+# H21: the spill limit was passed, or was not lifted
+
+**Found by** independent model-run tests of the workers and under stress.
+
+| Case | Cause | Fix |
+|---|---|---|
+| An empty cluster refused every insert after `TRUNCATE` | A row table never returned memory, and the account counted its free rows | An empty table frees its rows and indexes once no read needs their ids. The free rows of other tables count as headroom. |
+| A `COPY` of 11 MB made 1,206 MB of state | Admission counted encoded bytes, and a column of NULLs encodes in nothing | Inserts into keyed tables also count their rows' width, for every kind of producer |
+| A view of one row was suspended by 500 MB of temporary text | Intermediate values were freed at the end of the timestamp | The long ones that are no results are freed after each chunk |
+
+**Options that were not taken.** Compacting a table would move row ids, which the undo log, expiry queues and joins hold. Sweeping the pool within a step is unsound, because
+accumulators hold handles without references.
+
+**Cost.** Only their own table reuses free rows, so other tables can take the spill file beyond the limit by that much. An upsert counts as a new row. A source decodes its own segments once more.
+
+**Not fixed.** Long values that one operator passes to the next are still freed only at the end of the timestamp.
+
+**Tests.** `RemovedRowsTest`, `TemporaryValuesTest`, `SpillLimitIT`.
