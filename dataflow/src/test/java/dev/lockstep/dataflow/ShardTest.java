@@ -1,5 +1,6 @@
 package dev.lockstep.dataflow;
 
+import dev.lockstep.testing.KnownBug;
 import static dev.lockstep.dataflow.PlanFixtures.call;
 import static dev.lockstep.dataflow.PlanFixtures.createSink;
 import static dev.lockstep.dataflow.PlanFixtures.literal;
@@ -520,6 +521,50 @@ final class ShardTest {
         }
     }
 
+    /** A replay with lower limits loses the aggregate before the log says so, and must still activate views as the first run did. */
+    @Test
+    void activatesViewOverAFailedAggregateAtTheSameTimestamp() {
+        List<Boolean> backfillFlags = new ArrayList<>();
+        for (long maxStateWords : new long[] {Long.MAX_VALUE, 1000}) {
+            ResourceLimits limits = new ResourceLimits(maxStateWords, Long.MAX_VALUE, Long.MAX_VALUE);
+            try (ReplicatedEngine engine =
+                    new ReplicatedEngine(ShardConfiguration.of(0, 1).withLimits(limits), random, new TestSupervisor())) {
+                catalog = Catalog.EMPTY;
+                step(engine, createPlan(ShardTest::addSum));
+                insertRows(FACTS, 0, 5000, id -> id);
+                List<StepOutput> outputs = List.of();
+                for (int round = 0; round < 64; round++) {
+                    insertRows(FACTS, 5000 + round, 5001 + round, id -> id);
+                    engine.setNextControl(ControlRecord.NONE);
+                    outputs = step(engine, null);
+                }
+                assertThat(listFailedViews(outputs)).hasSize(maxStateWords == 1000 ? 1 : 0);
+
+                engine.setNextControl(ControlRecord.NONE);
+                step(engine, createPlan(ShardTest::addSum, ShardTest::addSumKeys));
+                backfillFlags.add(engine.getShards().getFirst().isBackfilling());
+            }
+        }
+        assertThat(backfillFlags).containsExactly(true, true);
+    }
+
+    @Test
+    @KnownBug(id = "R19", failure = "the backfill has ended")
+    void finishesABackfillWhileOtherViewsAreCreatedAndDropped() {
+        try (ReplicatedEngine engine = new ReplicatedEngine(ShardConfiguration.of(0, 1).withBackfillRowsPerStep(1000), random)) {
+            insertRows(FACTS, 0, 10_000, id -> id);
+            step(engine, createPlan());
+            long oldVersion = catalog.getVersion();
+            for (int round = 0; round < 10; round++) {
+                step(engine, round % 2 == 0 ? createPlan(ShardTest::addSum) : createPlan(ShardTest::addSum, ShardTest::addSumKeys));
+                IntStream.range(0, 4).forEach(_ -> step(engine, null));
+            }
+            assertThat(engine.getShards().getFirst().getActiveCatalog().getVersion())
+                    .as("the backfill has ended")
+                    .isGreaterThan(oldVersion);
+        }
+    }
+
     private ReplicatedEngine startSlowJoin(TestSupervisor supervisor, int factCount) {
         ReplicatedEngine engine = new ReplicatedEngine(
                 ShardConfiguration.of(0, 2).withLimits(ResourceLimits.SUPERVISED), random, supervisor);
@@ -594,13 +639,22 @@ final class ShardTest {
 
     /** The sum of the facts' values by key. */
     private static void addSum(PhysicalPlanBuilder builder) {
-        Measure sum = new Measure(Expressions.TRUE, new Measure.Value(number(1)));
-        PhysicalNode combined =
-                builder.add(new Operator.Combine(List.of(number(0)), List.of(sum), true), scanByKey(builder, FACTS));
-        PhysicalNode sums = builder.add(new Operator.Aggregate(), combined);
+        PhysicalNode sums = addSumAggregate(builder);
         builder.add(
                 createSink(SUM_VIEW, List.of(number(0), toBigint(PlanFixtures.column(sums, 2))), List.of(0), true),
                 sums);
+    }
+
+    /** Another view of the aggregate of {@link #addSum}. */
+    private static void addSumKeys(PhysicalPlanBuilder builder) {
+        builder.add(createSink(SUM_VIEW + 1, List.of(number(0)), List.of(0), false), addSumAggregate(builder));
+    }
+
+    private static PhysicalNode addSumAggregate(PhysicalPlanBuilder builder) {
+        Measure sum = new Measure(Expressions.TRUE, new Measure.Value(number(1)));
+        PhysicalNode combined =
+                builder.add(new Operator.Combine(List.of(number(0)), List.of(sum), true), scanByKey(builder, FACTS));
+        return builder.add(new Operator.Aggregate(), combined);
     }
 
     private static PhysicalNode scanByKey(PhysicalPlanBuilder builder, TableDefinition table) {

@@ -1,5 +1,8 @@
 package dev.lockstep.dataflow.graph;
 
+import dev.lockstep.plan.physical.Operator;
+import dev.lockstep.dataflow.table.BaseTable;
+import java.util.TreeSet;
 import dev.lockstep.dataflow.control.BackfillStep;
 import dev.lockstep.dataflow.operator.AggregateOperator;
 import dev.lockstep.dataflow.operator.ConstantOperator;
@@ -44,6 +47,9 @@ final class Backfill {
     private final List<AggregateSource> aggregateSources = new ArrayList<>();
     private final Map<Integer, TableSource> tableSources = new HashMap<>();
 
+    /** The tables from which the aggregate sources are computed. */
+    private final List<BaseTable> aggregatedTables = new ArrayList<>();
+
     Backfill(PlanChange change, OperatorFactory factory, BaseTables tables, ShardContext shard) {
         this.shard = shard;
         this.scratch = shard.scratch();
@@ -66,6 +72,18 @@ final class Backfill {
         }
         graph = new Graph(plan, operators, gateIds, true);
         addSources(tables);
+        addAggregatedTables(plan, gateIds, tables);
+    }
+
+    private void addAggregatedTables(PhysicalPlan plan, Set<Integer> gateIds, BaseTables tables) {
+        Set<Integer> tableIds = new HashSet<>();
+        for (NavigableSet<Integer> nodeIds = new TreeSet<>(gateIds); !nodeIds.isEmpty(); ) {
+            PhysicalNode node = plan.getNode(nodeIds.removeLast());
+            nodeIds.addAll(node.inputs());
+            if (node.operator() instanceof Operator.Scan scan && tableIds.add(scan.tableId())) {
+                aggregatedTables.add(tables.getTable(scan.tableId()));
+            }
+        }
     }
 
     private void addSources(BaseTables tables) {
@@ -141,6 +159,16 @@ final class Backfill {
 
     long getRowCount() {
         return sources.stream().mapToLong(BackfillSource::getRowCount).sum();
+    }
+
+    /**
+     * Like {@link #getRowCount}, with the rows of an aggregate's tables in place of its groups. All replicas agree on it, although they
+     * learn of an aggregate's failure at different timestamps.
+     */
+    long getTableRowCount() {
+        return getRowCount()
+                - aggregateSources.stream().mapToLong(BackfillSource::getRowCount).sum()
+                + aggregatedTables.stream().mapToLong(BaseTable::getRowCount).sum();
     }
 
     long getTotalNanos() {

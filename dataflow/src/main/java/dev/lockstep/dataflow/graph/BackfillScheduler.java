@@ -1,5 +1,6 @@
 package dev.lockstep.dataflow.graph;
 
+import dev.lockstep.dataflow.control.SemanticsVersion;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.core.ByteReader;
@@ -45,7 +46,7 @@ public final class BackfillScheduler {
     }
 
     /** Plans the timestamp's work in stage 0. {@code logged} is ignored unless the log {@code hasControlRecords}. */
-    public void beginStep(boolean hasControlRecords, @Nullable BackfillStep logged, long timestamp, Outbox outbox) {
+    public void beginStep(boolean hasControlRecords, SemanticsVersion semantics, @Nullable BackfillStep logged, long timestamp, Outbox outbox) {
         isLogged = hasControlRecords;
         step = null;
         proposal = null;
@@ -54,8 +55,11 @@ public final class BackfillScheduler {
             return;
         }
         long startTimestamp = plans.getBackfillTimestamp();
-        sourceRowCount =
-                startTimestamp == timestamp && !plans.isRebuilding() ? backfill.getRowCount() : Integer.MAX_VALUE;
+        if (startTimestamp != timestamp || plans.isRebuilding()) {
+            sourceRowCount = Integer.MAX_VALUE;
+        } else {
+            sourceRowCount = semantics.hasRevision(3) ? backfill.getTableRowCount() : backfill.getRowCount();
+        }
         int nextPhase;
         if (isLogged) {
             if (sourceRowCount <= immediateRowCount) {
