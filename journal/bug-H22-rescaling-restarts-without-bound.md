@@ -15,6 +15,14 @@ layout logs it, and both layouts build the same graphs. A stale replica waits fo
 
 The first two attempts are unchanged, because a failure that reaches back also ends the feeds that name other views beside the failed one.
 
-**Not fixed.** A worker whose limits are too low for a view that its peer computes never serves, and one such new worker keeps the cluster from growing.
+**An undersized worker** was found in the same simulation. Its limits are too low for a view that its peer computes, so it restored checkpoints for ever beside an idle spare, and kept a cluster from growing.
+After the second such failure in 10 minutes, the coordinator prefers other workers for 60 s (`WorkerHealth.recordLimitFailure`). Excluding it outright failed rescaling seed 0: a worker that
+met a limit only at a few timestamps then delayed a growth that needed it. Test: `UndersizedWorkerTest`.
+
+**Not fixed.** Without another worker, its group keeps one usable replica; the only alternative is to suspend a view that the peer can compute. A rescaling also starts again after each loss of a worker,
+and after 5 minutes without catching up.
+
+**The simulation (T1)** now runs seed 293 in CI, and requires every drain to finish while the limited view still exists. It still drops that view before it requires every worker to serve, and exempts
+it from the `AS OF` window, because a rebuilt view has lost its earlier rows.
 
 **Test.** `FinalityTest.finishesDrainWhileAViewOverTheLimitIsRebuilt`.

@@ -12,9 +12,11 @@ final class Seeds {
     private Seeds() {}
 
     static void assertSeedsPass(long defaultSeedCount, Function<Simulation, Workload> workloadFactory) {
-        long seedCount = Long.getLong("lockstep.seedCount", defaultSeedCount);
-        List<AssertionError> failures =
-                SeedRunner.runSeeds(Long.getLong("lockstep.firstSeed", 0), seedCount, workloadFactory);
+        assertSeedsPass(Long.getLong("lockstep.firstSeed", 0), Long.getLong("lockstep.seedCount", defaultSeedCount), workloadFactory);
+    }
+
+    static void assertSeedsPass(long firstSeed, long seedCount, Function<Simulation, Workload> workloadFactory) {
+        List<AssertionError> failures = SeedRunner.runSeeds(firstSeed, seedCount, workloadFactory);
         if (!failures.isEmpty()) {
             String summary = failures.stream()
                     .map(failure -> failure.getMessage().lines().findFirst().orElseThrow())

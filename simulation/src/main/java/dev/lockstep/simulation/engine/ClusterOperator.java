@@ -109,6 +109,10 @@ final class ClusterOperator {
     }
 
     /** Polls more often than {@link #STATUS_INTERVAL}, because a pending layout may exist for less time than that. */
+    void waitUntilWorkersDrained() {
+        waitForWorkers("every drain to finish", () -> countWorkers(worker -> worker.state() == State.DRAINING) == 0);
+    }
+
     private void waitForFreshStatus(String description, BooleanSupplier condition) {
         waitForWorkers(description, () -> {
             refreshStatus();

@@ -96,7 +96,8 @@ public final class EngineWorkload implements Workload {
                 Invariant.BOUNDED_STORAGE,
                 "a checkpoint",
                 () -> operator.getWorkerStatus().checkpointTimestamp() >= lastTimestamp);
-        // A worker whose limits are too low for a view that its peer computes can never serve.
+        operator.waitUntilWorkersDrained();
+        // The last check needs every worker to serve, which one cannot while its limits are too low for a view that its peer computes.
         schemaChanger.setHasLimitedView(false);
         operator.waitUntilSettled(shape.coordinator());
         operator.waitUntilLogNodesDrained();

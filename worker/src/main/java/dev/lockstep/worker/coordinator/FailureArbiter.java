@@ -75,13 +75,17 @@ public final class FailureArbiter {
             boolean hasNewerFailure = topology.listViewFailures(proposal.request.generation).stream()
                     .anyMatch(failure -> failure.cause().id() > proposal.request.proposal.knownId());
             if (hasNewerFailure || isRejected(topology, proposal)) {
+                if (!hasNewerFailure && isWeakerThanPeer(topology, proposal)) {
+                    health.recordLimitFailure(proposal.worker);
+                }
                 requireNonNull(verdicts.remove(proposal)).complete(new Verdict(!hasNewerFailure, topology));
             }
         }
         for (Proposal proposal : verdicts.keySet()) {
             ViewFailure failure = proposal.request.proposal.failure();
             if (isPendingFailure(topology, proposal.request)) {
-                if (isDraining(topology)
+                // A drain has priority over a view, even if only one replica of the pending layout cannot compute it.
+                if (topology.isDraining()
                         || listPeers(topology, proposal).allMatch(peer -> hasProposed(peer, proposal.request))) {
                     return commitPendingFailure(topology, proposal.request.generation, failure);
                 }
@@ -128,9 +132,14 @@ public final class FailureArbiter {
                 && !request.proposal.failure().cause().isOutdated();
     }
 
-    /** A drain has priority over a view, even if only one replica of the pending layout cannot compute it. */
-    private static boolean isDraining(Topology topology) {
-        return requireNonNull(topology.serving()).getWorkers().stream().anyMatch(topology.drainingWorkers()::contains);
+    /** Returns whether the proposer has lost state at a timestamp that its peer has computed. */
+    private boolean isWeakerThanPeer(Topology topology, Proposal proposal) {
+        Request request = proposal.request;
+        return request.proposal.isRequired()
+                && !request.proposal.failure().cause().isOutdated()
+                && (topology.isServing(request.generation) || isPendingFailure(topology, request))
+                && getLayout(topology, proposal).findGroup(proposal.worker) >= 0
+                && hasPeerFinished(topology, proposal);
     }
 
     private Topology commitPendingFailure(Topology topology, long generation, ViewFailure failure) {
@@ -146,7 +155,7 @@ public final class FailureArbiter {
     }
 
     private boolean isPendingFailureRejected(Topology topology, Proposal proposal) {
-        return failedGenerations.size() == 1 || (!isDraining(topology) && hasPeerFinished(topology, proposal));
+        return failedGenerations.size() == 1 || (!topology.isDraining() && hasPeerFinished(topology, proposal));
     }
 
     /** A worker with other semantics could never join if its proposal needed the agreement of its peer. */

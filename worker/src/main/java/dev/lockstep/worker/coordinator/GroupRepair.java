@@ -21,6 +21,7 @@ import java.util.stream.Stream;
  *
  * <p>A worker that is dead, draining or a straggler gets an idle successor, and leaves once that has caught up; a dead
  * one leaves at once. A group that has only dead workers, when none is idle, takes one from a group that has two.
+ * So does an undersized worker, if an idle one is not.
  * A replica that shares its zone or machine with a peer gets a successor too, if an idle worker shares less.
  */
 final class GroupRepair {
@@ -70,12 +71,19 @@ final class GroupRepair {
     }
 
     private void addSuccessor(List<Address> group) {
-        if (countHealthy(group) < replicaCount && !idleWorkers.isEmpty()) {
+        List<WorkerStatus> adequate = idleWorkers.stream()
+                .filter(worker -> !health.isUndersized(worker.address()))
+                .toList();
+        List<WorkerStatus> candidates = adequate.isEmpty() ? idleWorkers : adequate;
+        List<Address> counted = adequate.isEmpty()
+                ? group
+                : group.stream().filter(worker -> !health.isUndersized(worker)).toList();
+        if (countHealthy(counted) < replicaCount && !candidates.isEmpty()) {
             List<WorkerStatus> members = group.stream()
                     .map(health::findWorker)
                     .filter(Objects::nonNull)
                     .toList();
-            WorkerStatus successor = ReplicaPlacement.chooseReplica(idleWorkers, members);
+            WorkerStatus successor = ReplicaPlacement.chooseReplica(candidates, members);
             idleWorkers.remove(successor);
             group.stream().filter(health::isDead).findFirst().ifPresent(group::remove);
             group.add(successor.address());
@@ -89,7 +97,7 @@ final class GroupRepair {
     private void improveSpread(List<Address> group) {
         List<WorkerStatus> members = listUsable(group);
         List<WorkerStatus> candidates =
-                idleWorkers.stream().filter(worker -> !worker.isSpare()).toList();
+                idleWorkers.stream().filter(worker -> !worker.isSpare() && !health.isUndersized(worker.address())).toList();
         if (members.size() == replicaCount && !candidates.isEmpty()) {
             WorkerStatus successor = ReplicaPlacement.chooseReplica(candidates, members);
             if (ReplicaPlacement.isMoreSpread(
@@ -102,7 +110,7 @@ final class GroupRepair {
 
     private List<WorkerStatus> listUsable(List<Address> group) {
         return group.stream()
-                .filter(worker -> !health.needsReplacement(topology, worker))
+                .filter(worker -> !health.needsReplacement(topology, worker) && !health.isUndersized(worker))
                 .map(health::findWorker)
                 .filter(Objects::nonNull)
                 .toList();

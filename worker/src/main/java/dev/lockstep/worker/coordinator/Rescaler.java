@@ -75,25 +75,36 @@ final class Rescaler {
         int groupCount = chooseGroupCount(topology, serving);
         return groupCount > 0 && canStart(topology)
                 ? ReplicaPlacement.createLayout(
-                        topology.version() + 1, health.getEligibleWorkers(topology), groupCount, replicaCount)
+                        topology.version() + 1, listCandidates(topology, serving), groupCount, replicaCount)
                 : null;
     }
 
     /** Grows if enough workers are idle, and shrinks if a draining worker has no successor. Returns 0 for no change. */
     private int chooseGroupCount(Topology topology, Layout serving) {
-        List<WorkerStatus> eligible = health.getEligibleWorkers(topology);
+        List<WorkerStatus> eligible = listCandidates(topology, serving);
         if (eligible.isEmpty() || !health.isSettled() || !isRunning(serving)) {
             return 0;
         }
-        int groupCount =
-                (int) eligible.stream().filter(worker -> !worker.isSpare()).count() / replicaCount;
+        int groupCount = countFullGroups(eligible);
         if (groupCount > serving.getGroupCount()) {
             return groupCount;
         }
-        boolean isDraining = serving.getWorkers().stream().anyMatch(topology.drainingWorkers()::contains);
-        return isDraining && eligible.size() < serving.getGroupCount() * replicaCount
+        return topology.isDraining() && eligible.size() < serving.getGroupCount() * replicaCount
                 ? Math.max(1, eligible.size() / replicaCount)
                 : 0;
+    }
+
+    /** Returns the eligible workers, without the undersized ones if the others suffice for growth. */
+    private List<WorkerStatus> listCandidates(Topology topology, Layout serving) {
+        List<WorkerStatus> eligible = health.getEligibleWorkers(topology);
+        List<WorkerStatus> adequate = eligible.stream()
+                .filter(worker -> !health.isUndersized(worker.address()))
+                .toList();
+        return countFullGroups(adequate) > serving.getGroupCount() ? adequate : eligible;
+    }
+
+    private int countFullGroups(List<WorkerStatus> workers) {
+        return (int) workers.stream().filter(worker -> !worker.isSpare()).count() / replicaCount;
     }
 
     private boolean canStart(Topology topology) {

@@ -46,6 +46,11 @@ final class WorkerHealth {
     private final Map<Address, WorkerStatus> recentWorkers = new HashMap<>();
     private final Map<Address, LagEpisode> lagEpisodes = new HashMap<>();
     private final Map<Address, Long> quarantineExpiryMillis = new HashMap<>();
+
+    /** When each worker last lost its state at a limit that its peer did not meet. */
+    private final Map<Address, Long> limitFailureMillis = new HashMap<>();
+
+    private final Map<Address, Long> undersizedExpiryMillis = new HashMap<>();
     private long observedSinceMillis;
     private long lastRefreshMillis;
     private long lastArrivalMillis;
@@ -88,6 +93,8 @@ final class WorkerHealth {
             lastArrivalMillis = nowMillis;
         }
         quarantineExpiryMillis.values().removeIf(expiry -> expiry < nowMillis);
+        undersizedExpiryMillis.values().removeIf(expiry -> expiry < nowMillis);
+        limitFailureMillis.values().removeIf(millis -> nowMillis - millis > configuration.getQuarantineTime().toMillis());
         if (topology.serving() != null) {
             measureLag(topology.serving());
             detectStragglers(topology.serving(), nowMillis);
@@ -147,6 +154,21 @@ final class WorkerHealth {
 
     boolean isStraggler(Address worker) {
         return quarantineExpiryMillis.containsKey(worker);
+    }
+
+    /**
+     * Notes that {@code worker} could not compute a timestamp that its peer has. A newer checkpoint may skip one such timestamp.
+     * After another, the worker is undersized, and others are preferred for long enough that a successor or a rescaling starts.
+     */
+    void recordLimitFailure(Address worker) {
+        long nowMillis = clock.getMonotonicMillis();
+        if (limitFailureMillis.put(worker, nowMillis) != null) {
+            undersizedExpiryMillis.put(worker, nowMillis + 2 * configuration.stragglerTimeout().toMillis());
+        }
+    }
+
+    boolean isUndersized(Address worker) {
+        return undersizedExpiryMillis.containsKey(worker);
     }
 
     boolean needsReplacement(Topology topology, Address worker) {

@@ -77,6 +77,11 @@ public record Topology(
         return Stream.of(serving, pending, retiring).filter(Objects::nonNull).toList();
     }
 
+    /** Returns whether a worker of the serving layout is draining. */
+    public boolean isDraining() {
+        return serving != null && serving.getWorkers().stream().anyMatch(drainingWorkers::contains);
+    }
+
     public boolean isServing(long generation) {
         return serving != null && serving.generation() == generation;
     }
