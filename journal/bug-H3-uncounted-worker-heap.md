@@ -13,7 +13,7 @@
 | Keys deleted since the last checkpoint | A mass delete | In native memory |
 | Free row ids | A mass delete | `FreeRows` lists 4,096, and finds the others in the bitmap of live rows |
 
-Nothing stored changes, so a cluster that exited at each start now restores and replays.
+Nothing stored changes, so a cluster that exited at each start now restores and replays. One that 5d6bf181 had left so, with 950,000 rows under 8 windows, started with all rows and right sums.
 
 **Attempt that failed.** Several log entries for one crossing and step would bound a value too. But which rows share an entry depends on their order, which differs between replicas, and either
 replica writes the next incremental checkpoint. For the same reason the 8 MB rule needs equal unconsolidated input, so only rows that come straight from a keyless table use the log now.

@@ -38,7 +38,9 @@ final class SpillLimitIT {
     /** Columns of NULLs encode in almost nothing. */
     @Test
     void refusesRowsWhoseStateExceedsTheSpillLimit() throws Exception {
-        String columns = IntStream.range(0, 200).mapToObj(index -> "c" + index + " bigint").collect(Collectors.joining(", "));
+        String columns = IntStream.range(0, 200)
+                .mapToObj(index -> "c" + index + " bigint")
+                .collect(Collectors.joining(", "));
         database.execute("CREATE TABLE sparse (id bigint PRIMARY KEY, %s)".formatted(columns));
         String lines = IntStream.range(0, 200_000).mapToObj(id -> id + "\n").collect(Collectors.joining());
 

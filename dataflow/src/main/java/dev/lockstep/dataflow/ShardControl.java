@@ -232,7 +232,8 @@ public final class ShardControl {
     }
 
     void planBackfill(Outbox outbox) {
-        backfills.beginStep(hasControlRecords(), semantics, backfillStep, shard.store().getTimestamp(), outbox);
+        backfills.beginStep(
+                hasControlRecords(), semantics, backfillStep, shard.store().getTimestamp(), outbox);
     }
 
     void pushTableDelta(TableDelta delta) {

@@ -1,6 +1,5 @@
 package dev.lockstep.dataflow;
 
-import dev.lockstep.testing.KnownBug;
 import static dev.lockstep.dataflow.PlanFixtures.call;
 import static dev.lockstep.dataflow.PlanFixtures.createSink;
 import static dev.lockstep.dataflow.PlanFixtures.literal;
@@ -49,6 +48,7 @@ import dev.lockstep.plan.physical.PhysicalPlanBuilder;
 import dev.lockstep.state.StateStore;
 import dev.lockstep.state.checkpoint.CheckpointWriter;
 import dev.lockstep.state.memory.MemoryBudget;
+import dev.lockstep.testing.KnownBug;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -527,8 +527,8 @@ final class ShardTest {
         List<Boolean> backfillFlags = new ArrayList<>();
         for (long maxStateWords : new long[] {Long.MAX_VALUE, 1000}) {
             ResourceLimits limits = new ResourceLimits(maxStateWords, Long.MAX_VALUE, Long.MAX_VALUE);
-            try (ReplicatedEngine engine =
-                    new ReplicatedEngine(ShardConfiguration.of(0, 1).withLimits(limits), random, new TestSupervisor())) {
+            try (ReplicatedEngine engine = new ReplicatedEngine(
+                    ShardConfiguration.of(0, 1).withLimits(limits), random, new TestSupervisor())) {
                 catalog = Catalog.EMPTY;
                 step(engine, createPlan(ShardTest::addSum));
                 insertRows(FACTS, 0, 5000, id -> id);
@@ -551,12 +551,17 @@ final class ShardTest {
     @Test
     @KnownBug(id = "R19", failure = "the backfill has ended")
     void finishesABackfillWhileOtherViewsAreCreatedAndDropped() {
-        try (ReplicatedEngine engine = new ReplicatedEngine(ShardConfiguration.of(0, 1).withBackfillRowsPerStep(1000), random)) {
+        try (ReplicatedEngine engine =
+                new ReplicatedEngine(ShardConfiguration.of(0, 1).withBackfillRowsPerStep(1000), random)) {
             insertRows(FACTS, 0, 10_000, id -> id);
             step(engine, createPlan());
             long oldVersion = catalog.getVersion();
             for (int round = 0; round < 10; round++) {
-                step(engine, round % 2 == 0 ? createPlan(ShardTest::addSum) : createPlan(ShardTest::addSum, ShardTest::addSumKeys));
+                step(
+                        engine,
+                        round % 2 == 0
+                                ? createPlan(ShardTest::addSum)
+                                : createPlan(ShardTest::addSum, ShardTest::addSumKeys));
                 IntStream.range(0, 4).forEach(_ -> step(engine, null));
             }
             assertThat(engine.getShards().getFirst().getActiveCatalog().getVersion())

@@ -1,5 +1,9 @@
 package dev.lockstep.sequencer;
 
+import static dev.lockstep.core.CatchUpSteps.MEAN_STEP_MILLIS;
+import static dev.lockstep.core.CatchUpSteps.STEP_JITTER_MILLIS;
+import static dev.lockstep.core.CatchUpSteps.STEP_MODULUS;
+
 import dev.lockstep.core.Hashing;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,12 +31,6 @@ public record ClusterHistory(
     public static final ClusterHistory EMPTY = new ClusterHistory(0, 0, 0, 0, List.of(), false);
 
     private static final int MAX_EPOCH_COUNT = 1_024;
-
-    /** The multiples of this number are reserved for the steps across a skipped interval. */
-    private static final long STEP_MODULUS = 16;
-
-    private static final long MEAN_STEP_MILLIS = 40_000;
-    private static final long STEP_JITTER_MILLIS = 20_000;
 
     /** A start of the sequencers, which skipped the numbers between previousTimestamp and resumeTimestamp. */
     public record Epoch(long id, long previousTimestamp, long resumeTimestamp) {

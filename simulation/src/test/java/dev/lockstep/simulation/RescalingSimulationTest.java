@@ -1,9 +1,9 @@
 package dev.lockstep.simulation;
 
-import dev.lockstep.transport.simulation.Simulation;
 import dev.lockstep.simulation.cluster.EnvironmentDecorator;
 import dev.lockstep.simulation.engine.EngineShape;
 import dev.lockstep.simulation.engine.EngineWorkload;
+import dev.lockstep.transport.simulation.Simulation;
 import org.junit.jupiter.api.Test;
 
 class RescalingSimulationTest {

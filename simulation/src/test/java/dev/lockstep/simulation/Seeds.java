@@ -12,7 +12,10 @@ final class Seeds {
     private Seeds() {}
 
     static void assertSeedsPass(long defaultSeedCount, Function<Simulation, Workload> workloadFactory) {
-        assertSeedsPass(Long.getLong("lockstep.firstSeed", 0), Long.getLong("lockstep.seedCount", defaultSeedCount), workloadFactory);
+        assertSeedsPass(
+                Long.getLong("lockstep.firstSeed", 0),
+                Long.getLong("lockstep.seedCount", defaultSeedCount),
+                workloadFactory);
     }
 
     static void assertSeedsPass(long firstSeed, long seedCount, Function<Simulation, Workload> workloadFactory) {

@@ -16,8 +16,8 @@ import org.junit.jupiter.api.Test;
 
 /** One worker cannot compute a view that the others can. */
 class UndersizedWorkerTest {
-    private static final WorkerConfiguration UNDERSIZED = TestCluster.WORKER.withDataflow(
-            new DataflowOptions(new ResourceLimits(Long.MAX_VALUE, Long.MAX_VALUE, 10), 1024, SemanticsVersion.CURRENT));
+    private static final WorkerConfiguration UNDERSIZED = TestCluster.WORKER.withDataflow(new DataflowOptions(
+            new ResourceLimits(Long.MAX_VALUE, Long.MAX_VALUE, 10), 1024, SemanticsVersion.CURRENT));
 
     @AutoClose
     private final TestCluster cluster = new TestCluster(1, 2);
@@ -66,9 +66,14 @@ class UndersizedWorkerTest {
         int servingCount = 0;
         for (int count = 0; count < 400; count++) {
             insertRows();
-            servingCount += cluster.getStatus().findWorker(undersized.getAddress()).state() == WorkerClusterStatus.State.SERVING ? 1 : 0;
+            servingCount +=
+                    cluster.getStatus().findWorker(undersized.getAddress()).state() == WorkerClusterStatus.State.SERVING
+                            ? 1
+                            : 0;
         }
-        assertThat(servingCount).as("the samples in which the undersized worker serves").isGreaterThan(360);
+        assertThat(servingCount)
+                .as("the samples in which the undersized worker serves")
+                .isGreaterThan(360);
     }
 
     private void writeUntil(BooleanSupplier condition) {

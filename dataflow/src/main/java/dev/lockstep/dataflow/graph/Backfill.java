@@ -1,8 +1,5 @@
 package dev.lockstep.dataflow.graph;
 
-import dev.lockstep.plan.physical.Operator;
-import dev.lockstep.dataflow.table.BaseTable;
-import java.util.TreeSet;
 import dev.lockstep.dataflow.control.BackfillStep;
 import dev.lockstep.dataflow.operator.AggregateOperator;
 import dev.lockstep.dataflow.operator.ConstantOperator;
@@ -10,8 +7,10 @@ import dev.lockstep.dataflow.runtime.DeferringOperator;
 import dev.lockstep.dataflow.runtime.Scratch;
 import dev.lockstep.dataflow.runtime.ShardContext;
 import dev.lockstep.dataflow.runtime.StreamOperator;
+import dev.lockstep.dataflow.table.BaseTable;
 import dev.lockstep.dataflow.table.BaseTables;
 import dev.lockstep.dataflow.table.TableDelta;
+import dev.lockstep.plan.physical.Operator;
 import dev.lockstep.plan.physical.PhysicalNode;
 import dev.lockstep.plan.physical.PhysicalPlan;
 import java.util.ArrayList;
@@ -24,6 +23,7 @@ import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -167,7 +167,9 @@ final class Backfill {
      */
     long getTableRowCount() {
         return getRowCount()
-                - aggregateSources.stream().mapToLong(BackfillSource::getRowCount).sum()
+                - aggregateSources.stream()
+                        .mapToLong(BackfillSource::getRowCount)
+                        .sum()
                 + aggregatedTables.stream().mapToLong(BaseTable::getRowCount).sum();
     }
 

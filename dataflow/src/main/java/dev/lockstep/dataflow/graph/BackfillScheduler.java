@@ -1,10 +1,10 @@
 package dev.lockstep.dataflow.graph;
 
-import dev.lockstep.dataflow.control.SemanticsVersion;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.core.ByteReader;
 import dev.lockstep.dataflow.control.BackfillStep;
+import dev.lockstep.dataflow.control.SemanticsVersion;
 import dev.lockstep.dataflow.exchange.Outbox;
 import dev.lockstep.dataflow.exchange.Section;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +46,12 @@ public final class BackfillScheduler {
     }
 
     /** Plans the timestamp's work in stage 0. {@code logged} is ignored unless the log {@code hasControlRecords}. */
-    public void beginStep(boolean hasControlRecords, SemanticsVersion semantics, @Nullable BackfillStep logged, long timestamp, Outbox outbox) {
+    public void beginStep(
+            boolean hasControlRecords,
+            SemanticsVersion semantics,
+            @Nullable BackfillStep logged,
+            long timestamp,
+            Outbox outbox) {
         isLogged = hasControlRecords;
         step = null;
         proposal = null;

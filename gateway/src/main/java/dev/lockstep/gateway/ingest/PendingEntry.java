@@ -52,7 +52,6 @@ final class PendingEntry {
     /** See {@link ValidSegment#rowBytes}. */
     long rowBytes;
 
-
     /** The monotonic times at which the first and the latest chunk arrived. */
     long firstChunkMillis;
 

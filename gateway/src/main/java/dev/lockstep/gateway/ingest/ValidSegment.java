@@ -1,15 +1,14 @@
 package dev.lockstep.gateway.ingest;
 
-import java.util.stream.Collectors;
-import dev.lockstep.core.ValuePool;
-import dev.lockstep.core.ColumnCodec;
 import dev.lockstep.change.ChangeList;
 import dev.lockstep.change.ChangeSegment;
 import dev.lockstep.change.SegmentSummary;
 import dev.lockstep.change.SegmentValidator;
+import dev.lockstep.core.ColumnCodec;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TableDefinition;
+import dev.lockstep.core.ValuePool;
 import dev.lockstep.gateway.access.Authenticator;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogRelation;
@@ -28,6 +27,7 @@ import java.util.concurrent.ArrayBlockingQueue;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -98,15 +98,24 @@ public record ValidSegment(
             IDLE_VALIDATORS.offer(validator);
         }
         return new ValidSegment(
-                segment.getBytes(), summary.transactionCount(), tables, rowBytes, userName, catalog.getVersion(), Set.of(), null);
+                segment.getBytes(),
+                summary.transactionCount(),
+                tables,
+                rowBytes,
+                userName,
+                catalog.getVersion(),
+                Set.of(),
+                null);
     }
 
     static ValidSegment validate(
             ChangeSegment segment, SegmentValidator validator, IntFunction<TableDefinition> tables) {
         SegmentSummary summary = requireTransaction(validator.validate(segment, tables));
-        List<TableDefinition> written = summary.tableIds().stream().sorted().map(tables::apply).toList();
+        List<TableDefinition> written =
+                summary.tableIds().stream().sorted().map(tables::apply).toList();
         long rowBytes = estimateRowBytes(validator.getChanges(), written);
-        return new ValidSegment(segment.getBytes(), summary.transactionCount(), written, rowBytes, null, 0, Set.of(), null);
+        return new ValidSegment(
+                segment.getBytes(), summary.transactionCount(), written, rowBytes, null, 0, Set.of(), null);
     }
 
     private static long estimateRowBytes(byte[] segment, List<TableDefinition> tables) {
@@ -123,8 +132,10 @@ public record ValidSegment(
                 .map(TableDefinition::id)
                 .collect(Collectors.toSet());
         return changes.getGroups().stream()
-                .filter(group -> group.shape().getKind().isInsert() && keyedIds.contains(group.shape().getTableId()))
-                .mapToLong(group -> group.words().getRowCount() * (INDEX_ENTRY_BYTES + (long) Long.BYTES * group.words().getColumnCount()))
+                .filter(group -> group.shape().getKind().isInsert()
+                        && keyedIds.contains(group.shape().getTableId()))
+                .mapToLong(group -> group.words().getRowCount()
+                        * (INDEX_ENTRY_BYTES + (long) Long.BYTES * group.words().getColumnCount()))
                 .sum();
     }
 

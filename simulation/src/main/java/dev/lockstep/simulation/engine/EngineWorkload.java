@@ -97,7 +97,8 @@ public final class EngineWorkload implements Workload {
                 "a checkpoint",
                 () -> operator.getWorkerStatus().checkpointTimestamp() >= lastTimestamp);
         operator.waitUntilWorkersDrained();
-        // The last check needs every worker to serve, which one cannot while its limits are too low for a view that its peer computes.
+        // The last check needs every worker to serve, which one cannot while its limits are too low for a view that its
+        // peer computes.
         schemaChanger.setHasLimitedView(false);
         operator.waitUntilSettled(shape.coordinator());
         operator.waitUntilLogNodesDrained();

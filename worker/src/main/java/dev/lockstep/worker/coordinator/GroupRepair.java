@@ -96,8 +96,9 @@ final class GroupRepair {
 
     private void improveSpread(List<Address> group) {
         List<WorkerStatus> members = listUsable(group);
-        List<WorkerStatus> candidates =
-                idleWorkers.stream().filter(worker -> !worker.isSpare() && !health.isUndersized(worker.address())).toList();
+        List<WorkerStatus> candidates = idleWorkers.stream()
+                .filter(worker -> !worker.isSpare() && !health.isUndersized(worker.address()))
+                .toList();
         if (members.size() == replicaCount && !candidates.isEmpty()) {
             WorkerStatus successor = ReplicaPlacement.chooseReplica(candidates, members);
             if (ReplicaPlacement.isMoreSpread(

@@ -94,7 +94,10 @@ final class WorkerHealth {
         }
         quarantineExpiryMillis.values().removeIf(expiry -> expiry < nowMillis);
         undersizedExpiryMillis.values().removeIf(expiry -> expiry < nowMillis);
-        limitFailureMillis.values().removeIf(millis -> nowMillis - millis > configuration.getQuarantineTime().toMillis());
+        limitFailureMillis
+                .values()
+                .removeIf(millis ->
+                        nowMillis - millis > configuration.getQuarantineTime().toMillis());
         if (topology.serving() != null) {
             measureLag(topology.serving());
             detectStragglers(topology.serving(), nowMillis);
@@ -163,7 +166,8 @@ final class WorkerHealth {
     void recordLimitFailure(Address worker) {
         long nowMillis = clock.getMonotonicMillis();
         if (limitFailureMillis.put(worker, nowMillis) != null) {
-            undersizedExpiryMillis.put(worker, nowMillis + 2 * configuration.stragglerTimeout().toMillis());
+            undersizedExpiryMillis.put(
+                    worker, nowMillis + 2 * configuration.stragglerTimeout().toMillis());
         }
     }
 

@@ -1,0 +1,10 @@
+# R19: an abandoned restore, and backfills that restart
+
+**Found by** independent model-run tests of the workers and the views, as leads without scripts.
+
+**A restarted worker abandoned its restore** with checkpoints every 2 s. The reply to its first heartbeat names the checkpoint to load, but its lease began only with a later heartbeat that
+names a replica. A live worker without a replica now holds a lease on everything, as an unobserved one does. The cause is from reading; the lead's run was not repeated. Test: `ReplicaLeasesTest`.
+
+**Not fixed.** DDL that changes the plan restarts a running backfill, so a steady stream of it keeps a large `CREATE` from finishing. A shard has one pending plan; a queue of them would
+change the activation timestamps of logged catalogs, and delay every `DROP` behind a backfill. `ShardTest.finishesABackfillWhileOtherViewsAreCreatedAndDropped` is its expected failure.
+Concurrent `CREATE`s also plan again after each conflict, so their total work is quadratic in their number.
