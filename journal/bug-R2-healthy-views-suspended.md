@@ -4,13 +4,16 @@
 
 | Symptom | Cause | Fix |
 |---|---|---|
-| One settlement suspended a view with `power`, and a plain sum beside it | Any operator that took over 10 µs a row counted as not linear. | Only windows, top-k and ordered aggregates have that allowance. A join is judged by its amplification alone, and all other operators are linear by construction. |
-| A view that was replaced in a slow timestamp was "being dropped", and earlier reads failed with `42P01` | Workers interrupted the dropped view's operators, which its successor shared. | They interrupt a view only if no known later catalog change creates one. |
+| One settlement suspended a view with `power`, and a plain sum beside it | Any operator that took over 10 µs a row counted as not linear. | The allowance is 500 µs for each row that an operator handles. |
+| A view that was replaced in a slow timestamp was "being dropped", and earlier reads failed with `42P01` | Workers interrupted the dropped view's operators, which its successor shared. | They interrupt a view only if the dropping change creates none. |
 | DDL moved a view onto an operator that had just stopped, and it stayed suspended | It inherited the cause. | Such a view gets a cause that the gateways rebuild automatically. |
+
+The first fix exempted all linear operators, and let any later `CREATE` cancel an interruption. `ExpensiveSqlIT` then failed with a stall of 243 s: its views apply functions to texts of megabytes
+while other connections create and drop views. With 500 µs for all rows it still stalled for 140 s, in the backfill of a `generate_series`, which is emitted in one timestamp. A limit on the total time would have suspended a view for a large enough settlement.
 
 **Cost.** One timestamp with expensive linear work delays all views for as long as it takes. A replacement waits for the old view's timestamp to end.
 
-**Tests.** `SuspendedViewTest.keepsViewWithExpensiveLinearWorkInOneLargeTransaction` and `PlanChangeTest.replacesViewDuringItsSlowTimestamp`.
+**Tests.** `SuspendedViewTest.keepsViewWithExpensiveLinearWorkInOneLargeTransaction`, `suspendsViewWhoseExpressionTakesMillisecondsForEachRow` and `PlanChangeTest.replacesViewDuringItsSlowTimestamp`.
 
 A `CREATE` that failed at a work limit also suspended the views whose aggregate it would have shared; see
 [the planner's bounds on merging](bug-H2-exception-in-plan-change.md).

@@ -238,7 +238,7 @@ public final class ShardControl {
 
     void pushTableDelta(TableDelta delta) {
         if (limiter != null) {
-            limiter.countTableRows(delta.getRows().getRowCount());
+            limiter.countTableRows(delta.getRows().getRowCount(), plans.isBackfillingFrom(delta.getTableId()));
         }
         changeTimestamps.put(delta.getTableId(), shard.store().getTimestamp());
         plans.pushTableDelta(delta);

@@ -61,6 +61,17 @@ class SuspendedViewTest {
     }
 
     @Test
+    void suspendsViewWhoseExpressionTakesMillisecondsForEachRow() {
+        client.execute("CREATE TABLE %s (id bigint PRIMARY KEY)".formatted(table));
+        client.execute("CREATE MATERIALIZED VIEW %s AS SELECT max(md5(repeat(id::text, 1000000))) FROM %s"
+                .formatted(view, table));
+
+        insertNumbers(5_000);
+
+        assertThatThrownBy(() -> client.query("SELECT * FROM " + view)).hasMessageContaining("max_excess_cpu=400 ms");
+    }
+
+    @Test
     void refusesToCreateViewThatFailsInItsBackfill() {
         client.execute("CREATE TABLE %s (id bigint PRIMARY KEY)".formatted(table));
         insertNumbers(2_000);

@@ -18,7 +18,7 @@ public interface ShardSupervisor {
     /** Returns whether {@code timestamp} has been published, so that a failure there would come too late. */
     boolean isPublished(long timestamp);
 
-    /** Returns whether a later record of the log drops the view, and no new view can need its operators. */
+    /** Returns whether a later record of the log drops the view without creating one. */
     boolean isDropped(int viewId);
 
     /** Completes with true if {@code proposal} is rejected, and otherwise with false once the committed failures are current. */

@@ -130,6 +130,10 @@ public final class PlanManager {
         return pending != null;
     }
 
+    public boolean isBackfillingFrom(int tableId) {
+        return pending != null && pending.backfill().getGraph().getFeeds().containsKey(tableId);
+    }
+
     public double getBackfillProgress() {
         return pending == null ? 1 : pending.backfill().getProgress();
     }

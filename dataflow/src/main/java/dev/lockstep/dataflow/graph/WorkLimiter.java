@@ -7,7 +7,6 @@ import dev.lockstep.dataflow.runtime.OperatorUsage;
 import dev.lockstep.dataflow.runtime.ShardContext;
 import dev.lockstep.dataflow.runtime.StreamOperator;
 import dev.lockstep.dataflow.sink.SinkOperator;
-import dev.lockstep.plan.physical.Operator;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -32,6 +31,12 @@ public final class WorkLimiter {
 
     /** About a hundred times the usual cost. Stored rows count too, because a cold JVM may have to sort them after a restore. */
     private static final long NANOS_PER_ROW = 10_000;
+
+    /**
+     * Several times the cost of the most expensive arithmetic, a numeric power. Without any bound, one function of large texts would hold
+     * back every view for minutes.
+     */
+    private static final long MAX_NANOS_PER_HANDLED_ROW = 500_000;
 
     /** The allowance for wide rows, as a multiple of the time that applying them to the tables has taken. */
     private static final int TABLE_TIME_FACTOR = 4;
@@ -70,6 +75,7 @@ public final class WorkLimiter {
     private long startCpuNanos;
     private long nextCheckNanos;
     private long tableRowCount;
+    private long backfilledTableRowCount;
 
     public WorkLimiter(ShardContext shard, ShardSupervisor supervisor, FailureProposer proposer) {
         this.shard = shard;
@@ -83,10 +89,12 @@ public final class WorkLimiter {
         startCpuNanos = supervisor.getThreadCpuNanos();
         nextCheckNanos = MAX_DROPPED_NANOS;
         tableRowCount = 0;
+        backfilledTableRowCount = 0;
         slowSteps.values().removeIf(slow -> slow.getGapMillis(getTimestamp()) > slow.score * SCORE_DECAY_MILLIS);
     }
 
-    public void countTableRows(int rowCount) {
+    public void countTableRows(int rowCount, boolean isBackfilled) {
+        backfilledTableRowCount += isBackfilled ? rowCount : 0;
         tableRowCount += rowCount;
     }
 
@@ -124,10 +132,11 @@ public final class WorkLimiter {
 
     private boolean suspendIfSuperlinear(StreamOperator operator, double cpuShare) {
         OperatorUsage usage = operator.getUsage();
-        long ownAllowance =
-                NANOS_PER_ROW * (usage.getStepRowCount() + operator.getContext().getRowCount());
+        long ownAllowance = MAX_NANOS_PER_HANDLED_ROW * countUnavoidableRows(operator)
+                + NANOS_PER_ROW
+                        * (usage.getStepRowCount() + operator.getContext().getRowCount());
         long excessNanos = Math.max(
-                hasOrderedPartitions(operator) ? getExcessNanos(usage.getStepNanos(), cpuShare, ownAllowance) : 0,
+                getExcessNanos(usage.getStepNanos(), cpuShare, ownAllowance),
                 getExcessNanos(usage.getAmplifiedNanos(), cpuShare, NANOS_PER_ROW * usage.getAmplifiedRowCount()));
         if (excessNanos > MAX_EXCESS_NANOS) {
             proposer.suggestFailure(
@@ -145,15 +154,13 @@ public final class WorkLimiter {
         return excessNanos > MAX_EXCESS_NANOS;
     }
 
-    /**
-     * Returns whether one row's cost can grow with its partition. All other operators are linear in the rows that they count,
-     * however expensive their expressions are, and a join reports when it amplifies its input.
-     */
-    private static boolean hasOrderedPartitions(StreamOperator operator) {
-        Operator definition = operator.getContext().getNode().operator();
-        return definition instanceof Operator.Window
-                || definition instanceof Operator.OrderedAggregate
-                || definition instanceof Operator.TopK;
+    /** A backfill must handle only the live changes of its tables at once. Its other rows are paced, or are a large constant. */
+    private long countUnavoidableRows(StreamOperator operator) {
+        long rowCount = operator.getUsage().getStepRowCount();
+        return ViewErrors.findDependentViews(operator, SinkOperator::isPublishing)
+                        .isEmpty()
+                ? Math.min(rowCount, backfilledTableRowCount * shard.shardCount())
+                : rowCount;
     }
 
     private void suspendDroppedViews(Map<StreamOperator, Long> nanosBySink) {

@@ -82,12 +82,11 @@ public final class ReplicaSupervisor implements ShardSupervisor {
     }
 
     /**
-     * Notes the views that {@code change} drops, which the shards may be far from. A new view may take over their operators, as
-     * when it replaces one of them, so it cancels the notes.
+     * Notes the views that {@code change} drops, which the shards may be far from. A change that also creates a view may hand it their
+     * operators, so it interrupts nothing.
      */
     public void addCatalogChange(StoredCatalog change) {
         if (CatalogCodec.hasChangedViews(change.bytes())) {
-            dropTimestamps.clear();
             return;
         }
         CatalogCodec.listDroppedRelationIds(change.bytes())
