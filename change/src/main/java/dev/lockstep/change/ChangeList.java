@@ -35,6 +35,7 @@ public final class ChangeList {
 
     private final List<Group> groups = new ArrayList<>();
     private final Map<ChangeShape, Group> groupByShape = new HashMap<>();
+    private boolean hasLargeShape;
     private long[] groupIndexes = new long[16];
     private int changeCount;
 
@@ -54,12 +55,18 @@ public final class ChangeList {
     }
 
     /** Returns the group of {@code shape}, adding an empty one if needed. */
+    /** Returns whether a rule has long constants, which take heap whatever the number of changes. */
+    public boolean hasLargeShape() {
+        return hasLargeShape;
+    }
+
     private Group openGroup(ChangeShape shape) {
         Group group = groupByShape.get(shape);
         if (group == null) {
             group = new Group(groups.size(), shape, new Batch(shape.getWordCount()));
             groups.add(group);
             groupByShape.put(shape, group);
+            hasLargeShape |= shape.getSizeBytes() > MAX_RETAINED_SHAPE_BYTES;
         }
         return group;
     }
@@ -170,8 +177,8 @@ public final class ChangeList {
 
     /** Removes all changes. Groups from before the call must not be used afterward. */
     public void clear() {
-        if (groups.size() > MAX_RETAINED_GROUP_COUNT
-                || groups.stream().anyMatch(group -> group.shape().getSizeBytes() > MAX_RETAINED_SHAPE_BYTES)) {
+        if (groups.size() > MAX_RETAINED_GROUP_COUNT || hasLargeShape) {
+            hasLargeShape = false;
             groups.clear();
             groupByShape.clear();
         }

@@ -153,7 +153,7 @@ public final class ChangeShape {
         return listWordColumns(kind, table, setColumns, addColumns);
     }
 
-    int getSizeBytes() {
+    public int getSizeBytes() {
         return bytes.length;
     }
 

@@ -19,13 +19,16 @@ public record RowRule(List<Assignment> assignments, Expression predicate) {
         assignments = List.copyOf(assignments);
     }
 
-    /** Returns whether evaluating the rule costs, for every row, about as much as reading that row. All rows share an assigned literal. */
-    public boolean hasBoundedCost() {
+    /** Returns whether evaluating the rule costs, for every row, about as much as reading that row.
+     *
+     * @param isScan whether the rule scans. The vote then keeps it in memory, so that even a long assigned literal counts.
+     */
+    public boolean hasBoundedCost(boolean isScan) {
         return ExpressionCosts.hasBoundedCost(predicate)
                 && assignments.stream()
                         .map(Assignment::value)
                         .allMatch(
-                                value -> value instanceof Expression.Literal || ExpressionCosts.hasBoundedCost(value));
+                                value -> (value instanceof Expression.Literal && !isScan) || ExpressionCosts.hasBoundedCost(value));
     }
 
     byte[] encode() {

@@ -237,7 +237,7 @@ public final class BaseTables {
                 context = new ApplyContext(context.timestamp(), consumer, missedUpdates, share.hasPermanentOverflows());
             }
             share.loader().run();
-            if (pending.getChangeCount() >= TARGET_PENDING_COUNT) {
+            if (pending.getChangeCount() >= TARGET_PENDING_COUNT || pending.hasLargeShape()) {
                 applyPending(context);
             }
         }

@@ -31,6 +31,7 @@ import java.util.Map;
 public final class TableOverlay {
     private static final long MAX_GARBAGE_BYTES = 4 << 20;
     private static final int MAX_CACHED_EVALUATOR_COUNT = 256;
+    private static final int MAX_CACHED_SHAPE_BYTES = 256 << 10;
     private static final long[] NO_WORDS = {};
 
     private final TableDefinition table;
@@ -47,6 +48,7 @@ public final class TableOverlay {
     private final long[] changeWords;
     private int finishedRuleCount;
     private long sweptPoolBytes;
+    private long cachedShapeBytes;
 
     /** @param scanIndex the number of earlier rules of the same transaction */
     private record Rule(
@@ -211,10 +213,17 @@ public final class TableOverlay {
     }
 
     private ChangeEvaluator getEvaluator(ChangeShape shape) {
-        if (evaluators.size() > MAX_CACHED_EVALUATOR_COUNT) {
-            evaluators.clear();
+        ChangeEvaluator evaluator = evaluators.get(shape);
+        if (evaluator == null) {
+            if (evaluators.size() > MAX_CACHED_EVALUATOR_COUNT || cachedShapeBytes > MAX_CACHED_SHAPE_BYTES) {
+                evaluators.clear();
+                cachedShapeBytes = 0;
+            }
+            evaluator = new ChangeEvaluator(shape, table, pool);
+            evaluators.put(shape, evaluator);
+            cachedShapeBytes += shape.getSizeBytes();
         }
-        return evaluators.computeIfAbsent(shape, _ -> new ChangeEvaluator(shape, table, pool));
+        return evaluator;
     }
 
     /** Returns the normalized key of each change that has one. */
