@@ -17,4 +17,4 @@ the workers, which cached 256 evaluators and merged 4,096 changes whatever their
 
 **Cost.** A file of long rows has fewer rows from which to detect its layout.
 
-**Test.** `WriteLimitsTest.freesTheValuesOfAnInsertThatFailsInItsFirstRow`, `commitsGuardedUpdatesOfLongLiteralsBeyondTheMemoryForPredictions`, `CopyMemoryTest`.
+**Test.** `WriteLimitsTest.freesTheValuesOfAnInsertThatFailsInItsFirstRow`, `commitsGuardedUpdatesOfLongLiteralsBeyondTheMemoryForPredictions`, `CopyMemoryTest`, `LargeRulesIT`.

@@ -10,7 +10,10 @@
 **Fix.** It is the timestamp of the transaction's strict snapshot, or else of a new strict read. The gateway's newest known timestamp would not do: it
 is old after a pause or a partition.
 
+That alone was wrong after an outage: timestamps then lag by up to its length while they catch up, so a row with `DEFAULT now()` would have expired
+moments later. During a catch-up the strict read therefore also returns the majority's wall clock, which `now()` takes.
+
 **Cost.** One quorum read in a transaction whose writes use `now()` and that has no strict query before. The value trails the true time by up to the
 interval between timestamps.
 
-**Test.** `TransactionModesTest.takesTheTimeOfAWriteFromTheCluster`.
+**Test.** `TransactionModesTest.takesTheTimeOfAWriteFromTheCluster`, `SequencingTest.tellsAStrictReadTheClockWhileTimestampsCatchUp`.

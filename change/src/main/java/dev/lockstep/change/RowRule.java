@@ -27,8 +27,8 @@ public record RowRule(List<Assignment> assignments, Expression predicate) {
         return ExpressionCosts.hasBoundedCost(predicate)
                 && assignments.stream()
                         .map(Assignment::value)
-                        .allMatch(
-                                value -> (value instanceof Expression.Literal && !isScan) || ExpressionCosts.hasBoundedCost(value));
+                        .allMatch(value -> (value instanceof Expression.Literal && !isScan)
+                                || ExpressionCosts.hasBoundedCost(value));
     }
 
     byte[] encode() {

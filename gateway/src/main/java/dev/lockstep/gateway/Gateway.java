@@ -254,6 +254,11 @@ public final class Gateway implements Backend {
     }
 
     @Override
+    public long getTimeMillis(long strictTimestamp) {
+        return Math.max(strictTimestamp, sequencer.getCatchUpMillis());
+    }
+
+    @Override
     public long getWriteHeadroomBytes() {
         return ingest.getAdmission().getComputedBytesLimit();
     }

@@ -56,6 +56,11 @@ public interface Backend {
     /** Chooses the timestamp of a read. */
     CompletableFuture<Snapshot> acquireSnapshot(ReadOptions options);
 
+    /** Returns the current time, given a strict timestamp. After an outage, timestamps lag behind it for a while. */
+    default long getTimeMillis(long strictTimestamp) {
+        return strictTimestamp;
+    }
+
     /** Starts a scan of a table or materialized view at the snapshot. It fails if the view is in error there. */
     RowScan openScan(Snapshot snapshot, ReadRequest request);
 

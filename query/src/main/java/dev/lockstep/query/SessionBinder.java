@@ -72,6 +72,11 @@ final class SessionBinder {
         return login.getUser(catalog);
     }
 
+    /** Like {@link #getUser}, for a catalog in which the session's own transaction may have changed the password. */
+    private CatalogUser getUserIgnoringPassword(Catalog catalog) {
+        return catalog.getUser(login.userName(), login.catalogVersion());
+    }
+
     void authorizeWriter(TransactionWriter writer) {
         writer.setUser(login.userName(), login.catalogVersion());
     }
@@ -112,7 +117,8 @@ final class SessionBinder {
             ParsedStatement parsed,
             List<Literal> values,
             SqlTimeZone zone) {
-        CatalogUser user = getUser(catalog);
+        CatalogUser user = getUserIgnoringPassword(catalog);
+        getUser(backend.getCachedCatalog());
         BoundStatement bound = Binder.bind(catalog, parsed, values, zone);
         bound.checkAccess(catalog, user);
         recordBinding(bound, catalog, isUncommitted);
@@ -142,7 +148,7 @@ final class SessionBinder {
                 boolean isDropped =
                         grant.relationId() != Grant.ALL_RELATIONS && newest.findRelation(grant.relationId()) == null;
                 Catalog authority = isDropped ? catalog : newest;
-                authority.checkGrant(getUser(authority), grant);
+                authority.checkGrant(getUserIgnoringPassword(authority), grant);
             }
         };
     }

@@ -54,10 +54,10 @@ final class SessionTransaction implements WriteContext {
     /** Returns {@code now()} for writes. Its first use fixes it, to the cluster's time as a strict read finds it. */
     long getNowTimestamp() {
         if (nowTimestamp == null) {
-            nowTimestamp = (snapshot != null && isSnapshotStrict
-                            ? snapshot
-                            : waiter.await(backend.acquireSnapshot(ReadOptions.STRICT)))
-                    .timestamp();
+            Snapshot strict = snapshot != null && isSnapshotStrict
+                    ? snapshot
+                    : waiter.await(backend.acquireSnapshot(ReadOptions.STRICT));
+            nowTimestamp = backend.getTimeMillis(strict.timestamp());
         }
         return nowTimestamp;
     }
@@ -197,7 +197,7 @@ final class SessionTransaction implements WriteContext {
                     ErrorCode.FEATURE_NOT_SUPPORTED,
                     "a transaction that both reads and writes is supported only at isolation level READ COMMITTED, because the commit does not check what its queries have read");
         }
-        heldCursors.forEach(HeldCursor::checkQuery);
+        heldCursors.forEach(this::checkHeldCursor);
         if (pendingCatalog != null && pendingCatalog.hasChanges()) {
             writes.resolveStatements();
             if (hasWrites) {
@@ -207,6 +207,17 @@ final class SessionTransaction implements WriteContext {
             pendingCatalog.commit();
         }
         return hasWrites ? OptionalLong.of(writes.commit()) : OptionalLong.empty();
+    }
+
+    /** A snapshot that can no longer be read says nothing about the query, and matters only if changes depend on it. */
+    private void checkHeldCursor(HeldCursor cursor) {
+        try {
+            cursor.checkQuery();
+        } catch (LockstepException failure) {
+            if (hasChanges() || failure.getCode() != ErrorCode.UNAVAILABLE) {
+                throw failure;
+            }
+        }
     }
 
     /** A write to a dropped table fails for that reason. */

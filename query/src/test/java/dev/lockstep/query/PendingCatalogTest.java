@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
+import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.sql.parser.SqlParser;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -136,6 +137,21 @@ final class PendingCatalogTest {
                 .isEqualTo(expectedOutcome);
         assertThat(runScript(other, "SELECT count(*) FROM pg_views WHERE viewname = 'scratch'"))
                 .containsExactly(expectedOutcome.equals("ok") ? "0" : "1");
+    }
+
+    @Test
+    void endsALoginByAChangeOfItsPasswordOnlyOnceThatIsCommitted() {
+        runScript(other, "ALTER USER clerk PASSWORD 'old'");
+        Catalog catalog = backend.getCachedCatalog();
+        SqlSession clerk = new SqlSession(
+                backend,
+                new Login(
+                        "clerk", catalog.getVersion(), catalog.findUser("clerk").verifier()));
+
+        assertThat(findOutcome(
+                        clerk, "BEGIN; ALTER USER clerk PASSWORD 'new'; DROP VIEW scratch; DELETE FROM rates; COMMIT"))
+                .isEqualTo("ok");
+        assertThat(findOutcome(clerk, "SELECT 1")).isEqualTo("42501");
     }
 
     @Test

@@ -5,8 +5,12 @@ import static dev.lockstep.query.Scripts.runScript;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -117,6 +121,25 @@ final class RowConflictTest {
                 null);
 
         assertThat(runScript(other, "SELECT count(*) FROM postings")).containsExactly("1");
+    }
+
+    @Test
+    void writesAfterTheSnapshotOfItsQueryHasBecomeUnreadable() {
+        AtomicLong oldestTimestamp = new AtomicLong();
+        Backend compacting = Reflection.newProxy(Backend.class, (_, method, arguments) -> {
+            if (method.getName().equals("openScan") && ((Snapshot) arguments[0]).timestamp() < oldestTimestamp.get()) {
+                return (RowScan) () -> CompletableFuture.failedFuture(
+                        new LockstepException(ErrorCode.UNAVAILABLE, "the timestamp is compacted"));
+            }
+            return method.invoke(backend, arguments);
+        });
+        SqlSession session = new SqlSession(compacting, EmbeddedBackend.USER_NAME);
+        runScript(session, "BEGIN; " + QUERY);
+        backend.advanceTime(1);
+        oldestTimestamp.set(backend.getTimestamp());
+
+        assertThat(session.executeScript(INCREMENT, _ -> {})).containsExactly(1L);
+        assertThat(findOutcome(session, "COMMIT")).isEqualTo("ok");
     }
 
     @Test

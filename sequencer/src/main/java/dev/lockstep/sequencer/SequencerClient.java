@@ -41,6 +41,9 @@ import org.jspecify.annotations.Nullable;
  * leader within 10 s fails with {@code UNAVAILABLE}, and a write after 30 s with {@code OUTCOME_UNKNOWN}.
  */
 public final class SequencerClient {
+    /** Timestamps lag behind the clock by more than this only after an outage. */
+    private static final long MAX_NORMAL_LAG_MILLIS = 2_000;
+
     private static final Duration MIN_PRESENCE_INTERVAL = Duration.ofSeconds(1);
 
     private final Messenger messenger;
@@ -59,6 +62,7 @@ public final class SequencerClient {
     private Supplier<@Nullable Long> blobUptimeSource = () -> null;
     private long storedFirstTimestamp;
     private volatile long seenTimestamp;
+    private volatile long catchUpMillis;
     private volatile @Nullable Long wallOffsetMillis;
     private volatile ClusterHistory history = ClusterHistory.EMPTY;
 
@@ -103,6 +107,11 @@ public final class SequencerClient {
     /** Returns the newest timestamp of a strict read or heartbeat. Thread-safe. */
     public long getSeenTimestamp() {
         return seenTimestamp;
+    }
+
+    /** Returns the sequencers' wall clock if timestamps lagged behind it at the last strict read, and otherwise 0. Thread-safe. */
+    public long getCatchUpMillis() {
+        return catchUpMillis;
     }
 
     /** Makes each {@link SequencerProtocol.LeaderProbe} describe a log node's directory. */
@@ -338,6 +347,9 @@ public final class SequencerClient {
                     if (response.wallMillis() != 0) {
                         wallOffsetMillis = response.wallMillis() - sentMillis;
                     }
+                    boolean isCatchingUp =
+                            response.wallMillis() - response.strict().timestamp() > MAX_NORMAL_LAG_MILLIS;
+                    catchUpMillis = isCatchingUp ? response.wallMillis() : 0;
                     return response.strict();
                 });
     }

@@ -228,4 +228,20 @@ class SequencingTest {
         assertThat(cluster.records.stream().filter(record -> record.previousTimestamp() > 0))
                 .allMatch(record -> record.timestamp() - record.previousTimestamp() <= 60_000);
     }
+
+    @Test
+    void tellsAStrictReadTheClockWhileTimestampsCatchUp() {
+        cluster.sequencerMachines.forEach(SimulatedNode::losePower);
+        cluster.sequencerMachines.forEach(machine -> machine.jumpClock(Duration.ofDays(1)));
+        long targetMillis =
+                cluster.simulation.getWallMillis() + Duration.ofDays(1).toMillis();
+        cluster.sequencerMachines.forEach(SimulatedNode::start);
+
+        assertThat(cluster.waitFor(client.getStrictTimestamp()).timestamp()).isLessThan(targetMillis);
+        assertThat(client.getCatchUpMillis()).isGreaterThanOrEqualTo(targetMillis);
+
+        cluster.simulation.runFor(Duration.ofMinutes(2));
+        cluster.waitFor(client.getStrictTimestamp());
+        assertThat(client.getCatchUpMillis()).isZero();
+    }
 }

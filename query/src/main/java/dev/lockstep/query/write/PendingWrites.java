@@ -253,7 +253,9 @@ public final class PendingWrites {
         boolean isFirst = requireNonNull(statement).namedRowCount == 0;
         builder.addChange(shape, words);
         finishChange(shape.getKind());
-        if (isFirst && shape.getKind().hasRule() && !shape.getRule().hasBoundedCost(shape.getKind().isBroadcast())) {
+        if (isFirst
+                && shape.getKind().hasRule()
+                && !shape.getRule().hasBoundedCost(shape.getKind().isBroadcast())) {
             outcomes.markUnboundedCost(statement, shape.getRule());
         }
     }

@@ -42,6 +42,10 @@ final class RowChecks {
         hasRowNewerThanQueries = true;
     }
 
+    boolean hasRowNewerThanQueries() {
+        return hasRowNewerThanQueries;
+    }
+
     /** Notes a query that follows {@code statementCount} reported writes. */
     void addQuery(int statementCount) {
         if (hasRowNewerThanQueries) {

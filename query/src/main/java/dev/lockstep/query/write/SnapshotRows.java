@@ -2,7 +2,6 @@ package dev.lockstep.query.write;
 
 import dev.lockstep.change.RowRule;
 import dev.lockstep.core.Batch;
-import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.Hashing;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TableDefinition;
@@ -105,7 +104,10 @@ final class SnapshotRows implements StoredRows {
             throw WriteFailure.forCatalogConflict(table.name()).toException();
         }
         Snapshot readSnapshot = context.findReadSnapshot();
-        if (rowChecks == null || readSnapshot == null || readSnapshot.timestamp() >= snapshot.timestamp()) {
+        if (rowChecks == null
+                || rowChecks.hasRowNewerThanQueries()
+                || readSnapshot == null
+                || readSnapshot.timestamp() >= snapshot.timestamp()) {
             readRowsAt(snapshot, filter, keys, consumer);
             return;
         }
@@ -120,15 +122,12 @@ final class SnapshotRows implements StoredRows {
         }
     }
 
-    /** Returns false also if the table did not exist at {@code snapshot}, or can no longer be read there. */
+    /** Returns false also if the table did not exist at {@code snapshot}, or cannot be read there. That fails only a later query. */
     private boolean hasDigestAt(Snapshot snapshot, Expression filter, byte @Nullable [] keys, RowSetDigest expected) {
         RowSetDigest digest = new RowSetDigest();
         try {
             readRowsAt(snapshot, filter, keys, digest);
-        } catch (LockstepException failure) {
-            if (failure.getCode().getCategory() != ErrorCode.Category.INPUT) {
-                throw failure;
-            }
+        } catch (LockstepException _) {
             waiter.checkCanceled();
             return false;
         }
