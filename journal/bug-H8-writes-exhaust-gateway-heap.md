@@ -12,7 +12,7 @@ with 24 concurrent `COPY` statements of long rows.
 row buffer and the open changes are reserved as they grow.
 
 A batch of 40 MB was then still refused, because a long literal made its statement count as expensive, and the gateway had to keep and evaluate
-all of it. An assigned literal is now checked once, and counts as cheap unless its statement scans. That alone moved the crash: the 900 MB now reached
+all of it. An assigned literal now counts as cheap if its statement names one row. That alone moved the crash: the 900 MB now reached
 the workers, which cached 256 evaluators and merged 4,096 changes whatever their rules' size. Both are now bounded by bytes too.
 
 **Cost.** A file of long rows has fewer rows from which to detect its layout.

@@ -7,7 +7,6 @@
 **Cause.** The fix of W10 also reads the write's rows at the snapshot of the queries. It tolerated a compacted timestamp, but a gateway reports that
 as `UNAVAILABLE`.
 
-**Fix.** Any failure of that second read only marks the rows as newer than the queries, which fails a later query and nothing else. The check of a
-held cursor had the same fault; it now fails a commit for that reason only if the transaction has changes.
+**Fix.** Any failure of that second read only marks the rows as newer than the queries, which fails a later query and nothing else.
 
 **Test.** `RowConflictTest.writesAfterTheSnapshotOfItsQueryHasBecomeUnreadable`.

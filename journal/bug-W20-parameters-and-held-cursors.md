@@ -12,7 +12,7 @@ know how their transaction had ended, and are evaluated lazily.
 the first use decides, as in PostgreSQL. Following PostgreSQL's order throughout would need an identity for each use, which breaks the matching of
 `GROUP BY` expressions.
 
-A `bpchar` loses its trailing spaces. A rollback closes the transaction's held cursors, and a commit first runs the query of each open one to its end.
+A `bpchar` loses its trailing spaces. A rollback closes the transaction's held cursors, and a commit fails with the error that a trial run of an open one has met.
 
 **Cost.** Some statements that PostgreSQL accepts need two parameters. A held cursor's query runs twice; storing its rows would have limited its size.
 

@@ -55,11 +55,6 @@ public final class ChangeList {
     }
 
     /** Returns the group of {@code shape}, adding an empty one if needed. */
-    /** Returns whether a rule has long constants, which take heap whatever the number of changes. */
-    public boolean hasLargeShape() {
-        return hasLargeShape;
-    }
-
     private Group openGroup(ChangeShape shape) {
         Group group = groupByShape.get(shape);
         if (group == null) {
@@ -69,6 +64,11 @@ public final class ChangeList {
             hasLargeShape |= shape.getSizeBytes() > MAX_RETAINED_SHAPE_BYTES;
         }
         return group;
+    }
+
+    /** Returns whether a rule has long constants, which take heap whatever the number of changes. */
+    public boolean hasLargeShape() {
+        return hasLargeShape;
     }
 
     /**

@@ -19,15 +19,16 @@ public record RowRule(List<Assignment> assignments, Expression predicate) {
         assignments = List.copyOf(assignments);
     }
 
-    /** Returns whether evaluating the rule costs, for every row, about as much as reading that row.
+    /**
+     * Returns whether evaluating the rule costs, for every row, about as much as reading that row.
      *
-     * @param isScan whether the rule scans. The vote then keeps it in memory, so that even a long assigned literal counts.
+     * @param hasOneRow whether the statement names one row, so that a long assigned literal is stored only once
      */
-    public boolean hasBoundedCost(boolean isScan) {
+    public boolean hasBoundedCost(boolean hasOneRow) {
         return ExpressionCosts.hasBoundedCost(predicate)
                 && assignments.stream()
                         .map(Assignment::value)
-                        .allMatch(value -> (value instanceof Expression.Literal && !isScan)
+                        .allMatch(value -> (hasOneRow && value instanceof Expression.Literal)
                                 || ExpressionCosts.hasBoundedCost(value));
     }
 

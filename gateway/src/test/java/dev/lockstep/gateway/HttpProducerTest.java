@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.core.MemoryAccount;
 import dev.lockstep.gateway.ingest.IngestMemory;
+import dev.lockstep.query.SqlSession;
 import dev.lockstep.testing.KnownBug;
 import java.io.IOException;
 import java.util.List;
+import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -64,6 +66,27 @@ class HttpProducerTest {
             assertThat(upload.readRemaining()).contains("timestamp");
         }
         assertThat(readIds()).containsExactly(2L);
+    }
+
+    /** The upload's gateway hears of the other one's GRANT only with a later timestamp. */
+    @RepeatedTest(5)
+    void honorsAnAcknowledgedGrantInAnOpenUpload() throws IOException {
+        String user = TestCluster.createName("user");
+        String otherTable = cluster.createAccounts();
+        SqlSession administrator = new SqlSession(cluster.gateways.getFirst(), Gateway.SUPERUSER_NAME);
+        administrator.executeScript(
+                "CREATE USER %s PASSWORD 'secret'; GRANT WRITE ON %s TO %1$s".formatted(user, table), _ -> {});
+        String otherLine = createLine(2).replace(table, otherTable);
+        try (HttpSocket upload = new HttpSocket(cluster.createHttpClient(1).withUser(user, "secret"))) {
+            upload.sendHead("/v1/transactions", createLine(1).length() + otherLine.length(), CLOSE_HEADER);
+            upload.sendText(createLine(1));
+            upload.readUntil("timestamp");
+            administrator.executeScript("GRANT WRITE ON %s TO %s".formatted(otherTable, user), _ -> {});
+
+            upload.sendText(otherLine);
+
+            assertThat(upload.readRemaining()).contains("timestamp").doesNotContain("permission_denied");
+        }
     }
 
     @Test

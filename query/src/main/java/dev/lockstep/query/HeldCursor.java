@@ -1,33 +1,45 @@
 package dev.lockstep.query;
 
 import dev.lockstep.core.Batch;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.ValuePool;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A cursor WITH HOLD. PostgreSQL stores its rows at the commit, which therefore fails if the query does. This one keeps
- * reading at its snapshot, and so runs the query a second time to find an error.
+ * reading at its snapshot, and so knows the error from a trial run. That cannot wait for the commit, when the snapshot may be gone.
  */
 final class HeldCursor implements RowCursor {
     private final RowCursor cursor;
-    private final Supplier<RowCursor> repetition;
+    private final @Nullable LockstepException error;
     private boolean isClosed;
 
-    /** @param repetition opens the same query at the same snapshot */
-    HeldCursor(RowCursor cursor, Supplier<RowCursor> repetition) {
+    HeldCursor(RowCursor cursor, @Nullable LockstepException error) {
         this.cursor = cursor;
-        this.repetition = repetition;
+        this.error = error;
+    }
+
+    /** Reads and closes a trial cursor, and returns its query's error or null. It throws any other failure. */
+    static @Nullable LockstepException findError(RowCursor trial) {
+        try (trial) {
+            while (trial.fetchBatch() != null) {
+                // Only an error matters.
+            }
+            return null;
+        } catch (LockstepException failure) {
+            if (failure.getCode().getCategory() != ErrorCode.Category.INPUT
+                    || failure.getCode() == ErrorCode.QUERY_CANCELED) {
+                throw failure;
+            }
+            return failure;
+        }
     }
 
     /** Throws the error that the cursor would meet, unless it is closed. */
     void checkQuery() {
-        if (!isClosed) {
-            try (RowCursor repeated = repetition.get()) {
-                while (repeated.fetchBatch() != null) {
-                    // Only an error matters.
-                }
-            }
+        if (!isClosed && error != null) {
+            throw error;
         }
     }
 

@@ -197,7 +197,7 @@ final class SessionTransaction implements WriteContext {
                     ErrorCode.FEATURE_NOT_SUPPORTED,
                     "a transaction that both reads and writes is supported only at isolation level READ COMMITTED, because the commit does not check what its queries have read");
         }
-        heldCursors.forEach(this::checkHeldCursor);
+        heldCursors.forEach(HeldCursor::checkQuery);
         if (pendingCatalog != null && pendingCatalog.hasChanges()) {
             writes.resolveStatements();
             if (hasWrites) {
@@ -207,17 +207,6 @@ final class SessionTransaction implements WriteContext {
             pendingCatalog.commit();
         }
         return hasWrites ? OptionalLong.of(writes.commit()) : OptionalLong.empty();
-    }
-
-    /** A snapshot that can no longer be read says nothing about the query, and matters only if changes depend on it. */
-    private void checkHeldCursor(HeldCursor cursor) {
-        try {
-            cursor.checkQuery();
-        } catch (LockstepException failure) {
-            if (hasChanges() || failure.getCode() != ErrorCode.UNAVAILABLE) {
-                throw failure;
-            }
-        }
     }
 
     /** A write to a dropped table fails for that reason. */

@@ -187,11 +187,15 @@ public final class SqlSession {
      * error of the query fails the commit.
      */
     public Rows executeHeldSelect(Select select) {
-        Rows rows = executeSelect(select);
-        Snapshot snapshot = getSnapshotOrConstant();
-        HeldCursor cursor = new HeldCursor(rows.cursor(), () -> new QueryRunner(backend, waiter, snapshot).run(select));
-        openTransaction().addHeldCursor(cursor);
-        return new Rows(rows.tag(), rows.columns(), cursor);
+        return runStatement(() -> {
+            ReadOptions options = settings.getReadOptions(seenTimestamp);
+            LockstepException error =
+                    HeldCursor.findError(runSelect(select, options).cursor());
+            Rows rows = runSelect(select, options);
+            HeldCursor cursor = new HeldCursor(rows.cursor(), error);
+            openTransaction().addHeldCursor(cursor);
+            return new Rows(rows.tag(), rows.columns(), cursor);
+        });
     }
 
     /** Runs SELECT statements at one timestamp and returns it. {@code handler} reads each result, in order. */

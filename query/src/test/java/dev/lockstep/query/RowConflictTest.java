@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.reflect.Reflection;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.sql.parser.SqlParser;
+import dev.lockstep.sql.statement.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -75,11 +77,12 @@ final class RowConflictTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1, 40001", "2, ok"})
-    void refusesAQueryThatIsOlderThanALockedRow(int changedId, String expectedOutcome) {
+    @CsvSource({"id = 1, 1, 40001", "id = 1, 2, ok", "state LIKE 'open for%', 1, 40001", "state LIKE 'open for%', 2, ok"
+    })
+    void refusesAQueryThatIsOlderThanALockedRow(String condition, int changedId, String expectedOutcome) {
         runScript(block, "BEGIN; " + QUERY);
         runScript(other, "UPDATE accounts SET balance = 0 WHERE id = " + changedId);
-        runScript(block, INCREMENT);
+        runScript(block, "UPDATE accounts SET balance = balance + 1 WHERE " + condition);
 
         assertThat(findOutcome(block, QUERY + "; COMMIT")).isEqualTo(expectedOutcome);
     }
@@ -140,6 +143,31 @@ final class RowConflictTest {
 
         assertThat(session.executeScript(INCREMENT, _ -> {})).containsExactly(1L);
         assertThat(findOutcome(session, "COMMIT")).isEqualTo("ok");
+    }
+
+    @Test
+    void commitsWithoutReadingAgainAtTheSnapshotOfAHeldCursor() {
+        AtomicLong scanCount = new AtomicLong();
+        Backend counting = Reflection.newProxy(Backend.class, (_, method, arguments) -> {
+            scanCount.addAndGet(method.getName().equals("openScan") ? 1 : 0);
+            return method.invoke(backend, arguments);
+        });
+        SqlSession session = new SqlSession(counting, EmbeddedBackend.USER_NAME);
+        runScript(session, "BEGIN");
+        var result = (StatementResult.Protocol) session.execute(
+                SqlParser.parse("DECLARE held CURSOR WITH HOLD FOR SELECT id FROM accounts")
+                        .getFirst(),
+                List.of());
+        Statement.DeclareCursor declaration = (Statement.DeclareCursor) result.statement();
+        try (RowCursor cursor = session.executeHeldSelect((Statement.Select) declaration.source())
+                .cursor()) {
+            cursor.fetchBatch();
+            scanCount.set(0);
+
+            runScript(session, "INSERT INTO postings VALUES (1); COMMIT");
+
+            assertThat(scanCount).hasValue(0);
+        }
     }
 
     @Test

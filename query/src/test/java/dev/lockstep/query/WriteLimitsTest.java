@@ -9,6 +9,8 @@ import com.google.common.reflect.Reflection;
 import dev.lockstep.query.budget.QueryResources;
 import dev.lockstep.sql.parser.SqlParser;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -106,6 +108,18 @@ final class WriteLimitsTest {
 
         assertThat(runScript(session, "SELECT count(*) FROM notes WHERE body > ''"))
                 .containsExactly("300");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void refusesALongLiteralForManyRows(boolean namesKeys) {
+        SqlSession session = backend.openSession();
+        runScript(session, "INSERT INTO notes SELECT '', id FROM generate_series(1, 2000) id");
+        String keys = IntStream.rangeClosed(1, 2000).mapToObj(Integer::toString).collect(Collectors.joining(","));
+        String condition = namesKeys ? "id IN (%s) AND body = ''".formatted(keys) : "body = ''";
+
+        assertThatThrownBy(() -> runScript(session, "UPDATE notes SET body = repeat('x', 1000000) WHERE " + condition))
+                .hasMessageContaining("max_write_work=");
     }
 
     /** Returns a session whose first commit is preceded by another session's insert. */

@@ -39,11 +39,6 @@ final class ChangeEvaluator {
     private final boolean updatesOnConflict;
     private final BitSet readColumns = new BitSet();
     private final List<Assignment> assignments = new ArrayList<>();
-
-    /** The assignments of a literal, which may be long, and those whose literal has been found valid. */
-    private final BitSet literals = new BitSet();
-
-    private final BitSet checkedLiterals = new BitSet();
     private final long[] ruleInput;
     private final long[] results;
 
@@ -201,10 +196,7 @@ final class ChangeEvaluator {
                 return false;
             }
             try {
-                if (!checkedLiterals.get(index)) {
-                    assignment.checker.checkWord(word, false, pool);
-                    checkedLiterals.set(index, literals.get(index));
-                }
+                assignment.checker.checkWord(word, false, pool);
             } catch (LockstepException violation) {
                 transaction.recordFailure(statementIndex, hashRow(row), () -> violation);
                 return false;
@@ -260,7 +252,6 @@ final class ChangeEvaluator {
         Evaluator evaluator = createEvaluator(value);
         boolean isComputed = !(value instanceof Expression.ColumnReference)
                 && !Expressions.getReferencedColumns(value).isEmpty();
-        literals.set(assignments.size(), value instanceof Expression.Literal);
         addAssignment(assignment.columnIndex(), (_, _) -> evaluator.evaluate(ruleInput), isComputed);
     }
 

@@ -140,7 +140,20 @@ final class TransactionUpload {
         return new TargetTable(table.definition(), table.defaults());
     }
 
+    /** A GRANT does not wait for the cached catalogs, so only a current one may refuse a line. */
     private CatalogTable findCurrentTable(List<String> spellings) {
+        try {
+            return findWritableTable(spellings);
+        } catch (LockstepException refusal) {
+            if (refusal.getCode() != ErrorCode.PERMISSION_DENIED) {
+                throw refusal;
+            }
+            catalog = gateway.fetchCatalog().join();
+            return findWritableTable(spellings);
+        }
+    }
+
+    private CatalogTable findWritableTable(List<String> spellings) {
         String name = spellings.stream()
                 .filter(spelling -> catalog.findRelation(spelling) != null)
                 .findFirst()

@@ -250,12 +250,13 @@ public final class PendingWrites {
     }
 
     void addChange(ChangeShape shape, long... words) {
-        boolean isFirst = requireNonNull(statement).namedRowCount == 0;
+        long earlierRowCount = requireNonNull(statement).namedRowCount;
         builder.addChange(shape, words);
         finishChange(shape.getKind());
-        if (isFirst
+        boolean hasOneRow = earlierRowCount == 0 && !shape.getKind().isBroadcast();
+        if (earlierRowCount <= 1
                 && shape.getKind().hasRule()
-                && !shape.getRule().hasBoundedCost(shape.getKind().isBroadcast())) {
+                && !shape.getRule().hasBoundedCost(hasOneRow)) {
             outcomes.markUnboundedCost(statement, shape.getRule());
         }
     }

@@ -1,5 +1,6 @@
 package dev.lockstep.query.write;
 
+import com.google.common.collect.Lists;
 import dev.lockstep.change.RowRule;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.Hashing;
@@ -13,6 +14,7 @@ import dev.lockstep.dataflow.write.WriteFailure;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.ExpressionCosts;
 import dev.lockstep.expression.Expressions;
+import dev.lockstep.expression.evaluation.Evaluator;
 import dev.lockstep.query.Backend;
 import dev.lockstep.query.Snapshot;
 import dev.lockstep.query.Waiter;
@@ -64,7 +66,7 @@ final class SnapshotRows implements StoredRows {
 
     @Override
     public void lookUpRows(Batch keys, ValuePool keyPool, RowConsumer consumer) {
-        readRows(Expressions.TRUE, ReadRequest.encodeKeys(keys, keyPool), consumer);
+        readRows(Expressions.TRUE, ReadRequest.encodeKeys(keys, keyPool), List.of(Expressions.TRUE), consumer);
     }
 
     /**
@@ -86,7 +88,7 @@ final class SnapshotRows implements StoredRows {
                 assignedColumns.set(assignment.columnIndex());
             }
         }
-        readRows(Expressions.or(predicates), null, consumer);
+        readRows(Expressions.or(predicates), null, Lists.transform(rules, RowRule::predicate), consumer);
     }
 
     @Override
@@ -94,8 +96,9 @@ final class SnapshotRows implements StoredRows {
         return 0;
     }
 
-    /** Passes on rows that have their key, and NULL elsewhere unless {@link #readsValues}. */
-    private void readRows(Expression filter, byte @Nullable [] keys, RowConsumer consumer) {
+    /** Passes on rows that have their key, and NULL elsewhere unless {@link #readsValues}. Only those that one of the {@code predicates} selects may be changed. */
+    private void readRows(
+            Expression filter, byte @Nullable [] keys, List<Expression> predicates, RowConsumer consumer) {
         if (context.isUncommitted(table.id())) {
             return;
         }
@@ -111,7 +114,10 @@ final class SnapshotRows implements StoredRows {
             readRowsAt(snapshot, filter, keys, consumer);
             return;
         }
-        RowSetDigest digest = new RowSetDigest();
+        List<Evaluator> selectors = predicates.stream()
+                .map(predicate -> Evaluator.create(predicate, pool))
+                .toList();
+        RowSetDigest digest = new RowSetDigest(selectors);
         readRowsAt(
                 snapshot,
                 filter,
@@ -124,7 +130,7 @@ final class SnapshotRows implements StoredRows {
 
     /** Returns false also if the table did not exist at {@code snapshot}, or cannot be read there. That fails only a later query. */
     private boolean hasDigestAt(Snapshot snapshot, Expression filter, byte @Nullable [] keys, RowSetDigest expected) {
-        RowSetDigest digest = new RowSetDigest();
+        RowSetDigest digest = new RowSetDigest(expected.selectors);
         try {
             readRowsAt(snapshot, filter, keys, digest);
         } catch (LockstepException _) {
@@ -165,20 +171,33 @@ final class SnapshotRows implements StoredRows {
         }
     }
 
-    /** A hash of rows that does not depend on their order. */
+    /** A hash, independent of their order, of the rows for which one of the {@code selectors} is true or fails. */
     private static final class RowSetDigest implements RowConsumer {
+        final List<Evaluator> selectors;
         long sum;
+
+        RowSetDigest(List<Evaluator> selectors) {
+            this.selectors = selectors;
+        }
 
         @Override
         public boolean acceptRows(Batch rows, ValuePool pool) {
+            long[] words = new long[rows.getColumnCount()];
             for (int row = 0; row < rows.getRowCount(); row++) {
                 long hash = Hashing.SEED;
-                for (long[] column : rows.getColumns()) {
-                    hash = Hashing.combine(hash, pool.hash(column[row]));
+                for (int column = 0; column < words.length; column++) {
+                    words[column] = rows.getWord(column, row);
+                    hash = Hashing.combine(hash, pool.hash(words[column]));
                 }
-                sum += hash * rows.getWeight(row);
+                sum += isSelected(words) ? hash * rows.getWeight(row) : 0;
             }
             return true;
+        }
+
+        private boolean isSelected(long[] words) {
+            return selectors.stream()
+                    .mapToLong(selector -> selector.evaluate(words))
+                    .anyMatch(condition -> condition == Words.TRUE || Words.isError(condition));
         }
     }
 }
