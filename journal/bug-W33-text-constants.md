@@ -8,7 +8,7 @@ PostgreSQL matches `'EUR'`.
 **Cause.** `String.strip` removes Unicode white space, and PostgreSQL only ASCII white space. The lexer read `N'...'` as `text`,
 whereas its type is `char(n)`.
 
-**Fix.** Array elements lose only ASCII white space. An `N'...'` constant that ends in a space is refused with `0A000`, because
+**Fix.** Array elements lose only ASCII white space. An `N'...'` constant is refused (see W40) with `0A000`, because
 `char(n)` is not supported.
 
 **Cost.** That refusal.

@@ -4,7 +4,7 @@ INSERT INTO t SELECT id, CASE id WHEN 1 THEN 'Sato' WHEN 2 THEN 'Sato' || chr(12
 -- Only ASCII white space surrounds an array's elements; the second name ends in U+3000.
 SELECT id FROM t WHERE name = ANY ('{Sato　}');
 SELECT id FROM t WHERE name = ANY (' { Sato , x } ');
-SELECT id FROM t WHERE name = N'Sato';
+SELECT ' 5 '::integer, (' ' || id || chr(9))::integer, (chr(10) || 'true ')::boolean FROM t;
 -- Clauses after parentheses belong to the query within them.
 (SELECT id FROM t ORDER BY id LIMIT 3) OFFSET 2;
 (SELECT id FROM t LIMIT 2) ORDER BY id DESC;
@@ -16,6 +16,15 @@ REJECT (SELECT id FROM t ORDER BY id LIMIT 3) ORDER BY id DESC
 REJECT (SELECT id FROM t LIMIT 3) LIMIT 2
 REJECT (SELECT id FROM t OFFSET 3) OFFSET 2
 
+REJECT SELECT '5　'::integer
+REJECT SELECT '　true'::boolean
+REJECT SELECT '2026-01-01　'::timestamptz
+REJECT SELECT (id || chr(12288))::integer FROM t
+REJECT SELECT (chr(28) || id)::double precision FROM t
+REJECT SELECT ('2026-01-0' || id || chr(8195))::date FROM t
+REJECT SELECT (id || ' days' || chr(12288))::interval FROM t
+
 REFUSE SELECT id FROM t WHERE name = N'Sato '
+REFUSE SELECT id FROM t WHERE name::varchar = N'Sato'
 
 DELETE FROM t WHERE id = 9;

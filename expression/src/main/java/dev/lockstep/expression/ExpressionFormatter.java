@@ -53,6 +53,9 @@ public final class ExpressionFormatter {
     }
 
     private String formatCall(Call call) {
+        if (call.function() == ScalarFunction.CHECK_INPUT || call.function() == ScalarFunction.CHECK_DATETIME_INPUT) {
+            return formatNode(call.arguments().getFirst());
+        }
         String name = call.function().getDisplayName();
         return call.function().isOperator() && call.arguments().size() == 2
                 ? formatList(call.arguments(), " " + name + " ")

@@ -126,6 +126,10 @@ public enum ScalarFunction {
     TIMEZONE("timezone"),
     PARSE_IN_ZONE,
     FORMAT_IN_ZONE,
+    /** The text operand of a cast to a number or boolean; fails if {@code TextInput.hasValidCharacters} is false. */
+    CHECK_INPUT,
+    /** The same for a cast to a date, timestamp or interval, which has another error code. */
+    CHECK_DATETIME_INPUT,
     /** Takes a number with a static scale, and the scale that the result has. */
     WITH_SCALE,
     /** A square root with the scale of its operand, as in a standard deviation. */

@@ -1,5 +1,7 @@
 package dev.lockstep.expression.binding;
 
+import dev.lockstep.expression.evaluation.ConstantFolder;
+import dev.lockstep.expression.Expression.Call;
 import com.google.common.collect.Lists;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.ErrorCode;
@@ -171,7 +173,18 @@ public final class Coercions {
             return new Literal(
                     value instanceof Long integer && !target.isInteger() ? BigDecimal.valueOf(integer) : value, target);
         }
-        return SessionZones.foldWithoutZone(new Cast(operand, target));
+        return SessionZones.foldWithoutZone(new Cast(addInputCheck(operand, target), target));
+    }
+
+    /** A cast from text accepts Unicode white space, which PostgreSQL rejects; see {@link TextInput#parseUnchecked}. */
+    private static Expression addInputCheck(Expression operand, DataType target) {
+        if (!operand.type().isText() || target.isText() || target.kind() == TypeKind.UUID) {
+            return operand;
+        }
+        ScalarFunction check = TextInput.getSyntaxErrorCode(target) == ErrorCode.INVALID_DATETIME_FORMAT
+                ? ScalarFunction.CHECK_DATETIME_INPUT
+                : ScalarFunction.CHECK_INPUT;
+        return ConstantFolder.foldNode(new Call(check, List.of(operand), DataType.TEXT));
     }
 
     /** Recognizes most constants that need no rounding or range error, and so no evaluator, to become a {@code type}. */

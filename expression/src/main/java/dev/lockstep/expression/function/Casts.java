@@ -72,7 +72,26 @@ public final class Casts {
 
     public static long parseText(long text, DataType target, ValuePool pool) {
         byte[] bytes = TextWords.toUtf8(text, pool);
-        return TextInput.parse(bytes, 0, bytes.length, target, pool);
+        return TextInput.parseUnchecked(bytes, 0, bytes.length, target, SqlTimeZone.UTC, pool);
+    }
+
+    @SqlFunction(value = ScalarFunction.CHECK_INPUT, types = "text -> text")
+    public static long checkInput(long text, ValuePool pool) {
+        return checkCharacters(text, ErrorCode.INVALID_TEXT_REPRESENTATION, pool);
+    }
+
+    @SqlFunction(value = ScalarFunction.CHECK_DATETIME_INPUT, types = "text -> text")
+    public static long checkDateTimeInput(long text, ValuePool pool) {
+        return checkCharacters(text, ErrorCode.INVALID_DATETIME_FORMAT, pool);
+    }
+
+    private static long checkCharacters(long text, ErrorCode code, ValuePool pool) {
+        byte[] bytes = TextWords.toUtf8(text, pool);
+        if (!TextInput.hasValidCharacters(bytes, 0, bytes.length)) {
+            throw LockstepException.format(
+                    code, "invalid input syntax: %s", TextInput.quoteValue(TextWords.toString(text, pool)));
+        }
+        return text;
     }
 
     public static String formatText(long word, DataType source, ValuePool pool) {
@@ -131,7 +150,7 @@ public final class Casts {
     @SqlFunction(value = ScalarFunction.PARSE_IN_ZONE, types = "text, text -> timestamptz")
     public static long parseInZone(long text, SqlTimeZone zone, ValuePool pool) {
         byte[] bytes = TextWords.toUtf8(text, pool);
-        return TextInput.parse(bytes, 0, bytes.length, DataType.TIMESTAMPTZ, zone, pool);
+        return TextInput.parseUnchecked(bytes, 0, bytes.length, DataType.TIMESTAMPTZ, zone, pool);
     }
 
     /** The cast from timestamptz to text in a zone. */

@@ -39,6 +39,35 @@ public final class TextInput {
 
     /** Parses UTF-8 bytes. A timestamptz without a zone is in {@code zone}. */
     public static long parse(byte[] bytes, int offset, int length, DataType type, SqlTimeZone zone, ValuePool pool) {
+        if (!type.isText() && !hasValidCharacters(bytes, offset, length)) {
+            throw createSyntaxError(getSyntaxErrorCode(type), type, new String(bytes, offset, length, UTF_8));
+        }
+        return parseUnchecked(bytes, offset, length, type, zone, pool);
+    }
+
+    /** Returns whether the bytes are ASCII without U+001C to U+001F, which are white space to Java but not to PostgreSQL. */
+    public static boolean hasValidCharacters(byte[] bytes, int offset, int length) {
+        for (int index = offset; index < offset + length; index++) {
+            if (bytes[index] < ' ' && (bytes[index] < 0 || bytes[index] >= 0x1C)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    public static ErrorCode getSyntaxErrorCode(DataType type) {
+        return switch (type.kind()) {
+            case DATE, TIMESTAMP, TIMESTAMPTZ, INTERVAL -> ErrorCode.INVALID_DATETIME_FORMAT;
+            default -> ErrorCode.INVALID_TEXT_REPRESENTATION;
+        };
+    }
+
+    /**
+     * Like {@code parse}, but accepts Unicode white space around the value, as the casts in the logged writes and stored plans of
+     * earlier releases did. The binder checks the operand of a new cast with a separate call.
+     */
+    public static long parseUnchecked(
+            byte[] bytes, int offset, int length, DataType type, SqlTimeZone zone, ValuePool pool) {
         if (type.isText()) {
             return parseText(bytes, offset, length, type, pool);
         }

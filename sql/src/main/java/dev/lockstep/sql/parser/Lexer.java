@@ -69,13 +69,12 @@ final class Lexer {
             position++;
         }
         String word = Ascii.toLowerCase(text.substring(start, position));
-        if (peek(0) == '\'' && (word.equals("e") || word.equals("n"))) {
-            String value = readString(word.equals("e"));
-            // The type of such a constant is char(n), whose trailing spaces count in some contexts only.
-            if (word.equals("n") && value.endsWith(" ")) {
-                throw SqlErrors.createUnsupported("an N'...' constant that ends in a space");
-            }
-            return createToken(Kind.STRING, value, start);
+        if (peek(0) == '\'' && word.equals("e")) {
+            return createToken(Kind.STRING, readString(true), start);
+        }
+        if (peek(0) == '\'' && word.equals("n")) {
+            // Its type is char(n), which makes a comparison ignore the trailing spaces of the other operand too.
+            throw SqlErrors.createUnsupported("an N'...' constant");
         }
         if (peek(0) == '\'' && (word.equals("b") || word.equals("x"))) {
             throw SqlErrors.createUnsupported("a bit string constant");
