@@ -10,6 +10,7 @@ snapshot of the new view. If it was only dropped, the feed ended with `UNDEFINED
 **Fix.** The gateway sends the views' ids, and a feed without a cursor sends them back. Both are optional ends of their messages, so the protocol version stays, and an earlier client
 works as before.
 
-**What remains.** An `EventSource` that reconnects without a cursor still gets a snapshot of whatever view has the name, marked as a snapshot and with its schema.
+**What remains.** An `EventSource` that reconnects without a cursor still gets a snapshot of whatever view has the name, marked as a snapshot and with its schema. Its
+event id is documented as a number, and so cannot carry the views' ids. If the view was only dropped, it gets `view_dropped`.
 
-**Test.** `ClientCallbacksTest.endsAFeedWithoutACursorWhoseViewIsDroppedDuringAFailover`.
+**Test.** `ClientCallbacksTest.endsAFeedWithoutACursorWhoseViewIsDroppedDuringAFailover`; `HttpReconnectTest`, in which the recreated view is a known bug.

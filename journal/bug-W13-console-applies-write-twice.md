@@ -5,6 +5,7 @@
 **Cause.** Chromium sends a POST again when a reused connection closes without a reply, and `/v1/sql` could not recognize the copy.
 
 **Fix.** The console takes a single-use ticket before each run. Any gateway redeems it at its issuer before it runs the script, and answers `outcome_unknown` if that fails.
+A request with a ticket that is refused before the redemption, as with 401 or 503, gets `outcome_unknown` too, since its first copy may have run. A review of the fix found that case.
 
 | Option | Verdict |
 |---|---|
@@ -15,4 +16,4 @@
 
 **Cost.** One more request for each run.
 
-**Test.** `faults.test.js`: "applies a write once if the browser sends it again".
+**Test.** `faults.test.js`: "applies a write once if the browser sends it again"; `HttpReconnectTest.reportsAnUnknownOutcomeUnlessTheRequestHasRedeemedItsTicket`.

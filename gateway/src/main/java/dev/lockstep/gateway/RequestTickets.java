@@ -49,17 +49,11 @@ public final class RequestTickets {
         return ticket;
     }
 
-    /** Succeeds at most once for each ticket, and otherwise fails with OUTCOME_UNKNOWN. */
+    /** Succeeds at most once for each ticket. */
     public CompletableFuture<?> redeemTicket(String ticket) {
-        CompletableFuture<?> redemption = ticket.startsWith(getPrefix(messenger.getLocalAddress()))
+        return ticket.startsWith(getPrefix(messenger.getLocalAddress()))
                 ? redeemOwnTicket(ticket)
                 : EventLoopCalls.callOnEventLoop(messenger.getEnvironment(), () -> redeemOtherTicket(ticket));
-        return redemption.exceptionally(failure -> {
-            throw LockstepException.format(
-                    ErrorCode.OUTCOME_UNKNOWN,
-                    "an earlier copy of the request may have run: %s",
-                    LockstepException.from(failure).getMessage());
-        });
     }
 
     private CompletableFuture<RpcType.Empty> redeemOwnTicket(String ticket) {

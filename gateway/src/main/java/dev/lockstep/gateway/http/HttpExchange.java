@@ -1,5 +1,6 @@
 package dev.lockstep.gateway.http;
 
+import dev.lockstep.gateway.RequestTickets;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -59,6 +60,7 @@ final class HttpExchange {
     private final QueryStringDecoder target;
     private final HttpHeaders responseHeaders = new DefaultHttpHeaders();
     private volatile boolean isResponseStarted;
+    private boolean isTicketRedeemed;
 
     HttpExchange(Channel channel, HttpRequest request, HttpInbox inbox, LongAccumulator seenTimestamp) {
         this.channel = channel;
@@ -87,6 +89,25 @@ final class HttpExchange {
             parameters.put(name, values.getFirst());
         });
         return parameters;
+    }
+
+    /** Returns whether the request may be a repeated copy of one that has run. */
+    boolean hasUnredeemedTicket() {
+        try {
+            return !isTicketRedeemed && getParameters().containsKey("ticket");
+        } catch (LockstepException _) {
+            // No copy of a request with invalid parameters runs.
+            return false;
+        }
+    }
+
+    /** Redeems the request's ticket, if it has one. */
+    void redeemTicket(RequestTickets tickets) {
+        String ticket = getParameters().get("ticket");
+        if (ticket != null) {
+            tickets.redeemTicket(ticket).join();
+            isTicketRedeemed = true;
+        }
     }
 
     /** Refuses unknown parameters, since ignoring a misspelt cursor or producer would silently change the meaning. */

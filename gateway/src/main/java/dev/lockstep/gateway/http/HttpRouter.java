@@ -21,6 +21,7 @@ import java.util.Map;
 /** Checks a request's origin and credentials, and passes it to its endpoint. */
 final class HttpRouter {
     private static final long MAX_ANONYMOUS_BODY_BYTES = 1 << 20;
+    private static final String SQL_PATH = "/v1/sql";
     private static final String SUBSCRIBE_PATH = "/v1/subscribe";
 
     @FunctionalInterface
@@ -57,11 +58,8 @@ final class HttpRouter {
                         "/v1/retired-producers",
                         new Route(HttpMethod.POST, Principal.Scope.ALL, transactions::retireProducers))
                 .put("/v1/query", new Route(HttpMethod.POST, Principal.Scope.READ, queries::runQueries))
-                .put("/v1/sql", new Route(HttpMethod.POST, Principal.Scope.ALL, (exchange, principal) -> {
-                    String ticket = exchange.getParameters().get("ticket");
-                    if (ticket != null) {
-                        tickets.redeemTicket(ticket).join();
-                    }
+                .put(SQL_PATH, new Route(HttpMethod.POST, Principal.Scope.ALL, (exchange, principal) -> {
+                    exchange.redeemTicket(tickets);
                     queries.runScript(exchange, principal);
                 }))
                 .put(
@@ -129,6 +127,9 @@ final class HttpRouter {
             exchange.channel.close();
         } else if (path.equals(SUBSCRIBE_PATH) && failure.getCode().isRetryable()) {
             EventStreamSink.sendRetry(exchange, failure);
+        } else if (path.equals(SQL_PATH) && exchange.hasUnredeemedTicket()) {
+            exchange.sendFailure(LockstepException.format(
+                    ErrorCode.OUTCOME_UNKNOWN, "an earlier copy of the request may have run: %s", failure.getMessage()));
         } else if (ProducerRequests.isProducerRequest(exchange)) {
             ProducerRequests.sendFailure(exchange, failure);
         } else {

@@ -56,7 +56,7 @@ record SubscribeEndpoint(ConnectionContext context) {
                                 principal.userName(),
                                 name,
                                 parameters.get(FILTER_PREFIX + name),
-                                cursor != null))
+                                cursor != null || !EventId.getLastEventId(exchange).isEmpty()))
                         .toList());
         FeedRequest request = new FeedRequest(
                 principal.userName(),

@@ -1,0 +1,65 @@
+package dev.lockstep.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lockstep.testing.KnownBug;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Requests that a browser repeats by itself. */
+@Timeout(120)
+class HttpReconnectTest {
+    private final TestCluster cluster = TestCluster.getShared();
+    private final TestHttpClient http = cluster.createHttpClient(0);
+    private final String table = cluster.createAccounts();
+    private final String view = table + "_ratios";
+
+    @Test
+    void reportsAnUnknownOutcomeUnlessTheRequestHasRedeemedItsTicket() {
+        String path = createTicketPath();
+        String body = "{'sql':'INSERT INTO %s VALUES (1, 1)'}".formatted(table);
+        TestHttpClient unauthenticated = http.withUser(table, "wrong");
+        assertThat(http.post(path, body).status()).isEqualTo(200);
+
+        assertThat(unauthenticated.post(path, body).getError()).endsWith("outcome_unknown");
+        assertThat(http.post(path, body).getError()).endsWith("outcome_unknown");
+        assertThat(http.post(createTicketPath(), body).getError()).endsWith("unique_violation");
+        assertThat(unauthenticated.post("/v1/sql", body).getError()).isEqualTo("401 authentication_failed");
+    }
+
+    @Test
+    void endsAFeedWithoutACursorWhoseViewIsDropped() throws IOException {
+        TestHttpClient resuming = dropViewOfFeedWithoutCursor();
+
+        assertThat(resuming.get("/v1/subscribe?views=" + view).getError()).endsWith("view_dropped");
+    }
+
+    @Test
+    @KnownBug(id = "R26", failure = "the feed must not get a snapshot of the recreated view")
+    void endsAFeedWithoutACursorWhoseViewIsRecreated() throws IOException {
+        TestHttpClient resuming = dropViewOfFeedWithoutCursor();
+        cluster.administrator.execute("CREATE MATERIALIZED VIEW %s AS SELECT id FROM %s".formatted(view, table));
+
+        // A snapshot exceeds the row limit, so the response ends in either case.
+        assertThat(resuming.get("/v1/subscribe?max_snapshot_rows=0&views=" + view).body())
+                .as("the feed must not get a snapshot of the recreated view")
+                .doesNotContain("max_snapshot_rows");
+    }
+
+    private String createTicketPath() {
+        return "/v1/sql?ticket=" + http.post("/v1/tickets").getJson().get("ticket").asText();
+    }
+
+    /** Returns a client that sends the id of a snapshot of the view in error. */
+    private TestHttpClient dropViewOfFeedWithoutCursor() throws IOException {
+        cluster.administrator.execute("CREATE MATERIALIZED VIEW %s AS SELECT 1 / id FROM %s".formatted(view, table));
+        cluster.administrator.execute("INSERT INTO %s VALUES (0, 1)".formatted(table));
+        try (var feed = http.subscribe("views=" + view)) {
+            String eventId = feed.readEvent().id();
+            assertThat(eventId).startsWith("0");
+            cluster.administrator.execute("DROP MATERIALIZED VIEW " + view);
+            return http.withHeader("last-event-id", eventId);
+        }
+    }
+}
