@@ -35,7 +35,8 @@ trimmed exactly to the position is still indistinguishable: Kafka keeps nothing 
 ## Tests
 
 `KafkaSourceIT.usesStartOffsetsOnlyAtItsFirstStart`, `stopsIfCompactionHasDeletedUnreadRecords` and
-`stopsOnlyIfItsLastRecordIsDeletedWhileItIsDisconnected`.
+`stopsOnlyIfItsLastRecordIsDeletedWhileItIsDisconnected`. `SavedGapTest.noticesARefillThatIsTrimmedToItsPositionAfterARecordedDeletion`
+shows the open case as a known bug; the broker's responses in it equal those of a broker that was never restored.
 
 ## Throughput
 

@@ -12,12 +12,14 @@ Only a newly applied record gave a partition a fingerprint.
 
 ## Fix
 
-A partition without one reads the record before its position, and saves that record's fingerprint without applying it.
+A partition without one reads the record before its position, and saves that record's fingerprint without applying it. A transaction
+marker or an aborted batch serves too, with its leader epoch, producer id and timestamp.
 
 ## Cost
 
-None. If that offset is a transaction marker, the partition has no fingerprint until its next record.
+None.
 
 ## Tests
 
-`SavedGapTest.noticesARefillOfAPartitionThatWasIdleSinceAnAcceptedGap`.
+`SavedGapTest.noticesARefillOfAPartitionThatWasIdleSinceAnAcceptedGap`, `verifiesATransactionMarkerBeforeItsPosition` and
+`noticesARefillOfAPartitionThatEndedInATransactionMarker`.

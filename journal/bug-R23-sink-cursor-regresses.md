@@ -12,12 +12,14 @@ The sink committed the cursor 0 as its marker for a pending snapshot, and report
 ## Fix
 
 The marker is the revision -1 in `instance_id`, and `cursor_timestamp` changes only with the rows. Each attempt reports the lag of the
-cursor that it finds, which is none before a snapshot.
+cursor that it finds, which is none before a snapshot. A sink keeps its previous status only if that is known to describe the same host,
+port, database and schema.
 
 ## Cost
 
-`lag_ms` is NULL during every snapshot of a sink. While a new database is unreachable, it still counts from the old one's last commit.
+`lag_ms` is NULL during every snapshot of a sink. The status table does not name the database, so it is also NULL after a sink that
+was ever altered moves to another gateway, until it has opened its database.
 
 ## Tests
 
-`SinkWriterTest.keepsTheTimestampOfItsOldRowsUntilASnapshotCommits`.
+`SinkWriterTest.keepsTheTimestampOfItsOldRowsUntilASnapshotCommits` and `reportsNoLagForANewDatabaseThatItCannotOpen`.

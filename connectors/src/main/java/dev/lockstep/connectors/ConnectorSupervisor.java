@@ -1,5 +1,9 @@
 package dev.lockstep.connectors;
 
+import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
+import java.util.Objects;
+import java.util.Arrays;
 import dev.lockstep.connectors.kafka.KafkaSource;
 import dev.lockstep.connectors.postgres.sink.PostgresSink;
 import dev.lockstep.connectors.postgres.source.PostgresSource;
@@ -85,7 +89,8 @@ public final class ConnectorSupervisor {
         }
         Map<Integer, CatalogConnector> connectors = new HashMap<>();
         catalog.getConnectors().forEach(connector -> connectors.put(connector.id(), connector));
-        Map.copyOf(tasksById).forEach((id, task) -> {
+        Map<Integer, ConnectorTask> previousTasks = Map.copyOf(tasksById);
+        previousTasks.forEach((id, task) -> {
             if (!task.getDefinition().equals(connectors.get(id)) || !leases.isHeldBy(id, gatewayName)) {
                 tasksById.remove(id);
                 task.stop();
@@ -103,7 +108,7 @@ public final class ConnectorSupervisor {
             SourceState.releaseTables(cluster, catalog);
             releasedCatalogVersion = catalog.getVersion();
         }
-        connectors.values().forEach(connector -> superviseConnector(connector, leases));
+        connectors.values().forEach(connector -> superviseConnector(connector, leases, previousTasks.get(connector.id())));
         statusTable.commitChanges();
         if (connectors.isEmpty() && leases.byConnectorId().isEmpty()) {
             idleCatalogVersion = catalog.getVersion();
@@ -124,14 +129,30 @@ public final class ConnectorSupervisor {
         return !script.isEmpty();
     }
 
-    private void superviseConnector(CatalogConnector connector, StatusTable.Leases leases) {
+    private void superviseConnector(CatalogConnector connector, StatusTable.Leases leases, @Nullable ConnectorTask previousTask) {
+        ConnectorContext.Status initialStatus = mayHaveNewTarget(connector, previousTask)
+                ? new ConnectorContext.Status(ConnectorContext.State.STARTING, null, null, 0)
+                : leases.getInitialStatus(connector.id());
         if (leases.isHeldBy(connector.id(), gatewayName)) {
-            ConnectorTask task =
-                    tasksById.computeIfAbsent(connector.id(), id -> startTask(connector, leases.getInitialStatus(id)));
+            ConnectorTask task = tasksById.computeIfAbsent(connector.id(), _ -> startTask(connector, initialStatus));
             statusTable.addStatus(connector, leases.timestamp(), task.getStatus());
         } else if (leases.isExpired(connector.id(), LEASE_MILLIS)) {
-            statusTable.addStatus(connector, leases.timestamp(), leases.getInitialStatus(connector.id()));
+            statusTable.addStatus(connector, leases.timestamp(), initialStatus);
         }
+    }
+
+    /** Returns whether a sink's last status may describe another database than the one that its options name. */
+    private static boolean mayHaveNewTarget(CatalogConnector connector, @Nullable ConnectorTask previousTask) {
+        if (connector.direction() != CatalogConnector.Direction.SINK) {
+            return false;
+        }
+        if (previousTask == null) {
+            return Arrays.stream(CatalogConnector.Request.values())
+                    .anyMatch(request -> connector.getRevision(request) > 0);
+        }
+        Map<String, String> previousOptions = previousTask.getDefinition().options();
+        return Stream.of("host", "port", "database", "schema")
+                .anyMatch(name -> !Objects.equals(previousOptions.get(name), connector.options().get(name)));
     }
 
     private ConnectorTask startTask(CatalogConnector definition, ConnectorContext.Status initialStatus) {

@@ -1,5 +1,6 @@
 package dev.lockstep.connectors.kafka;
 
+import com.google.common.primitives.Longs;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.lockstep.connectors.runtime.ConnectorException;
@@ -49,9 +50,9 @@ final class BatchReader {
             cursor.passDeletedOffsets(batch.baseOffset());
             if (batch.isControlBatch()) {
                 abortedProducerIds.remove(batch.producerId());
-                cursor.passUnreadableOffsets(batch.nextOffset());
+                passUnreadableBatch(cursor, batch);
             } else if (batch.isTransactional() && abortedProducerIds.contains(batch.producerId())) {
-                cursor.passUnreadableOffsets(batch.nextOffset());
+                passUnreadableBatch(cursor, batch);
             } else {
                 decompressedBytes += applyRecords(cursor, batch);
                 cursor.passDeletedOffsets(batch.nextOffset());
@@ -61,6 +62,12 @@ final class BatchReader {
             }
         }
         cursor.commitSkip();
+    }
+
+    private static void passUnreadableBatch(PartitionCursor cursor, RecordBatch batch) {
+        cursor.passUnreadableOffsets(
+                batch.nextOffset(),
+                computeFingerprint(batch, batch.maxTimestamp(), Longs.toByteArray(batch.producerId())));
     }
 
     /** Returns the decompressed size. */

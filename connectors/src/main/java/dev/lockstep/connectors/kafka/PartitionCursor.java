@@ -138,12 +138,19 @@ final class PartitionCursor {
         readOffset = endOffset;
     }
 
-    /** Moves to endOffset past a transaction marker or aborted records. */
-    void passUnreadableOffsets(long endOffset) {
+    /**
+     * Moves to endOffset past a transaction marker or aborted records. Their batch serves as the last record of a partition that has
+     * no other before its position.
+     */
+    void passUnreadableOffsets(long endOffset, long fingerprint) {
         if (endOffset > readOffset) {
-            if (!isVerified) {
+            Long lastFingerprint = writer.getPosition(fingerprintName);
+            if (lastFingerprint == null) {
+                commitRecord(readOffset, fingerprint);
+            } else if (!isVerified && fingerprint != lastFingerprint) {
                 throw createTruncationError();
             }
+            isVerified = true;
             readOffset = endOffset;
         }
     }

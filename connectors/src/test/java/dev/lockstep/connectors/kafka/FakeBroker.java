@@ -1,5 +1,7 @@
 package dev.lockstep.connectors.kafka;
 
+import org.apache.kafka.common.record.internal.ControlRecordType;
+import org.apache.kafka.common.record.internal.EndTransactionMarker;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.DataInputStream;
@@ -36,11 +38,18 @@ import org.apache.kafka.common.requests.ResponseHeader;
 final class FakeBroker implements AutoCloseable {
     static final String TOPIC = "events";
 
+    /** The value that stands for a transaction marker. */
+    static final String MARKER = "marker";
+
     private static final Uuid TOPIC_ID = Uuid.randomUuid();
     private static final short MAX_FETCH_VERSION = 12;
 
     /** The first of replicas is the leader. Each record has the leader epoch 0. */
-    record State(List<FakeBroker> replicas, int leaderEpoch, List<String> values) {}
+    record State(List<FakeBroker> replicas, int leaderEpoch, List<String> values, int firstOffset) {
+        State(List<FakeBroker> replicas, int leaderEpoch, List<String> values) {
+            this(replicas, leaderEpoch, values, 0);
+        }
+    }
 
     private final ServerSocket listener = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
@@ -148,7 +157,7 @@ final class FakeBroker implements AutoCloseable {
                 .setTopics(List.of(new ListOffsetsResponseData.ListOffsetsTopicResponse()
                         .setName(TOPIC)
                         .setPartitions(List.of(new ListOffsetsResponseData.ListOffsetsPartitionResponse()
-                                .setOffset(isLatest ? state.values.size() : 0)
+                                .setOffset(isLatest ? state.values.size() : state.firstOffset)
                                 .setLeaderEpoch(state.leaderEpoch)))));
     }
 
@@ -157,12 +166,15 @@ final class FakeBroker implements AutoCloseable {
                 (int) request.data().topics().getFirst().partitions().getFirst().fetchOffset();
         FetchResponseData.PartitionData data = new FetchResponseData.PartitionData()
                 .setHighWatermark(state.values.size())
-                .setLogStartOffset(0)
+                .setLogStartOffset(state.firstOffset)
                 .setRecords(MemoryRecords.EMPTY);
-        if (offset > state.values.size()) {
+        if (offset < state.firstOffset || offset > state.values.size()) {
             data.setErrorCode(Errors.OFFSET_OUT_OF_RANGE.code());
         } else if (offset == state.values.size()) {
             Thread.sleep(request.maxWait());
+        } else if (state.values.get(offset).equals(MARKER)) {
+            data.setRecords(MemoryRecords.withEndTransactionMarker(
+                    offset, 0, 0, 1, (short) 0, new EndTransactionMarker(ControlRecordType.COMMIT, 0)));
         } else {
             data.setRecords(MemoryRecords.withRecords(
                     offset,

@@ -1,5 +1,6 @@
 package dev.lockstep.connectors.kafka;
 
+import dev.lockstep.testing.KnownBug;
 import static dev.lockstep.connectors.ConnectorCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -16,14 +17,54 @@ final class SavedGapTest extends KafkaFixture {
         setRecords(listRecords(1));
         waitForState("failed");
         execute("ALTER SOURCE $t ACCEPT GAP");
-        waitUntil(() -> assertThat(CLUSTER.queryRows("""
-                        SELECT value FROM lockstep.source_positions p JOIN lockstep.connectors c ON id = source_id
-                        WHERE c.name = '%s' AND state = 'running' AND p.name = 'fingerprint of 0'""".formatted(name))).isNotEmpty());
+        waitForPosition("fingerprint of 0");
 
         setRecords(listRecords(3).subList(2, 3));
         execute("ALTER SOURCE $t RETRY");
 
         waitForState("failed");
+    }
+
+    @Test
+    void verifiesATransactionMarkerBeforeItsPosition() {
+        setRecords(List.of(FakeBroker.MARKER));
+        waitForState("failed");
+        execute("ALTER SOURCE $t ACCEPT GAP");
+        waitForPosition("fingerprint of 0");
+        // The same marker is no gap.
+        execute("ALTER SOURCE $t RETRY");
+        setRecords(List.of(FakeBroker.MARKER, listRecords(3).getLast()));
+        waitForRowCount(3);
+    }
+
+    @Test
+    void noticesARefillOfAPartitionThatEndedInATransactionMarker() {
+        setRecords(List.of(FakeBroker.MARKER));
+        waitForState("failed");
+        execute("ALTER SOURCE $t ACCEPT GAP");
+        waitForPosition("fingerprint of 0");
+
+        setRecords(listRecords(3).subList(2, 3));
+        execute("ALTER SOURCE $t RETRY");
+
+        waitForState("failed");
+    }
+
+    @Test
+    @KnownBug(id = "L20", failure = "the source must not continue after the unread records")
+    void noticesARefillThatIsTrimmedToItsPositionAfterARecordedDeletion() {
+        leader.setState(new FakeBroker.State(List.of(leader, follower), 0, listRecords(2), 2));
+        waitForPosition("deleted offset of 0");
+
+        leader.setState(new FakeBroker.State(List.of(leader, follower), 0, listRecords(5).subList(2, 5), 2));
+        execute("ALTER SOURCE $t RETRY");
+
+        waitUntil(() -> assertThat(CLUSTER.queryRows("""
+                        SELECT 1 FROM lockstep.connectors WHERE name = '%1$s' AND state = 'failed'
+                        UNION ALL SELECT 1 FROM %1$s WHERE id = 4""".formatted(name))).isNotEmpty());
+        assertThat(CLUSTER.queryRows("TABLE " + name))
+                .as("the source must not continue after the unread records")
+                .hasSize(2);
     }
 
     @Test
@@ -41,6 +82,12 @@ final class SavedGapTest extends KafkaFixture {
                     })
                     .hasMessageContaining("was altered");
         }
+    }
+
+    private void waitForPosition(String positionName) {
+        waitUntil(() -> assertThat(CLUSTER.queryRows("""
+                        SELECT value FROM lockstep.source_positions p JOIN lockstep.connectors c ON id = source_id
+                        WHERE c.name = '%s' AND state = 'running' AND p.name = '%s'""".formatted(name, positionName))).isNotEmpty());
     }
 
     private void setRecords(List<String> values) {

@@ -32,6 +32,7 @@ final class ReplicationStream {
 
     private static final Instant POSTGRES_EPOCH = Instant.parse("2000-01-01T00:00:00Z");
     private static final int DATA_HEADER_BYTES = 1 + 3 * Long.BYTES;
+    private static final int SKIP_BUFFER_BYTES = 64 << 10;
     private static final int STATUS_BYTES = 2 + 4 * Long.BYTES;
 
     private final CopyDual copy;
@@ -74,7 +75,7 @@ final class ReplicationStream {
                         receivedLsn =
                                 Math.max(receivedLsn, readBuffer(length - 1).getLong());
                     }
-                    case 'N', 'S' -> input.skip(length); // a notice or a parameter's value
+                    case 'N', 'S' -> skipBytes(length); // a notice or a parameter's value
                     case 'E' -> throw new PSQLException(new ServerErrorMessage(input.receiveErrorString(length)));
                     default ->
                         throw ConnectorException.createTransient(
@@ -103,6 +104,14 @@ final class ReplicationStream {
 
     private ByteBuffer readBuffer(int length) throws IOException {
         return ByteBuffer.wrap(input.receive(length));
+    }
+
+    /** Throws at the end of the input, where {@link PGStream#skip} would loop forever. */
+    private void skipBytes(int length) throws IOException {
+        byte[] buffer = new byte[Math.min(length, SKIP_BUFFER_BYTES)];
+        for (int remaining = length; remaining > 0; remaining -= buffer.length) {
+            input.receive(buffer, 0, Math.min(remaining, buffer.length));
+        }
     }
 
     /** Only an insert, update or delete can exceed the limit of a value: its type, its table and one or two tuples. */
@@ -141,7 +150,7 @@ final class ReplicationStream {
                 }
                 output.writeInt(keptLength);
                 output.write(input.receive(keptLength));
-                input.skip(length - keptLength);
+                skipBytes(length - keptLength);
                 sizeBytes += Integer.BYTES + length;
             }
         }

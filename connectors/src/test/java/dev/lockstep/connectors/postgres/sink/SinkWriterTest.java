@@ -74,6 +74,19 @@ final class SinkWriterTest extends SinkFixture {
     }
 
     @Test
+    void reportsNoLagForANewDatabaseThatItCannotOpen() {
+        createViewAndSink(CLUSTER, "1");
+        String query = expandName("SELECT lag_ms FROM lockstep.connectors WHERE name = '$v' AND lag_ms >= 0");
+        waitUntil(() -> assertThat(CLUSTER.queryRows(query)).isNotEmpty());
+
+        CLUSTER.execute(expandName("ALTER SINK $v SET (database = $v_missing)"));
+
+        waitUntil(() -> assertThat(CLUSTER.queryRows(expandName(
+                        "SELECT lag_ms FROM lockstep.connectors WHERE name = '$v' AND last_error LIKE '%$v_missing%'")))
+                .containsExactly("null"));
+    }
+
+    @Test
     void keepsTheTimestampOfItsOldRowsUntilASnapshotCommits() throws SQLException {
         CLUSTER.execute(expandName("CREATE TABLE $v_divisors (divisor int)"));
         CLUSTER.execute(expandName("INSERT INTO $v_divisors VALUES (3)"));

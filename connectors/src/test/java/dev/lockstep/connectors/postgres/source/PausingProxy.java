@@ -1,5 +1,6 @@
 package dev.lockstep.connectors.postgres.source;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -18,6 +19,7 @@ final class PausingProxy implements AutoCloseable {
     private final ServerSocket listener = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
     private final AtomicInteger pauseCount = new AtomicInteger();
+    private final AtomicBoolean disconnectsAtTrigger = new AtomicBoolean();
 
     PausingProxy(int serverPort, Duration pauseDuration) throws IOException {
         var _ = threads.submit(() -> {
@@ -38,6 +40,11 @@ final class PausingProxy implements AutoCloseable {
         return pauseCount.get();
     }
 
+    /** Makes the next pause close its connection instead. */
+    void disconnectAtNextTrigger() {
+        disconnectsAtTrigger.set(true);
+    }
+
     @Override
     public void close() throws IOException {
         listener.close();
@@ -53,6 +60,10 @@ final class PausingProxy implements AutoCloseable {
                 output.getOutputStream().write(buffer, 0, length);
                 if (new String(buffer, 0, length, UTF_8).contains(TRIGGER)) {
                     pauseCount.incrementAndGet();
+                    if (disconnectsAtTrigger.getAndSet(false)) {
+                        input.close();
+                        break;
+                    }
                     Thread.sleep(pauseDuration);
                 }
             }

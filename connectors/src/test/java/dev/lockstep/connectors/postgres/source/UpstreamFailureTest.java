@@ -169,6 +169,23 @@ final class UpstreamFailureTest extends MirrorFixture {
         }
     }
 
+    @Test
+    void reconnectsAfterADisconnectionInsideASkippedValue() throws Exception {
+        executeUpstream("CREATE TABLE $t (id int PRIMARY KEY, attachment text)", "CREATE PUBLICATION $t FOR TABLE $t");
+        executeLocally("CREATE TABLE $t (id int PRIMARY KEY)");
+        try (PausingProxy proxy = new PausingProxy(server.getPort(), Duration.ZERO)) {
+            createSource(getOptions(proxy.getPort(), "postgres"));
+            waitForState("running", "null");
+            proxy.disconnectAtNextTrigger();
+
+            executeUpstream("INSERT INTO $t VALUES (1, repeat('x', 1000000) || '%s' || repeat('x', 5000000))"
+                    .formatted(PausingProxy.TRIGGER.repeat(2)));
+
+            waitForRows("TABLE $t", List.of("1"));
+            assertThat(proxy.getPauseCount()).isPositive();
+        }
+    }
+
     private void startMirror() throws SQLException {
         createTables(KEYED_TABLE, "INSERT INTO $t VALUES (1, 5)");
         createSource();
