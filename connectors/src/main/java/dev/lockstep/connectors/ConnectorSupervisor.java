@@ -1,9 +1,5 @@
 package dev.lockstep.connectors;
 
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Stream;
-import java.util.Objects;
-import java.util.Arrays;
 import dev.lockstep.connectors.kafka.KafkaSource;
 import dev.lockstep.connectors.postgres.sink.PostgresSink;
 import dev.lockstep.connectors.postgres.source.PostgresSource;
@@ -18,11 +14,15 @@ import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogConnector;
 import dev.lockstep.plan.catalog.ConnectorTable;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -108,7 +108,9 @@ public final class ConnectorSupervisor {
             SourceState.releaseTables(cluster, catalog);
             releasedCatalogVersion = catalog.getVersion();
         }
-        connectors.values().forEach(connector -> superviseConnector(connector, leases, previousTasks.get(connector.id())));
+        connectors
+                .values()
+                .forEach(connector -> superviseConnector(connector, leases, previousTasks.get(connector.id())));
         statusTable.commitChanges();
         if (connectors.isEmpty() && leases.byConnectorId().isEmpty()) {
             idleCatalogVersion = catalog.getVersion();
@@ -129,7 +131,8 @@ public final class ConnectorSupervisor {
         return !script.isEmpty();
     }
 
-    private void superviseConnector(CatalogConnector connector, StatusTable.Leases leases, @Nullable ConnectorTask previousTask) {
+    private void superviseConnector(
+            CatalogConnector connector, StatusTable.Leases leases, @Nullable ConnectorTask previousTask) {
         ConnectorContext.Status initialStatus = mayHaveNewTarget(connector, previousTask)
                 ? new ConnectorContext.Status(ConnectorContext.State.STARTING, null, null, 0)
                 : leases.getInitialStatus(connector.id());
@@ -152,7 +155,8 @@ public final class ConnectorSupervisor {
         }
         Map<String, String> previousOptions = previousTask.getDefinition().options();
         return Stream.of("host", "port", "database", "schema")
-                .anyMatch(name -> !Objects.equals(previousOptions.get(name), connector.options().get(name)));
+                .anyMatch(name -> !Objects.equals(
+                        previousOptions.get(name), connector.options().get(name)));
     }
 
     private ConnectorTask startTask(CatalogConnector definition, ConnectorContext.Status initialStatus) {

@@ -42,13 +42,15 @@ class HttpReconnectTest {
         cluster.administrator.execute("CREATE MATERIALIZED VIEW %s AS SELECT id FROM %s".formatted(view, table));
 
         // A snapshot exceeds the row limit, so the response ends in either case.
-        assertThat(resuming.get("/v1/subscribe?max_snapshot_rows=0&views=" + view).body())
+        assertThat(resuming.get("/v1/subscribe?max_snapshot_rows=0&views=" + view)
+                        .body())
                 .as("the feed must not get a snapshot of the recreated view")
                 .doesNotContain("max_snapshot_rows");
     }
 
     private String createTicketPath() {
-        return "/v1/sql?ticket=" + http.post("/v1/tickets").getJson().get("ticket").asText();
+        return "/v1/sql?ticket="
+                + http.post("/v1/tickets").getJson().get("ticket").asText();
     }
 
     /** Returns a client that sends the id of a snapshot of the view in error. */

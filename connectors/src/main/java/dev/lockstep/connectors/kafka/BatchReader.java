@@ -1,8 +1,8 @@
 package dev.lockstep.connectors.kafka;
 
-import com.google.common.primitives.Longs;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.primitives.Longs;
 import dev.lockstep.connectors.runtime.ConnectorException;
 import dev.lockstep.core.Hashing;
 import java.util.Comparator;

@@ -1,6 +1,5 @@
 package dev.lockstep.connectors.kafka;
 
-import dev.lockstep.testing.KnownBug;
 import static dev.lockstep.connectors.ConnectorCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -8,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.lockstep.connectors.runtime.ConnectorContext;
 import dev.lockstep.connectors.source.SourceState;
 import dev.lockstep.connectors.source.SourceWriter;
+import dev.lockstep.testing.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -56,7 +56,8 @@ final class SavedGapTest extends KafkaFixture {
         leader.setState(new FakeBroker.State(List.of(leader, follower), 0, listRecords(2), 2));
         waitForPosition("deleted offset of 0");
 
-        leader.setState(new FakeBroker.State(List.of(leader, follower), 0, listRecords(5).subList(2, 5), 2));
+        leader.setState(new FakeBroker.State(
+                List.of(leader, follower), 0, listRecords(5).subList(2, 5), 2));
         execute("ALTER SOURCE $t RETRY");
 
         waitUntil(() -> assertThat(CLUSTER.queryRows("""
@@ -85,7 +86,8 @@ final class SavedGapTest extends KafkaFixture {
     }
 
     private void waitForPosition(String positionName) {
-        waitUntil(() -> assertThat(CLUSTER.queryRows("""
+        waitUntil(() ->
+                assertThat(CLUSTER.queryRows("""
                         SELECT value FROM lockstep.source_positions p JOIN lockstep.connectors c ON id = source_id
                         WHERE c.name = '%s' AND state = 'running' AND p.name = '%s'""".formatted(name, positionName))).isNotEmpty());
     }

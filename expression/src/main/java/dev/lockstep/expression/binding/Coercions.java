@@ -1,7 +1,5 @@
 package dev.lockstep.expression.binding;
 
-import dev.lockstep.expression.evaluation.ConstantFolder;
-import dev.lockstep.expression.Expression.Call;
 import com.google.common.collect.Lists;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.ErrorCode;
@@ -10,10 +8,12 @@ import dev.lockstep.core.TypeKind;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Values;
 import dev.lockstep.expression.Expression;
+import dev.lockstep.expression.Expression.Call;
 import dev.lockstep.expression.Expression.Cast;
 import dev.lockstep.expression.Expression.Literal;
 import dev.lockstep.expression.Expression.Parameter;
 import dev.lockstep.expression.ScalarFunction;
+import dev.lockstep.expression.evaluation.ConstantFolder;
 import dev.lockstep.expression.text.TextInput;
 import java.math.BigDecimal;
 import java.util.ArrayList;

@@ -1,6 +1,5 @@
 package dev.lockstep.gateway.http;
 
-import dev.lockstep.gateway.RequestTickets;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -10,6 +9,7 @@ import dev.lockstep.change.json.JsonInput;
 import dev.lockstep.core.ByteWriter;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.gateway.RequestTickets;
 import dev.lockstep.gateway.json.JsonSupport;
 import dev.lockstep.query.budget.QueryMemory;
 import io.netty.buffer.Unpooled;

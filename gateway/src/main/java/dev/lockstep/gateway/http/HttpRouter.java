@@ -129,7 +129,9 @@ final class HttpRouter {
             EventStreamSink.sendRetry(exchange, failure);
         } else if (path.equals(SQL_PATH) && exchange.hasUnredeemedTicket()) {
             exchange.sendFailure(LockstepException.format(
-                    ErrorCode.OUTCOME_UNKNOWN, "an earlier copy of the request may have run: %s", failure.getMessage()));
+                    ErrorCode.OUTCOME_UNKNOWN,
+                    "an earlier copy of the request may have run: %s",
+                    failure.getMessage()));
         } else if (ProducerRequests.isProducerRequest(exchange)) {
             ProducerRequests.sendFailure(exchange, failure);
         } else {

@@ -56,7 +56,8 @@ record SubscribeEndpoint(ConnectionContext context) {
                                 principal.userName(),
                                 name,
                                 parameters.get(FILTER_PREFIX + name),
-                                cursor != null || !EventId.getLastEventId(exchange).isEmpty()))
+                                cursor != null
+                                        || !EventId.getLastEventId(exchange).isEmpty()))
                         .toList());
         FeedRequest request = new FeedRequest(
                 principal.userName(),

@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableList;
+import dev.lockstep.testing.KnownBug;
 import dev.lockstep.testing.PostgresServer;
 import dev.lockstep.verifier.history.Acknowledgments;
 import dev.lockstep.verifier.history.FeedEvent;
@@ -70,6 +71,17 @@ final class HistoryCheckerTest {
         }
         acknowledgeTransaction(10, 0, List.of(OrderWitness.INITIAL_ROW, createInsert("1"), createInsert("2")));
         publishTables(10, "0", "0", "0,0,0,,0");
+    }
+
+    @Test
+    @KnownBug(id = "T4", failure = "the abort of a write without a conflict must be a violation")
+    void detectsSqlAbortWithoutACause() throws InterruptedException {
+        recordSqlWrite(SqlWrite.Outcome.ABORTED, 0, List.of(createInsert("3")));
+        publishRows(20, Map.of());
+
+        assertThat(checkHistory())
+                .as("the abort of a write without a conflict must be a violation")
+                .isNotEmpty();
     }
 
     @Test
@@ -326,13 +338,18 @@ final class HistoryCheckerTest {
     }
 
     private void assertViolations(Promise... expected) {
+        assertThat(checkHistory()).hasSameElementsAs(List.of(expected));
+    }
+
+    /** Returns the promises that the history violates. */
+    private List<Promise> checkHistory() {
         while (checker.checkNextTimestamp()) {
             assertThat(checker.getCheckedTimestamp()).isPositive();
         }
         checker.finishHistory();
-        assertThat(findings.getViolations())
-                .extracting(Findings.Violation::promise)
-                .hasSameElementsAs(List.of(expected));
+        return findings.getViolations().stream()
+                .map(Findings.Violation::promise)
+                .toList();
     }
 
     private Acknowledgments submitTransaction(List<Change> changes) {
