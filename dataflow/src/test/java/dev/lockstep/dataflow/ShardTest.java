@@ -273,6 +273,24 @@ final class ShardTest {
     }
 
     @Test
+    @KnownBug(id = "H21", failure = "the memory that the rows take")
+    void freesTheMemoryOfDeletedRowsForOtherTables(@TempDir Path directory) {
+        try (MemoryBudget budget = MemoryBudget.create(16 << 20, Long.MAX_VALUE, 0, directory);
+                LocalEngine engine = new LocalEngine(ShardConfiguration.of(0, 1, budget), false)) {
+            insertRows(FACTS, 0, 500_000, id -> id);
+            changes.addChange(ChangeShape.forDeleteWhere(FACTS, call(">", number(0), literal(0))));
+            changes.commitTransaction();
+            segments.add(changes.buildSegment());
+            engine.step(1, segments, TestTables.createCatalog(catalog, createPlan()));
+            IntStream.rangeClosed(1, 70).forEach(second -> engine.step(1000L * second, List.of(), null));
+
+            assertThat(budget.getResidentBytes() + budget.getSpilledBytes())
+                    .as("the memory that the rows take")
+                    .isLessThan(16 << 20);
+        }
+    }
+
+    @Test
     void freesADroppedViewEarlyIfTheAccountIsExhausted(@TempDir Path directory) {
         try (MemoryBudget budget = MemoryBudget.create(16 << 20, Long.MAX_VALUE, 0, directory);
                 LocalEngine engine = new LocalEngine(ShardConfiguration.of(0, 1, budget), false)) {
