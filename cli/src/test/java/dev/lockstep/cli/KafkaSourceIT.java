@@ -218,6 +218,28 @@ final class KafkaSourceIT {
     }
 
     @Test
+    void namesTheLostRecordsOfAPartitionBesideAHarmlessGapOfAnother() throws Throwable {
+        broker.createTopic("masked", 2);
+        lockstep.execute("CREATE TABLE masked (id int)");
+        sendRecords("masked", 1, formatRecord("masked", "1"));
+        createSource("masked", "");
+        lockstep.waitForRows("SELECT id FROM masked", List.of("1"));
+
+        runWhileStopped("masked", () -> {
+            sendRecords("masked", 0, formatRecord("masked", "2"), formatRecord("masked", "3"));
+            deleteRecords("masked", 1);
+            try (Admin admin = broker.createAdmin()) {
+                admin.deleteRecords(Map.of(new TopicPartition("masked", 1), RecordsToDelete.beforeOffset(1)))
+                        .all()
+                        .get();
+            }
+        });
+
+        acceptGap("masked", "partition=masked-0 has lost the unread offsets 0 to 0");
+        lockstep.waitForRows("SELECT id FROM masked", List.of("1", "3"));
+    }
+
+    @Test
     void usesStartOffsetsOnlyAtItsFirstStart() throws Throwable {
         createSourceWithRecord("widened");
 

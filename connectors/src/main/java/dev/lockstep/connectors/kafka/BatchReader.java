@@ -2,9 +2,13 @@ package dev.lockstep.connectors.kafka;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.io.ByteStreams;
 import com.google.common.primitives.Longs;
 import dev.lockstep.connectors.runtime.ConnectorException;
 import dev.lockstep.core.Hashing;
+import java.io.BufferedInputStream;
+import java.io.IOException;
+import java.io.InputStream;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -14,16 +18,21 @@ import java.util.Set;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FetchResponseData.AbortedTransaction;
+import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.common.record.internal.DefaultRecord;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
+import org.apache.kafka.common.utils.internals.ByteUtils;
 import org.apache.kafka.common.utils.internals.CloseableIterator;
 
 /** Applies the committed records in a partition's fetched batches, and holds one decompressed record at a time. */
 final class BatchReader {
     private static final int MAX_RECORD_BYTES = 64 << 20;
+    private static final int MAX_VARINT_BYTES = 5;
 
     /** After this much, the rest of a response is fetched again, so that other partitions and the status get their turn. */
     private static final int MAX_DECOMPRESSED_BYTES = 4 << 20;
@@ -77,25 +86,71 @@ final class BatchReader {
             while (records.hasNext()) {
                 Record record = records.next();
                 sizeBytes += record.sizeInBytes();
-                byte[] value = record.hasValue() ? Utils.toArray(record.value()) : null;
-                long fingerprint =
-                        computeFingerprint(batch, record.timestamp(), requireNonNullElse(value, new byte[0]));
-                cursor.readRecord(record.offset(), fingerprint, () -> applier.addRecord(cursor, value));
+                applyRecord(cursor, batch, record);
             }
         } catch (InvalidRecordException failure) {
-            // The iterator cannot pass a record that is too large, but a producer puts one into a batch of its own.
             String error = String.valueOf(failure.getMessage());
-            if (batch.baseOffset() != batch.lastOffset()) {
-                throw ConnectorException.createPermanent(
-                        "cannot read the batch at partition=%s that ends before offset=%d: %s",
-                        cursor.getPartition(), batch.nextOffset(), error);
+            if (batch.baseOffset() == batch.lastOffset()) {
+                rejectRecord(cursor, batch, batch.baseOffset(), error);
+            } else if (batch instanceof DefaultRecordBatch defaultBatch) {
+                applyAroundLargeRecords(cursor, defaultBatch, error);
+            } else {
+                throw createBatchError(cursor, batch, error);
             }
-            cursor.readRecord(
-                    batch.baseOffset(),
-                    computeFingerprint(batch, batch.maxTimestamp(), new byte[0]),
-                    () -> applier.rejectRecord(cursor, error));
         }
         return sizeBytes;
+    }
+
+    /** Reads a batch again, and skips the bytes of each record that is too large, which the client's iterator cannot pass. */
+    private void applyAroundLargeRecords(PartitionCursor cursor, DefaultRecordBatch batch, String error) {
+        Long appendTime = batch.timestampType() == TimestampType.LOG_APPEND_TIME ? batch.maxTimestamp() : null;
+        try (InputStream input = new BufferedInputStream(batch.recordInputStream(buffers))) {
+            for (int index = 0; index < batch.countOrNull(); index++) {
+                input.mark(MAX_VARINT_BYTES);
+                int sizeBytes = ByteUtils.readVarint(input);
+                if (sizeBytes <= MAX_RECORD_BYTES) {
+                    input.reset();
+                    applyRecord(
+                            cursor,
+                            batch,
+                            DefaultRecord.readFrom(
+                                    input,
+                                    batch.baseOffset(),
+                                    batch.baseTimestamp(),
+                                    batch.baseSequence(),
+                                    appendTime,
+                                    MAX_RECORD_BYTES));
+                } else {
+                    InputStream body = ByteStreams.limit(input, sizeBytes);
+                    body.skipNBytes(1); // attributes
+                    ByteUtils.readVarlong(body); // timestamp delta
+                    long offset = batch.baseOffset() + ByteUtils.readVarint(body);
+                    ByteStreams.exhaust(body);
+                    rejectRecord(cursor, batch, offset, error);
+                }
+            }
+        } catch (IOException | InvalidRecordException failure) {
+            throw createBatchError(cursor, batch, String.valueOf(failure.getMessage()));
+        }
+    }
+
+    private void applyRecord(PartitionCursor cursor, RecordBatch batch, Record record) {
+        byte[] value = record.hasValue() ? Utils.toArray(record.value()) : null;
+        long fingerprint = computeFingerprint(batch, record.timestamp(), requireNonNullElse(value, new byte[0]));
+        cursor.readRecord(record.offset(), fingerprint, () -> applier.addRecord(cursor, value));
+    }
+
+    private void rejectRecord(PartitionCursor cursor, RecordBatch batch, long offset, String error) {
+        cursor.readRecord(
+                offset,
+                computeFingerprint(batch, batch.maxTimestamp(), new byte[0]),
+                () -> applier.rejectRecord(cursor, error));
+    }
+
+    private static ConnectorException createBatchError(PartitionCursor cursor, RecordBatch batch, String error) {
+        return ConnectorException.createPermanent(
+                "cannot read the batch at partition=%s that ends before offset=%d: %s",
+                cursor.getPartition(), batch.nextOffset(), error);
     }
 
     private static long computeFingerprint(RecordBatch batch, long timestamp, byte[] value) {

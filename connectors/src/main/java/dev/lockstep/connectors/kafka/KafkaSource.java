@@ -78,8 +78,7 @@ public final class KafkaSource implements Connector {
                 reader.startReading();
                 copyRecords(reader, writer);
             } catch (GapException gap) {
-                reader.requireEndOffsets();
-                throw state.saveGap(String.valueOf(gap.getMessage()));
+                throw state.saveGap(reader.commitLosses() + gap.getMessage());
             }
         }
     }

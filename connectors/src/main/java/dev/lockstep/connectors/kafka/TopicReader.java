@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 final class TopicReader {
     private static final String TOPIC_ID_NAME = "topic_id";
 
+    /** A position that is 1 if no partition lacked unread records at the saved gap, whose acceptance then skips none. */
+    private static final String IS_LOSSLESS_GAP_NAME = "is_lossless_gap";
+
     private final ConnectorContext context;
     private final TopicMetadata metadata;
     private final LeaderVerifier leaderVerifier;
@@ -60,7 +63,9 @@ final class TopicReader {
 
     /** Moves each position to the nearest offset that exists, and commits the open transaction. */
     void acceptGap() {
-        boolean isReplaced = !Long.valueOf(topic.getIdHash()).equals(writer.getPosition(TOPIC_ID_NAME));
+        boolean isReplaced = isTopicReplaced();
+        boolean maySkipRecords = isReplaced || !Long.valueOf(1).equals(writer.getPosition(IS_LOSSLESS_GAP_NAME));
+        writer.removePosition(IS_LOSSLESS_GAP_NAME);
         Map<TopicPartition, Long> firstOffsets = fetchFirstOffsets();
         Map<TopicPartition, Long> endOffsets = requireEndOffsets();
         if (isReplaced) {
@@ -72,10 +77,39 @@ final class TopicReader {
             long offset = isReplaced
                     ? 0
                     : requireNonNullElse(writer.getPosition(PartitionCursor.getOffsetName(partition)), 0L);
-            getCursor(partition)
-                    .acceptGap(Math.clamp(offset, requireNonNull(firstOffsets.get(partition)), endOffset), endOffset);
+            long minOffset = maySkipRecords ? requireNonNull(firstOffsets.get(partition)) : 0;
+            getCursor(partition).acceptGap(Math.clamp(offset, minOffset, endOffset), endOffset);
         });
         writer.commitTransaction(TOPIC_ID_NAME, topic.getIdHash());
+    }
+
+    /**
+     * Describes the missing offsets of all partitions, as a prefix of a gap's message, and commits whether unread ones are among them.
+     * It discards the open transaction, and throws unless the leaders are confirmed.
+     */
+    String commitLosses() {
+        writer.rollBackTransaction();
+        Map<TopicPartition, Long> endOffsets = requireEndOffsets();
+        if (isTopicReplaced()) {
+            return "";
+        }
+        StringBuilder description = new StringBuilder();
+        boolean isLossless = true;
+        for (Map.Entry<TopicPartition, Long> entry : fetchFirstOffsets().entrySet()) {
+            TopicPartition partition = entry.getKey();
+            long offset = requireNonNullElse(writer.getPosition(PartitionCursor.getOffsetName(partition)), 0L);
+            long endOffset = requireNonNull(endOffsets.get(partition));
+            if (offset < entry.getValue()) {
+                isLossless = false;
+                description.append("partition=%s has lost the unread offsets %d to %d; "
+                        .formatted(partition, offset, entry.getValue() - 1));
+            } else if (offset > endOffset) {
+                description.append("partition=%s has lost the applied offsets %d to %d; "
+                        .formatted(partition, endOffset, offset - 1));
+            }
+        }
+        writer.commitTransaction(IS_LOSSLESS_GAP_NAME, isLossless ? 1 : 0);
+        return description.toString();
     }
 
     /** Gives each partition a position, and starts at its last applied record. */
@@ -113,7 +147,7 @@ final class TopicReader {
     }
 
     /** Like {@link #fetchEndOffsets}, but throws unless the leaders are confirmed. A deposed one may lack any records. */
-    Map<TopicPartition, Long> requireEndOffsets() {
+    private Map<TopicPartition, Long> requireEndOffsets() {
         Map<TopicPartition, Long> endOffsets = fetchEndOffsets();
         if (endOffsets == null) {
             throw ConnectorException.createTransient(
@@ -184,6 +218,10 @@ final class TopicReader {
             }
         }
         return startOffsets;
+    }
+
+    private boolean isTopicReplaced() {
+        return !Long.valueOf(topic.getIdHash()).equals(writer.getPosition(TOPIC_ID_NAME));
     }
 
     private Map<TopicPartition, Long> fetchFirstOffsets() {

@@ -44,6 +44,9 @@ final class FakeBroker implements AutoCloseable {
     private static final Uuid TOPIC_ID = Uuid.randomUuid();
     private static final short MAX_FETCH_VERSION = 12;
 
+    /** The value that starts one compressed batch with all later values. Its record has 65 MiB. */
+    static final String OVERSIZED = "oversized";
+
     /** The first of replicas is the leader. Each record has the leader epoch 0. */
     record State(List<FakeBroker> replicas, int leaderEpoch, List<String> values, int firstOffset) {
         State(List<FakeBroker> replicas, int leaderEpoch, List<String> values) {
@@ -172,6 +175,15 @@ final class FakeBroker implements AutoCloseable {
             data.setErrorCode(Errors.OFFSET_OUT_OF_RANGE.code());
         } else if (offset == state.values.size()) {
             Thread.sleep(request.maxWait());
+        } else if (state.values.subList(0, offset + 1).contains(OVERSIZED)) {
+            int baseOffset = state.values.indexOf(OVERSIZED);
+            SimpleRecord[] records = state.values.stream()
+                    .skip(baseOffset)
+                    .map(value ->
+                            new SimpleRecord(0, value.equals(OVERSIZED) ? new byte[65 << 20] : value.getBytes(UTF_8)))
+                    .toArray(SimpleRecord[]::new);
+            data.setRecords(
+                    MemoryRecords.withRecords(baseOffset, Compression.gzip().build(), 0, records));
         } else if (state.values.get(offset).equals(MARKER)) {
             data.setRecords(MemoryRecords.withEndTransactionMarker(
                     offset, 0, 0, 1, (short) 0, new EndTransactionMarker(ControlRecordType.COMMIT, 0)));

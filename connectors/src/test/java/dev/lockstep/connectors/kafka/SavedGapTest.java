@@ -69,6 +69,23 @@ final class SavedGapTest extends KafkaFixture {
     }
 
     @Test
+    void reportsRecordsThatAreDeletedBeforeALosslessGapIsAccepted() {
+        setRecords(listRecords(1));
+        waitForState("failed");
+        leader.setState(new FakeBroker.State(List.of(leader, follower), 0, listRecords(5), 4));
+
+        execute("ALTER SOURCE $t ACCEPT GAP");
+
+        waitUntil(() -> assertThat(CLUSTER.queryRows(
+                        "SELECT last_error FROM lockstep.connectors WHERE name = '%s'".formatted(name)))
+                .singleElement()
+                .asString()
+                .contains("has lost the unread offsets 2 to 3"));
+        execute("ALTER SOURCE $t ACCEPT GAP");
+        waitForRowCount(3);
+    }
+
+    @Test
     void savesNoGapUnderAnOutdatedRevision() {
         ConnectorContext outdated = new ConnectorContext(
                 CLUSTER.getAccess(),
