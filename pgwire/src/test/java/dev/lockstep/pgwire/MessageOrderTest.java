@@ -2,6 +2,7 @@ package dev.lockstep.pgwire;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lockstep.testing.KnownBug;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
@@ -71,6 +72,19 @@ final class MessageOrderTest {
                 .containsExactly("1", "2", "E 23505", "Z I");
 
         assertThat(client.runQuery("SELECT id FROM items")).containsExactly("T", "D 1", "C SELECT 1", "Z I");
+    }
+
+    @Test
+    @KnownBug(id = "W22", failure = "(?s).*the replies to the Bind.*26000.*")
+    void skipsACloseThatFollowsAFailedWrite() throws IOException {
+        client.addParse("named", "SELECT 1").sync();
+        client.addStatement(DUPLICATE)
+                .addMessage('C', body -> body.writeByte('S').writeString("named"))
+                .sync();
+
+        assertThat(client.addBind("", "named").sync())
+                .as("the replies to the Bind")
+                .containsExactly("2", "Z I");
     }
 
     @Test

@@ -3,7 +3,9 @@ package dev.lockstep.query;
 import static dev.lockstep.query.Scripts.runScript;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lockstep.testing.KnownBug;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -35,5 +37,16 @@ final class MissedKeyTest {
                 .containsExactly(1L, 0L, 1L);
         assertThat(runScript(session, "SELECT key FROM lockstep.missed_updates; SELECT balance FROM accounts"))
                 .containsExactly("id = " + expectedKey, "id = " + expectedKey, "10");
+    }
+
+    @Test
+    @KnownBug(id = "R9", failure = "(?s).*the missed updates.*")
+    void recordsAKeyWithTooManyDecimalPlaces() {
+        runScript(session, "CREATE TABLE accounts (id bigint PRIMARY KEY, balance integer)");
+        runScript(session, "UPDATE accounts SET balance = balance + 5 WHERE id = 7.5");
+
+        assertThat(runScript(session, "SELECT key FROM lockstep.missed_updates"))
+                .as("the missed updates")
+                .containsExactly("id = 7.5");
     }
 }

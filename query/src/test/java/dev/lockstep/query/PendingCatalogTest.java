@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.reflect.Reflection;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.sql.parser.SqlParser;
+import dev.lockstep.testing.KnownBug;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -111,7 +112,6 @@ final class PendingCatalogTest {
         assertThat(findOutcome(clerk, script)).isEqualTo(expectedOutcome);
     }
 
-    /** Each of the check's reads takes so long that the pause of input expires, and another session writes. */
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             INSERT INTO heartbeats VALUES (1)                       | ok
@@ -119,6 +119,22 @@ final class PendingCatalogTest {
             """)
     void keepsASlowCheckOfWritesWhoseTablesHaveNotChanged(String concurrentScript, String expectedOutcome) {
         runScript(other, "CREATE TABLE heartbeats (id integer)");
+
+        assertThat(commitWithSlowCheck(concurrentScript)).isEqualTo(expectedOutcome);
+        assertThat(runScript(other, "SELECT count(*) FROM pg_views WHERE viewname = 'scratch'"))
+                .containsExactly(expectedOutcome.equals("ok") ? "0" : "1");
+    }
+
+    @Test
+    @KnownBug(id = "H23", failure = "(?s).*the outcome of the slow commit.*40001.*")
+    void keepsASlowCheckOfWritesWhileOtherKeysOfItsTableChange() {
+        assertThat(commitWithSlowCheck("UPDATE rates SET rate = rate + 1 WHERE id = 1"))
+                .as("the outcome of the slow commit")
+                .isEqualTo("ok");
+    }
+
+    /** Each of the check's reads takes so long that the pause of input expires, and another session writes. */
+    private String commitWithSlowCheck(String concurrentScript) {
         AtomicBoolean isPaused = new AtomicBoolean();
         Backend slow = Reflection.newProxy(Backend.class, (_, method, arguments) -> {
             Object result = method.invoke(backend, arguments);
@@ -133,10 +149,7 @@ final class PendingCatalogTest {
         });
         SqlSession session = new SqlSession(slow, EmbeddedBackend.USER_NAME);
 
-        assertThat(findOutcome(session, "DROP VIEW scratch; INSERT INTO rates VALUES (2, 20)"))
-                .isEqualTo(expectedOutcome);
-        assertThat(runScript(other, "SELECT count(*) FROM pg_views WHERE viewname = 'scratch'"))
-                .containsExactly(expectedOutcome.equals("ok") ? "0" : "1");
+        return findOutcome(session, "DROP VIEW scratch; INSERT INTO rates VALUES (2, 20)");
     }
 
     @Test

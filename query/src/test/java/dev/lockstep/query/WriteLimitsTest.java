@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.reflect.Reflection;
 import dev.lockstep.query.budget.QueryResources;
 import dev.lockstep.sql.parser.SqlParser;
+import dev.lockstep.testing.KnownBug;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -120,6 +121,20 @@ final class WriteLimitsTest {
 
         assertThatThrownBy(() -> runScript(session, "UPDATE notes SET body = repeat('x', 1000000) WHERE " + condition))
                 .hasMessageContaining("max_write_work=");
+    }
+
+    @Test
+    @KnownBug(id = "H18", failure = "(?s).*the outcome of the expensive update.*")
+    void refusesAStatementThatAConcurrentNumberMakesExpensive() {
+        runScript(backend.openSession(), """
+                CREATE TABLE jobs (body text, repetitions integer);
+                INSERT INTO jobs SELECT md5(id::text), 1 FROM generate_series(1, 100) id""");
+        SqlSession session = InterceptedSessions.openSession(
+                backend, _ -> runScript(backend.openSession(), "UPDATE jobs SET repetitions = 100000"));
+
+        assertThat(findOutcome(session, "UPDATE jobs SET body = md5(repeat(body, repetitions))"))
+                .as("the outcome of the expensive update")
+                .isEqualTo("54000");
     }
 
     /** Returns a session whose first commit is preceded by another session's insert. */
