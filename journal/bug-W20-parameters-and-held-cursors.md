@@ -10,7 +10,7 @@ know how their transaction had ended, and are evaluated lazily.
 
 **Fix.** Uses of a parameter in different expressions must agree, or the statement gets `42P08`; integer types take the widest. Within one expression
 the first use decides, as in PostgreSQL. Following PostgreSQL's order throughout would need an identity for each use, which breaks the matching of
-`GROUP BY` expressions.
+`GROUP BY` expressions. The fix of W41 later replaced this rule.
 
 A `bpchar` loses its trailing spaces. A rollback closes the transaction's held cursors, and a commit fails with the error that a trial run of an open one has met.
 

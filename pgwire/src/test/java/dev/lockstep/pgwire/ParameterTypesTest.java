@@ -24,17 +24,49 @@ final class ParameterTypesTest {
                 "CREATE TABLE postings (small integer, large bigint, amount numeric, day date, booked timestamp, note text)");
     }
 
+    /** The expected type is PostgreSQL's, except for the null test, which PostgreSQL refuses. */
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            SELECT count(*) FILTER (WHERE booked >= $1) FROM postings WHERE day >= $1 | E 42P08
-            INSERT INTO postings (day, booked) VALUES ($1, $1)                        | E 42P08
-            SELECT small / $1 FROM postings WHERE amount > $1                         | E 42P08
-            SELECT small / $1 FROM postings WHERE large > $1                          | 1
-            SELECT day FROM postings WHERE day >= $1 AND booked >= $1                 | 1
-            UPDATE postings SET booked = $1 WHERE booked < $1                         | 1
+            SELECT count(*) FILTER (WHERE booked >= $1) FROM postings WHERE day >= $1 | timestamp
+            SELECT small / $1 FROM postings WHERE amount > $1 | int4
+            SELECT small / $1 FROM postings WHERE large > $1 | int4
+            SELECT day FROM postings WHERE day >= $1 AND booked >= $1 | date
+            SELECT day FROM postings WHERE note = $1 AND large = $1::bigint | text
+            SELECT $1::text FROM postings WHERE large = $1::bigint | text
+            SELECT $1::date FROM (SELECT $1::text AS raw) AS input | text
+            SELECT 1 FROM postings WHERE large = $1 UNION SELECT 2 FROM postings WHERE note = $1::text | int8
+            SELECT day FROM postings WHERE $1 IS NULL OR day = $1 | date
+            SELECT day FROM postings WHERE $1::text IS NULL OR day = $1::date | text
+            INSERT INTO postings (note, large) VALUES ($1::text, $1::bigint) | text
+            INSERT INTO postings (large, note) VALUES ($1::bigint, $1::text) | int8
+            INSERT INTO postings (booked, day) VALUES ($1, NULL), (NULL, $1) | timestamp
+            UPDATE postings SET booked = $1 WHERE booked < $1 | timestamp
+            UPDATE postings SET amount = amount - $1 WHERE small = 1 AND $1 > 0 | int4
+            UPDATE postings SET booked = $1::timestamp, day = $1::date | timestamp
             """)
-    void refusesAParameterWhoseTypeDependsOnTheOrderOfTheClauses(String statement, String expectedReply)
-            throws Exception {
+    void infersTheTypeOfTheFirstUse(String statement, String expectedType) throws SQLException {
+        try (Connection connection = server.connect("")) {
+            // JDBC numbers each marker separately, and passes $1 on unchanged.
+            String sql = statement.replaceFirst("\\$1", "?");
+            assertThat(connection.prepareStatement(sql).getParameterMetaData().getParameterTypeName(1))
+                    .isEqualTo(expectedType);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            INSERT INTO postings (day, booked) VALUES ($1, $1)                                | E 42P08
+            INSERT INTO postings (day, booked) SELECT $1, $1                                  | E 42P08
+            INSERT INTO postings (large, note) VALUES ($1, $1)                                | E 42P08
+            UPDATE postings SET day = $1, booked = $1::timestamp                              | E 42P08
+            SELECT rank() OVER (ORDER BY day > $1) FROM postings WHERE booked > $1            | E 42P08
+            SELECT small / $1 FROM postings WHERE amount > $1 GROUP BY small / $1             | E 42P08
+            SELECT small / $1 FROM postings WHERE large > $1 GROUP BY small / $1              | 1
+            SELECT small / $1 FROM postings WHERE day > $2 AND booked > $2 GROUP BY small / $1 | 1
+            SELECT small / $1 FROM postings WHERE $1 IS NOT NULL GROUP BY small / $1          | 1
+            INSERT INTO postings (small, large) VALUES ($1, $1)                               | 1
+            """)
+    void refusesDifferentTypesIfNoUseIsKnownToBeFirst(String statement, String expectedReply) throws Exception {
         try (ProtocolClient client = ProtocolClient.connect(server)) {
             assertThat(client.addParse("", statement).sync()).containsExactly(expectedReply, "Z I");
         }

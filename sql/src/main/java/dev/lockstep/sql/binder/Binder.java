@@ -19,6 +19,7 @@ import dev.lockstep.sql.parser.SqlParser;
 import dev.lockstep.sql.query.BindingContext;
 import dev.lockstep.sql.query.BoundQuery;
 import dev.lockstep.sql.query.Constants;
+import dev.lockstep.sql.query.ParameterUses;
 import dev.lockstep.sql.query.QueryBinder;
 import dev.lockstep.sql.query.RowExpressionBinder;
 import dev.lockstep.sql.statement.BoundStatement;
@@ -77,17 +78,16 @@ public final class Binder {
 
     /** Infers the types of the parameters that {@code declaredTypes} omits or gives as UNKNOWN, and of the result. */
     public static StatementDescription describe(Catalog catalog, ParsedStatement parsed, List<DataType> declaredTypes) {
-        List<DataType> types = new ArrayList<>(declaredTypes);
-        types.addAll(Collections.nCopies(Math.max(0, parsed.parameterCount() - types.size()), DataType.UNKNOWN));
-        if (types.contains(DataType.UNKNOWN)) {
-            Binder inference = new Binder(catalog, createParameters(types), SqlTimeZone.UTC);
-            inference.bindTopLevel(parsed);
-            for (int index = 0; index < types.size(); index++) {
-                if (types.get(index).equals(DataType.UNKNOWN)) {
-                    types.set(index, inference.context.getInferredParameterType(index));
-                }
-            }
-        }
+        List<DataType> paddedTypes = new ArrayList<>(declaredTypes);
+        paddedTypes.addAll(Collections.nCopies(Math.max(0, parsed.parameterCount() - declaredTypes.size()), DataType.UNKNOWN));
+        List<DataType> types = !paddedTypes.contains(DataType.UNKNOWN)
+                ? paddedTypes
+                : ParameterUses.inferTypes(paddedTypes, separatedIndexes -> {
+                    Binder inference = new Binder(catalog, createParameters(paddedTypes), SqlTimeZone.UTC);
+                    inference.context.getParameterUses().separateUses(separatedIndexes);
+                    inference.bindTopLevel(parsed);
+                    return inference.context.getParameterUses();
+                });
         return new StatementDescription(
                 types,
                 new Binder(catalog, createParameters(types), SqlTimeZone.UTC)

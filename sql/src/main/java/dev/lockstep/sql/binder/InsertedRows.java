@@ -63,6 +63,7 @@ final class InsertedRows {
 
     private List<Expression> bindValuesRow(List<ExpressionSyntax> values) {
         checkValueCount(values.size());
+        context.getParameterUses().startList();
         return fillRow(
                 values.size(),
                 (position, column) -> values.get(position) instanceof DefaultMarker

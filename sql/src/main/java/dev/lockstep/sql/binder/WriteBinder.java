@@ -124,10 +124,11 @@ final class WriteBinder {
     }
 
     /** Drops an assignment of a key column to itself or to its proposed value, and refuses any other. */
-    private static List<Assignment> bindAssignments(
+    private List<Assignment> bindAssignments(
             CatalogTable table, List<AssignmentSyntax> syntaxes, RowExpressionBinder binder) {
         SchemaBinder.checkDistinctColumns(
                 syntaxes.stream().map(AssignmentSyntax::columnName).toList());
+        context.getParameterUses().startList();
         List<Assignment> assignments = new ArrayList<>();
         for (AssignmentSyntax syntax : syntaxes) {
             int index = table.definition().getColumnIndex(syntax.columnName());

@@ -24,12 +24,7 @@ import dev.lockstep.sql.SqlLimits;
 import dev.lockstep.sql.decorrelation.Variables;
 import dev.lockstep.sql.system.SystemViews;
 import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Supplier;
@@ -41,8 +36,7 @@ public final class BindingContext {
 
     private final Catalog catalog;
     private final List<Expression> parameters;
-    private final Map<Integer, DataType> inferredParameterTypes = new HashMap<>();
-    private final Set<Parameter> finishedParameters = new HashSet<>();
+    private final ParameterUses parameterUses;
     private final List<VariableDefinition> variables = new ArrayList<>();
     private final SortedSet<Integer> referencedRelationIds = new TreeSet<>();
     private final SqlTimeZone zone;
@@ -58,6 +52,7 @@ public final class BindingContext {
         this.zone = zone;
         this.catalog = catalog;
         this.parameters = parameters;
+        this.parameterUses = new ParameterUses(parameters.size());
     }
 
     public Catalog getCatalog() {
@@ -95,9 +90,8 @@ public final class BindingContext {
         return readsSystemView;
     }
 
-    /** Returns the type that the finished expressions gave a parameter; text if they gave none. */
-    public DataType getInferredParameterType(int index) {
-        return inferredParameterTypes.getOrDefault(index, DataType.TEXT);
+    public ParameterUses getParameterUses() {
+        return parameterUses;
     }
 
     /** Returns a completely bound expression in its final form, with the session's zone applied and constants folded. */
@@ -105,13 +99,9 @@ public final class BindingContext {
         if (expression instanceof Literal) {
             return expression;
         }
-        BitSet usedParameters = new BitSet();
         return Expressions.transform(SqlLimits.checkExpressionSize(expression), node -> {
-            if (node instanceof Parameter parameter && !parameter.type().isText()) {
-                if (finishedParameters.add(parameter) && !usedParameters.get(parameter.index())) {
-                    inferParameterType(parameter);
-                }
-                usedParameters.set(parameter.index());
+            if (node instanceof Parameter parameter) {
+                parameterUses.recordType(parameter);
             }
             Expression zoned = defersZone && !SessionZones.isLocalConstant(node)
                     ? SessionZones.foldWithoutZone(node)
@@ -119,28 +109,6 @@ public final class BindingContext {
             UnsupportedArguments.checkPattern(zoned);
             return ScaledValue.simplifyOperands(zoned);
         });
-    }
-
-    /**
-     * In PostgreSQL the first use of a parameter fixes its type. That holds here within an expression, but expressions are
-     * finished in another order, so their first uses must agree. The wider of two integer types gives the same values.
-     */
-    private void inferParameterType(Parameter parameter) {
-        inferredParameterTypes.merge(
-                parameter.index(), DataType.of(parameter.type().kind()), (earlier, later) -> {
-                    if (earlier.isInteger() && later.isInteger()) {
-                        return earlier.equals(DataType.SMALLINT) || later.equals(DataType.BIGINT) ? later : earlier;
-                    }
-                    if (!earlier.equals(later)) {
-                        throw LockstepException.format(
-                                ErrorCode.AMBIGUOUS_PARAMETER,
-                                "inconsistent types deduced for parameter $%d: %s versus %s; use two parameters",
-                                parameter.index() + 1,
-                                earlier,
-                                later);
-                    }
-                    return earlier;
-                });
     }
 
     /** Returns a completely bound plan with each expression in its final form. */
@@ -177,7 +145,7 @@ public final class BindingContext {
         if (index >= parameters.size()) {
             throw LockstepException.format(ErrorCode.UNDEFINED_OBJECT, "there is no parameter $%d", index + 1);
         }
-        return parameters.get(index);
+        return parameterUses.addUse(index, parameters.get(index));
     }
 
     CatalogRelation referenceRelation(String name) {

@@ -44,6 +44,7 @@ import dev.lockstep.sql.syntax.ExpressionSyntax.RowConstructor;
 import dev.lockstep.sql.syntax.ExpressionSyntax.ScalarSubquery;
 import dev.lockstep.sql.syntax.ExpressionSyntax.StringConstant;
 import dev.lockstep.sql.syntax.ExpressionSyntax.TypeCast;
+import dev.lockstep.sql.syntax.ExpressionSyntax.WindowSyntax;
 import dev.lockstep.sql.system.SystemViews;
 import java.util.ArrayList;
 import java.util.List;
@@ -149,9 +150,16 @@ final class ExpressionBinder {
 
     private Expression bindNullTest(NullTest test) {
         return Expressions.and(bindFields(test.operand()).stream()
-                .map(field -> Calls.bind(ScalarFunction.IS_NULL, Coercions.resolveUnknown(field)))
+                .map(field -> Calls.bind(ScalarFunction.IS_NULL, resolveNullTestOperand(field)))
                 .map(isNull -> test.negated() ? Expressions.not(isNull) : isNull)
                 .toList());
+    }
+
+    /** A null test gives a parameter no type, so that {@code $1 IS NULL OR id = $1} takes that of the column. */
+    private static Expression resolveNullTestOperand(Expression operand) {
+        return operand instanceof Expression.Parameter && operand.type().equals(DataType.UNKNOWN)
+                ? new Expression.Cast(operand, DataType.TEXT)
+                : Coercions.resolveUnknown(operand);
     }
 
     private Expression bindRangeTest(RangeTest test) {
@@ -202,8 +210,9 @@ final class ExpressionBinder {
     }
 
     private Expression bindFunction(FunctionCall call) {
-        if (call.window() != null) {
-            return new WindowBinder(scope, call, call.window()).bind();
+        WindowSyntax window = call.window();
+        if (window != null) {
+            return scope.context().getParameterUses().bindDeferred(() -> new WindowBinder(scope, call, window).bind());
         } else if (Aggregates.isAggregate(call.name())) {
             return new AggregateBinder(scope).bindAggregate(call);
         } else if (call.distinct() || call.filter() != null || !call.ordering().isEmpty()) {

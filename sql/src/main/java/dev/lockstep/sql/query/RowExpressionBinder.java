@@ -1,11 +1,13 @@
 package dev.lockstep.sql.query;
 
 import dev.lockstep.core.Column;
+import dev.lockstep.core.DataType;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.ColumnReference;
 import dev.lockstep.expression.Expression.Failure;
+import dev.lockstep.expression.Expression.Parameter;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.expression.binding.CoercionContext;
 import dev.lockstep.expression.binding.Coercions;
@@ -42,6 +44,7 @@ public final class RowExpressionBinder {
 
     /** Binds a WHERE clause; an absent one is TRUE. */
     public Expression bindPredicate(@Nullable ExpressionSyntax syntax) {
+        scope.context().getParameterUses().startList();
         return syntax == null ? Expressions.TRUE : scope.context().finish(scope.bindCondition(syntax));
     }
 
@@ -52,6 +55,9 @@ public final class RowExpressionBinder {
 
     /** Converts a value for storage in {@code column}; throws if it is a constant that does not fit. */
     public Expression assignToColumn(Expression value, Column column) {
+        if (value instanceof Parameter parameter && value.type().equals(DataType.UNKNOWN)) {
+            scope.context().getParameterUses().deferUse(parameter);
+        }
         try {
             Expression assigned =
                     scope.context().finish(Coercions.coerce(value, column.type(), CoercionContext.ASSIGNMENT));

@@ -43,6 +43,8 @@ final class SelectBinder {
     }
 
     BoundQuery bind(List<SortItem> sortItems) {
+        ParameterUses parameterUses = scope.context().getParameterUses();
+        int useCountBeforeWhere = parameterUses.getUseCount();
         level.setClause(Clause.WHERE);
         if (select.where() != null) {
             rows.filter(scope.bindCondition(select.where()));
@@ -61,7 +63,7 @@ final class SelectBinder {
         select.windows()
                 .forEach((name, window) ->
                         level.getNamedWindows().put(name, WindowBinder.mergeBaseWindow(window, level)));
-        SelectList selectList = SelectList.bind(scope, select);
+        SelectList selectList = parameterUses.bindAfter(useCountBeforeWhere, () -> SelectList.bind(scope, select));
         List<SortKey> writtenOrdering = selectList.bindOrdering(sortItems);
         List<Expression> distinctKeys =
                 select.distinctKeys().stream().map(selectList::bindSortKey).toList();
