@@ -19,6 +19,9 @@ names vanished; `1234,50` became two columns; an empty line in a `NOT NULL` colu
 Two refusals of files that PostgreSQL loads remain, since both would silently lose or swap data there: reordered column names, and rows after the end
 marker. `CopyTest` had expected a refusal of valid rows after one empty first line; PostgreSQL loads them, so that case now has two empty lines.
 
-**Cost.** Files with mixed line ends, ragged extra fields, or undeclared commas and no header are refused, with the cause.
+A test of this fix found two more lost lines. A last CSV line `\.` without a line end was taken as the end marker, although PostgreSQL stores it in a
+single text column; it is now stored. After an empty first line, a malformed row was skipped as the header; only the column names are now.
+
+**Cost.** A header with other names may not follow empty lines. Files with mixed line ends, ragged extra fields, or undeclared commas and no header are refused, with the cause.
 
 **Test.** `CopyLayoutTest`.

@@ -30,6 +30,13 @@ final class CopyLayoutTest {
             name text, value text  @ CSV HEADER               @ settings//Name,Value/a,b/      @ [a|b]
             id int, code text      @ CSV HEADER               @ /1,a/2,b/                      @ [1|a, 2|b]
             id int, day date       @ CSV HEADER               @ /1,x/2,/                       @ may be the header or data
+            id int, code text      @ CSV HEADER               @ /1x,a/2,b/                     @ may be the header or data
+            a text, b text         @ CSV HEADER               @ /Smith, J,rent/x,y/            @ may be the header or data
+            a text                 @ CSV                      @ first/\\.                      @ [\\., first]
+            a text                 @ CSV                      @ first/\\./                     @ [first]
+            a text                 @ CSV                      @ first~\\.~                     @ [first]
+            a text                 @ CSV HEADER               @ \\.                            @ []
+            a int, b text          @ CSV                      @ 1,x/\\.                        @ [1|x]
             a numeric, b int       @ CSV DELIMITER ';'        @ 1234,50/99,10/                 @ line 1: expected 2 fields
             a numeric, b int       @ CSV                      @ 1.5;50/99;10/                  @ [1.5|50, 99|10]
             a text, b text         @ (FORMAT text)            @ "a";b/                         @ line 1: the row has a quote

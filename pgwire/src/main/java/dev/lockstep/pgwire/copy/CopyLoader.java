@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,7 +66,7 @@ public final class CopyLoader {
         this.zone = zone;
         this.poolSupplier = poolSupplier;
         this.rowConsumer = rowConsumer;
-        recordSplitter = new RecordSplitter(options, this::handleRecord);
+        recordSplitter = new RecordSplitter(options, columns, this::handleRecord);
         words = new long[columns.size()];
         this.memoryCheck = memoryCheck;
     }
@@ -83,10 +84,6 @@ public final class CopyLoader {
             loadSample();
         }
         return rowCount;
-    }
-
-    static boolean isEndMarker(byte[] bytes, int start, int end) {
-        return end - start == 2 && bytes[start] == '\\' && bytes[start + 1] == '.';
     }
 
     private void handleRecord(byte[] bytes, int start, int end, long lineNumber) {
@@ -112,8 +109,9 @@ public final class CopyLoader {
     }
 
     private void loadSample() {
-        List<byte[]> dataRecords = sampleRecords.stream()
-                .takeWhile(record -> !isEndMarker(record, 0, record.length))
+        List<byte[]> dataRecords = IntStream.range(0, sampleRecords.size())
+                .takeWhile(index -> !recordSplitter.isEndMarker(sampleRecords.get(index), 0, sampleRecords.get(index).length, sampleLineNumbers.get(index)))
+                .mapToObj(sampleRecords::get)
                 .toList();
         CopyLayout layout = new LayoutDetector(dataRecords, columns, options, zone).detectLayout();
         RowParser created = new RowParser(columns, options, zone, layout);
@@ -150,7 +148,7 @@ public final class CopyLoader {
 
     /** Returns whether the record is a row. */
     private boolean splitRow(RowParser rowParser, byte[] bytes, int start, int end, long lineNumber) {
-        if (isEndMarker(bytes, start, end)) {
+        if (recordSplitter.isEndMarker(bytes, start, end, lineNumber)) {
             hasSeenEndMarker = true;
             return false;
         }

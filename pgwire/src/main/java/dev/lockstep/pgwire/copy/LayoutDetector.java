@@ -58,7 +58,7 @@ record LayoutDetector(List<byte[]> records, List<Column> columns, CopyOptions op
         return hasSpaces && fitsRows(spaced) ? spaced : plain;
     }
 
-    /** Returns the layout of a file whose header has other names than the columns, and may follow empty lines. */
+    /** Returns the layout of a file whose header has other names than the columns. After empty lines it may be a malformed row. */
     private CopyLayout followUnknownHeader() {
         int headerIndex = 0;
         while (columns.size() > 1 && headerIndex < records.size() && records.get(headerIndex).length == 0) {
@@ -66,14 +66,11 @@ record LayoutDetector(List<byte[]> records, List<Column> columns, CopyOptions op
         }
         CopyLayout layout = createLayout(detectDelimiter(headerIndex), false, headerIndex + 1);
         if (headerIndex > 0 && headerIndex < records.size()) {
-            RowParser parser = createParser(layout);
-            if (parser.isValidRow(records.get(headerIndex)) || parser.hasValue(records.get(headerIndex), false)) {
-                throw LockstepException.format(
-                        ErrorCode.BAD_COPY_FORMAT,
-                        "the first line is empty, and row %d, %s, may be the header or data; remove the empty lines",
-                        headerIndex + 1,
-                        splitRecord(headerIndex, layout.delimiter()));
-            }
+            throw LockstepException.format(
+                    ErrorCode.BAD_COPY_FORMAT,
+                    "the first line is empty, and row %d, %s, may be the header or data; remove the empty lines",
+                    headerIndex + 1,
+                    splitRecord(headerIndex, layout.delimiter()));
         }
         return layout;
     }

@@ -1,9 +1,11 @@
 package dev.lockstep.pgwire.copy;
 
 import dev.lockstep.core.ByteWriter;
+import dev.lockstep.core.Column;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.sql.statement.CopyOptions;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +26,9 @@ final class RecordSplitter {
     private final char escape;
     private final RecordHandler handler;
 
+    /** Whether the end marker without a line end is a valid row, which PostgreSQL loads. */
+    private final boolean requiresLineEndAfterMarker;
+
     /** The part of the current record that came with earlier chunks. */
     private final ByteWriter pending = new ByteWriter();
 
@@ -38,6 +43,9 @@ final class RecordSplitter {
 
     private @Nullable LineEnd lineEnd;
 
+    /** The number of a last line that has no line end, or 0. */
+    private long unterminatedLineNumber;
+
     /** The error for an empty line with another line end, which is harmless unless a row follows. */
     private @Nullable LockstepException deferredError;
 
@@ -47,11 +55,20 @@ final class RecordSplitter {
         CR
     }
 
-    RecordSplitter(CopyOptions options, RecordHandler handler) {
+    RecordSplitter(CopyOptions options, List<Column> columns, RecordHandler handler) {
         isCsv = options.format() == CopyOptions.Format.CSV;
         quote = isCsv ? options.quote() : '\\';
         escape = isCsv ? options.escape() : '\\';
+        requiresLineEndAfterMarker = isCsv && columns.size() == 1 && columns.getFirst().type().isText();
         this.handler = handler;
+    }
+
+    /** Returns whether the record that starts in line {@code startLineNumber} is the end marker. */
+    boolean isEndMarker(byte[] bytes, int start, int end, long startLineNumber) {
+        return end - start == 2
+                && bytes[start] == '\\'
+                && bytes[start + 1] == '.'
+                && !(requiresLineEndAfterMarker && startLineNumber == unterminatedLineNumber);
     }
 
     /** Returns the size of the buffer for a record that spans chunks. */
@@ -105,6 +122,7 @@ final class RecordSplitter {
         if (isAtLineEnd) {
             endLine(new byte[0], 0, 0, LineEnd.CR);
         } else if (pending.getSize() > 0) {
+            unterminatedLineNumber = recordLineNumber;
             endLine(new byte[0], 0, 0, null);
         }
     }
@@ -146,7 +164,7 @@ final class RecordSplitter {
         }
         if (deferredError == null) {
             handler.handleRecord(bytes, start, end, recordLineNumber);
-        } else if (end > start && !CopyLoader.isEndMarker(bytes, start, end)) {
+        } else if (end > start && !isEndMarker(bytes, start, end, recordLineNumber)) {
             throw deferredError;
         }
     }
