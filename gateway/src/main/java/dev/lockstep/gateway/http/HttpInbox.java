@@ -4,12 +4,15 @@ import com.google.common.primitives.Bytes;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.util.ReferenceCountUtil;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -178,6 +181,7 @@ final class HttpInbox extends SimpleChannelInboundHandler<HttpObject> {
     /** Keeps only the head of the next request, so that its client gets an error response. */
     private void dropQueuedInput() {
         hasOverflowed = true;
+        stopDecoding();
         List<Item> droppedItems = new ArrayList<>();
         items.drainTo(droppedItems);
         droppedItems.forEach(item -> addQueuedBytes(-getSizeBytes(item)));
@@ -185,6 +189,19 @@ final class HttpInbox extends SimpleChannelInboundHandler<HttpObject> {
             enqueueItem(head);
         }
         enqueueItem(new Overflow());
+    }
+
+    /** Discards further bytes before the codec, which would retain an entry for each request that gets no response. */
+    private void stopDecoding() {
+        ChannelHandlerContext codec = channel.pipeline().context(HttpServerCodec.class);
+        if (codec != null) {
+            channel.pipeline().addBefore(codec.name(), null, new ChannelInboundHandlerAdapter() {
+                @Override
+                public void channelRead(ChannelHandlerContext context, Object message) {
+                    ReferenceCountUtil.release(message);
+                }
+            });
+        }
     }
 
     /** Drops the queued input and all later input. */

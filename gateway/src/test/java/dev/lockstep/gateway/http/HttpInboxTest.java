@@ -1,5 +1,6 @@
 package dev.lockstep.gateway.http;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,7 +10,9 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpRequest;
+import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.time.Duration;
@@ -34,5 +37,21 @@ class HttpInboxTest {
                         LockstepException.class,
                         failure -> assertThat(failure.getCode()).isEqualTo(ErrorCode.OVERLOADED));
         inbox.discardInput();
+    }
+
+    @Test
+    void decodesNoRequestAfterAnOverflow() {
+        int maxPipelineDepth = 32;
+        EmbeddedChannel channel = new EmbeddedChannel();
+        HttpInbox inbox = new HttpInbox(channel, 0);
+        channel.pipeline().addLast(new HttpServerCodec(new HttpDecoderConfig(), maxPipelineDepth), inbox);
+
+        for (int index = 0; index < 10 * maxPipelineDepth && channel.isOpen(); index++) {
+            channel.writeInbound(Unpooled.copiedBuffer("GET / HTTP/1.1\r\n\r\n", US_ASCII));
+        }
+        inbox.discardInput();
+
+        assertThat(inbox.hasOverflowed()).isTrue();
+        assertThat(channel.isOpen()).as("the codec is below maxPipelineDepth").isTrue();
     }
 }

@@ -110,7 +110,8 @@ public final class CopyLoader {
 
     private void loadSample() {
         List<byte[]> dataRecords = IntStream.range(0, sampleRecords.size())
-                .takeWhile(index -> !recordSplitter.isEndMarker(sampleRecords.get(index), 0, sampleRecords.get(index).length, sampleLineNumbers.get(index)))
+                .takeWhile(index -> !recordSplitter.isEndMarker(
+                        sampleRecords.get(index), 0, sampleRecords.get(index).length, sampleLineNumbers.get(index)))
                 .mapToObj(sampleRecords::get)
                 .toList();
         CopyLayout layout = new LayoutDetector(dataRecords, columns, options, zone).detectLayout();

@@ -59,7 +59,8 @@ final class RecordSplitter {
         isCsv = options.format() == CopyOptions.Format.CSV;
         quote = isCsv ? options.quote() : '\\';
         escape = isCsv ? options.escape() : '\\';
-        requiresLineEndAfterMarker = isCsv && columns.size() == 1 && columns.getFirst().type().isText();
+        requiresLineEndAfterMarker =
+                isCsv && columns.size() == 1 && columns.getFirst().type().isText();
         this.handler = handler;
     }
 

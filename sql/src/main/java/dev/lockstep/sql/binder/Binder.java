@@ -79,7 +79,8 @@ public final class Binder {
     /** Infers the types of the parameters that {@code declaredTypes} omits or gives as UNKNOWN, and of the result. */
     public static StatementDescription describe(Catalog catalog, ParsedStatement parsed, List<DataType> declaredTypes) {
         List<DataType> paddedTypes = new ArrayList<>(declaredTypes);
-        paddedTypes.addAll(Collections.nCopies(Math.max(0, parsed.parameterCount() - declaredTypes.size()), DataType.UNKNOWN));
+        paddedTypes.addAll(
+                Collections.nCopies(Math.max(0, parsed.parameterCount() - declaredTypes.size()), DataType.UNKNOWN));
         List<DataType> types = !paddedTypes.contains(DataType.UNKNOWN)
                 ? paddedTypes
                 : ParameterUses.inferTypes(paddedTypes, separatedIndexes -> {

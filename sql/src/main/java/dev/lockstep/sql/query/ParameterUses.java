@@ -129,7 +129,10 @@ public final class ParameterUses {
         if (use.type().kind() != TypeKind.UNKNOWN) {
             typesByIndex
                     .computeIfAbsent(use.index(), _ -> new LinkedHashSet<>())
-                    .add(use.type().isText() ? DataType.TEXT : DataType.of(use.type().kind()));
+                    .add(
+                            use.type().isText()
+                                    ? DataType.TEXT
+                                    : DataType.of(use.type().kind()));
         }
     }
 
