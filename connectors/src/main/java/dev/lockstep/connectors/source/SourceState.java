@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * available --hideTables--> snapshot required --revealTables--> available
+ * available --hideUntilVerified--> hidden --hideTables or RESNAPSHOT--> snapshot required
  * available --RESNAPSHOT--> snapshot required
  * any       --saveGap-----> gap --RESNAPSHOT--> snapshot required
  *                           gap --ACCEPT GAP, revealTables--> available
@@ -36,6 +37,9 @@ public final class SourceState {
 
     /** The connector's revision when it found the gap. */
     private static final String GAP_REVISION = "gap_revision";
+
+    /** Present while the tables are hidden, but the upstream's history must be verified before a snapshot replaces them. */
+    private static final String AWAITS_VERIFICATION = "awaits_verification";
 
     /** A row of {@link ConnectorTable#UNAVAILABLE_TABLES}. */
     private record Entry(long sourceId, long tableId, boolean isPartial, String reason) {}
@@ -95,7 +99,8 @@ public final class SourceState {
 
     /** Returns whether an operator has requested a snapshot, or one is unfinished. */
     public boolean isSnapshotRequired() {
-        return !isGapAccepted() && (isHidden() || hasUnhandledRevision(source.getRevision(Request.RESNAPSHOT)));
+        boolean isUnfinished = isHidden() && writer.getPosition(AWAITS_VERIFICATION) == null;
+        return !isGapAccepted() && (isUnfinished || hasUnhandledRevision(source.getRevision(Request.RESNAPSHOT)));
     }
 
     /** Returns whether the connector has reached revision since its tables last became available. */
@@ -123,10 +128,17 @@ public final class SourceState {
     public void hideTables(String reason, boolean isPartialChange) {
         hiddenReason = context.redactSecrets(reason);
         isPartial |= isPartialChange;
+        writer.removePosition(AWAITS_VERIFICATION);
         writer.removePosition(GAP_REVISION);
         for (CatalogTable table : context.getRelations(CatalogTable.class)) {
             Drafts.insertRow(draft, (long) source.id(), (long) table.id(), table.name(), isPartial, hiddenReason);
         }
+    }
+
+    /** Like {@link #hideTables}, but requires no snapshot yet, since one would conceal a gap that has not been found. */
+    public void hideUntilVerified(String reason) {
+        hideTables(reason, false);
+        writer.putPosition(AWAITS_VERIFICATION, 1);
     }
 
     /** Makes the tables available with the open transaction, which ends a snapshot or an accepted gap. */

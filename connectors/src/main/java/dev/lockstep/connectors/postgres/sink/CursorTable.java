@@ -9,6 +9,7 @@ import dev.lockstep.connectors.runtime.ConnectorException;
 import dev.lockstep.sequencer.ClusterHistory;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -17,6 +18,9 @@ import java.util.Set;
 final class CursorTable {
     /** The cursor of tables that await a snapshot. Only their owner says so, since readers still need the old rows' timestamp. */
     static final long NO_CURSOR = 0;
+
+    /** A running sink advances its cursor several times in this interval. */
+    static final Duration OWNER_TIMEOUT = PostgresSink.IDLE_COMMIT_INTERVAL.multipliedBy(4);
 
     private final ConnectorContext context;
     private final Connection connection;
@@ -46,9 +50,40 @@ final class CursorTable {
 
     /**
      * Locks the sink's rows and returns its cursor. It takes over the rows of an earlier sink of the same cluster and name,
-     * without their cursor.
+     * without their cursor. It takes those of a discarded history or a copy of the cluster only if they have not changed for
+     * {@link #OWNER_TIMEOUT}.
      */
-    long claimTables() throws SQLException {
+    long claimTables() throws SQLException, InterruptedException {
+        List<Claim> claims = lockClaims();
+        if (claims.stream().anyMatch(this::isForeign)) {
+            connection.rollback();
+            Thread.sleep(OWNER_TIMEOUT);
+            if (!Set.copyOf(lockClaims()).equals(Set.copyOf(claims))) {
+                throw ConnectorException.createTransient(
+                        "a copy of the cluster is running the sink: its rows in %s have changed within %d s",
+                        name, OWNER_TIMEOUT.toSeconds());
+            }
+        }
+        Set<Long> cursors = new HashSet<>();
+        for (Claim claim : claims) {
+            cursors.add(identity.continues(claim.owner) && !isForeign(claim) ? claim.cursor : NO_CURSOR);
+        }
+        // Checked under the locks, so that a dropped sink cannot take the rows back from its successor.
+        context.checkActive(context.getCluster().fetchCatalog());
+        long cursor = cursors.size() == 1 ? cursors.iterator().next() : NO_CURSOR;
+        storedOwner = cursor == NO_CURSOR
+                ? identity.withPendingSnapshot(getHistory().getEpochId())
+                : identity.withEpoch(claims.getFirst().owner.epochId());
+        executeUpdate(
+                connection,
+                "UPDATE %s SET instance_id = ? WHERE table_name = ANY (?)".formatted(name),
+                storedOwner.formatText(),
+                targetNames);
+        return cursor;
+    }
+
+    /** Locks the sink's rows, and inserts the missing ones. Throws if one belongs to a sink that this one does not succeed. */
+    private List<Claim> lockClaims() throws SQLException {
         executeUpdate(connection, """
                 CREATE TABLE IF NOT EXISTS %s (table_name text PRIMARY KEY, sink_name text NOT NULL,
                     instance_id text NOT NULL, cursor_timestamp bigint NOT NULL)""".formatted(name));
@@ -63,7 +98,6 @@ final class CursorTable {
                 targetNames,
                 sinkName,
                 identity.formatText());
-        Set<Long> cursors = new HashSet<>();
         for (Claim claim : claims) {
             if (!claim.sinkName.equals(sinkName)
                     || !identity.succeeds(claim.owner, getHistory().isForeign(claim.cursor))) {
@@ -72,31 +106,23 @@ final class CursorTable {
                                 + " if that no longer exists, delete its rows from %s",
                         claim.tableName, claim.sinkName, claim.owner.formatText(), name);
             }
-            cursors.add(identity.continues(claim.owner) ? claim.cursor : NO_CURSOR);
         }
-        // Checked under the locks, so that a dropped sink cannot take the rows back from its successor.
-        context.checkActive(context.getCluster().fetchCatalog());
-        long cursor = cursors.size() == 1 ? cursors.iterator().next() : NO_CURSOR;
-        storedOwner = cursor == NO_CURSOR
-                ? identity.withPendingSnapshot()
-                : identity.withEpoch(claims.getFirst().owner.epochId());
-        executeUpdate(
-                connection,
-                "UPDATE %s SET instance_id = ? WHERE table_name = ANY (?)".formatted(name),
-                storedOwner.formatText(),
-                targetNames);
-        return cursor;
+        return claims;
     }
 
-    /** Returns whether the stored cursor was issued by another epoch than the one that has its number here. */
-    boolean isForeign(long cursor) {
-        return cursor != NO_CURSOR && storedOwner.epochId() != 0 && storedOwner.epochId() != findEpochId(cursor);
+    /** Returns whether the claim was written in a history that this cluster does not have. */
+    private boolean isForeign(Claim claim) {
+        long epochId = claim.owner.epochId();
+        return epochId != 0
+                && (claim.owner.hasPendingSnapshot()
+                        ? getHistory().epochs().stream().noneMatch(epoch -> epoch.id() == epochId)
+                        : epochId != findEpochId(claim.cursor));
     }
 
     /** Throws unless the cursor is expectedTimestamp. The rows stay locked until the transaction ends. */
     void compareAndSet(long expectedTimestamp, long newTimestamp) throws SQLException {
         SinkIdentity newOwner = newTimestamp == NO_CURSOR
-                ? identity.withPendingSnapshot()
+                ? identity.withPendingSnapshot(getHistory().getEpochId())
                 : identity.withEpoch(findEpochId(newTimestamp));
         long rowCount = executeUpdate(
                 connection,

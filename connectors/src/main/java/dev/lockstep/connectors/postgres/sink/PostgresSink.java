@@ -25,7 +25,7 @@ import java.util.Set;
  * while the previous one ran, so a slow database gets fewer, consolidated changes.
  */
 public final class PostgresSink implements Connector {
-    private static final Duration IDLE_COMMIT_INTERVAL = Duration.ofSeconds(1);
+    static final Duration IDLE_COMMIT_INTERVAL = Duration.ofSeconds(1);
     private static final Duration HOLD_INTERVAL = Duration.ofSeconds(5);
 
     /** The failures after which a feed cannot resume from its cursor. */
@@ -46,10 +46,6 @@ public final class PostgresSink implements Connector {
         List<CatalogView> views = context.getRelations(CatalogView.class);
         try (Connection connection = database.connectExclusively();
                 SinkWriter writer = new SinkWriter(database, connection, views)) {
-            if (writer.hasForeignCursor()) {
-                throw resetCursor(
-                        connection, writer, "the cursor is from a discarded history or a copy of this cluster");
-            }
             // The database may have been replaced or restored since the last report.
             context.reportCurrentAsOf(writer.getCursor());
             boolean needsSnapshot = writer.getCursor() == CursorTable.NO_CURSOR;
@@ -85,7 +81,7 @@ public final class PostgresSink implements Connector {
     private static ConnectorException resetCursor(Connection connection, SinkWriter writer, String cause)
             throws SQLException, InterruptedException {
         connection.rollback();
-        Thread.sleep(IDLE_COMMIT_INTERVAL.multipliedBy(4));
+        Thread.sleep(CursorTable.OWNER_TIMEOUT);
         writer.resetCursor();
         return ConnectorException.createTransient("%s; the sink takes a new snapshot", cause);
     }

@@ -8,9 +8,12 @@ import dev.lockstep.plan.catalog.CatalogConnector;
  * The owner of a target table.
  *
  * @param snapshotRevision the revision of the sink's last RESNAPSHOT, or -1 while the tables await a snapshot
- * @param epochId the cluster's epoch that issued the cursor, or 0 if it is unknown. Copies of a cluster differ only in this.
+ * @param epochId the cluster's epoch that issued the cursor or began the pending snapshot, or 0 if it is unknown. Copies of a
+ *     cluster differ only in this.
  */
 record SinkIdentity(String instanceId, String clusterId, int sinkId, long snapshotRevision, long epochId) {
+    private static final long PENDING_REVISION = -1;
+
     static SinkIdentity fetchIdentity(ConnectorContext context) {
         CatalogConnector sink = context.getDefinition();
         return new SinkIdentity(
@@ -39,8 +42,12 @@ record SinkIdentity(String instanceId, String clusterId, int sinkId, long snapsh
     }
 
     /** Returns an owner whose cursor no sink continues. */
-    SinkIdentity withPendingSnapshot() {
-        return new SinkIdentity(instanceId, clusterId, sinkId, -1, 0);
+    SinkIdentity withPendingSnapshot(long currentEpochId) {
+        return new SinkIdentity(instanceId, clusterId, sinkId, PENDING_REVISION, currentEpochId);
+    }
+
+    boolean hasPendingSnapshot() {
+        return snapshotRevision == PENDING_REVISION;
     }
 
     SinkIdentity withEpoch(long newEpochId) {

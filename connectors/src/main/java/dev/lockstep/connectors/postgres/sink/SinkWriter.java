@@ -28,7 +28,8 @@ final class SinkWriter implements AutoCloseable {
     private List<Long> tableOids;
 
     /** Claims the tables and reads the cursor. A missing table causes a snapshot, whose transaction creates it. */
-    SinkWriter(PostgresDatabase database, Connection connection, List<CatalogView> views) throws SQLException {
+    SinkWriter(PostgresDatabase database, Connection connection, List<CatalogView> views)
+            throws SQLException, InterruptedException {
         this.connection = connection;
         connection.setAutoCommit(false);
         cursors = new CursorTable(
@@ -49,11 +50,6 @@ final class SinkWriter implements AutoCloseable {
 
     long getCursor() {
         return cursor;
-    }
-
-    /** Returns whether the cursor comes from a history that this cluster does not have. */
-    boolean hasForeignCursor() {
-        return cursors.isForeign(cursor);
     }
 
     /** Returns whether a commit would change more than the cursor. */

@@ -24,6 +24,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,6 +56,9 @@ final class CatalogVerifier {
     private final Set<Integer> xids = new HashSet<>();
 
     private final SetMultimap<String, Relation> relationsByTableName = HashMultimap.create();
+
+    /** The tables as whose changes those of each partition have arrived. A later catalog may show it in a mirrored table. */
+    private final SetMultimap<Long, Long> rootOidsByPartitionOid = HashMultimap.create();
 
     /** For each unverified list of partitions, an LSN after the change that has led to it. */
     private final Map<List<Partition>, Long> lsnsByPartitions = new HashMap<>();
@@ -109,6 +113,13 @@ final class CatalogVerifier {
         getPartitionVerifier(tableName).recordWriter(relation.oid(), xid);
     }
 
+    /** Notes that a change of a partition has arrived with the OID of its root. Throws if a mirror misses it. */
+    void addPublishedRoot(long partitionOid, long rootOid) {
+        if (rootOidsByPartitionOid.put(partitionOid, rootOid)) {
+            mappings.forEach(this::checkPublishedRoots);
+        }
+    }
+
     LabelVerifier getLabelVerifier(TableMapping mapping) {
         return labelVerifiers.computeIfAbsent(mapping.table().name(), _ -> new LabelVerifier(mapping));
     }
@@ -148,6 +159,8 @@ final class CatalogVerifier {
             List<TableMapping> newMappings = publication.mapTables(descriptions);
             for (TableMapping mapping : newMappings) {
                 checkColumns(mapping);
+                checkPublishedRoots(mapping);
+                checkFormerChildren(mapping.source());
                 if (!checkPartitions(mapping, canWait) || !checkPersistence(mapping, canWait)) {
                     return false;
                 }
@@ -215,6 +228,24 @@ final class CatalogVerifier {
         }
         if (!getLabelVerifier(mapping).hasOnlyCurrentLabels(source, probe)) {
             throw createFailure(mapping, "was written with an enum label that may have been renamed since");
+        }
+    }
+
+    private void checkPublishedRoots(TableMapping mapping) {
+        SourceTable source = mapping.source();
+        if (Stream.concat(Stream.of(source.getRootPartition()), source.partitions().stream())
+                .flatMap(partition -> rootOidsByPartitionOid.get(partition.oid()).stream())
+                .anyMatch(rootOid -> rootOid != source.oid())) {
+            throw createFailure(mapping, "was written while its changes were published as those of another table");
+        }
+    }
+
+    /** Ends an attempt that may not merge transactions. The next one merges the unsent ones; see {@link TransactionMerger}. */
+    private void checkFormerChildren(SourceTable source) {
+        SourceTable verified = findVerifiedTable(source.name());
+        if (verified != null && !verified.mayHaveHadDescendants() && source.mayHaveHadDescendants()) {
+            throw ConnectorException.createTransient(
+                    "source table \"%s\" has had an INHERITS child; reconnecting", source.name());
         }
     }
 

@@ -65,7 +65,7 @@ final class PgoutputDecoder {
                 transactions,
                 recentRows,
                 catalog.getMappings().stream()
-                        .anyMatch(mapping -> mapping.source().isPartitioned()));
+                        .anyMatch(mapping -> mapping.source().mayHaveHadDescendants()));
         for (TableMapping mapping : catalog.getMappings()) {
             TableWriter target = new TableWriter(mapping, writer.getBuilder(), transactions::sendIfFull);
             tablesByOid.put((int) mapping.source().oid(), new ReplicatedTable(cluster, mapping, target, recentRows));
@@ -140,8 +140,8 @@ final class PgoutputDecoder {
         if (!history.isVerified()) {
             return;
         }
-        if (relation != null) {
-            checkPublishedTable(relation, oid);
+        if (relation != null && (int) relation.oid() != oid) {
+            catalog.addPublishedRoot(relation.oid(), Integer.toUnsignedLong(oid));
         }
         if (table != null) {
             if (relation != null) {
@@ -155,21 +155,6 @@ final class PgoutputDecoder {
                 case 'I' -> table.applyInsert(first);
                 case 'D' -> table.applyDelete(first);
                 default -> table.applyUpdate(first, last);
-            }
-        }
-    }
-
-    /** Throws if a change of a mirrored table or its partition, which relation describes, has the OID of another table. */
-    private void checkPublishedTable(Relation relation, int publishedOid) {
-        if ((int) relation.oid() == publishedOid) {
-            return;
-        }
-        for (TableMapping mapping : catalog.getMappings()) {
-            SourceTable source = mapping.source();
-            if ((int) source.oid() != publishedOid
-                    && (source.oid() == relation.oid() || source.hasPartition(relation.oid()))) {
-                throw DivergenceException.createUnreported(
-                        source.name(), "was written while its changes were published as those of another table");
             }
         }
     }

@@ -21,6 +21,8 @@ import java.util.List;
  * hidden or equal to the upstream's at that position.
  */
 public final class PostgresSource implements Connector {
+    private static final String RETENTION_CAUSE = "a table lacks the rows that its former retention has dropped";
+
     private final ConnectorContext context;
     private final PostgresDatabase database;
 
@@ -39,6 +41,11 @@ public final class PostgresSource implements Connector {
             SourceState state = new SourceState(context, writer);
             if (Positions.getValue(writer, Positions.LSN) == 0 && !state.isHidden()) {
                 state.hideTables("release 0.1.0 has not completed the snapshot", false);
+                writer.commitPart();
+                writer.saveCommitted();
+            }
+            if (lacksExpiredRows(state) && !state.isHidden()) {
+                state.hideUntilVerified(RETENTION_CAUSE);
                 writer.commitPart();
                 writer.saveCommitted();
             }
@@ -85,8 +92,8 @@ public final class PostgresSource implements Connector {
             long confirmedLsn = slots.fetchConfirmedLsn(generation, Positions.getValue(writer, Positions.LSN));
             history = new HistoryVerifier(writer, confirmedLsn, Probe.fetchProbe(connection));
             slots.dropSlotsBelow(generation);
-            if (state.hasUnhandledRevision(context.getDefinition().getRetentionRevision())) {
-                throw new DivergenceException("a table lacks the rows that its former retention has dropped", false);
+            if (lacksExpiredRows(state)) {
+                throw new DivergenceException(RETENTION_CAUSE, false);
             }
             CatalogVerifier catalog = new CatalogVerifier(database, connection, publication, writer);
             catalog.verifyCatalog(false);
@@ -107,6 +114,10 @@ public final class PostgresSource implements Connector {
         stallTimeout = stallTimeout.multipliedBy(2);
         throw ConnectorException.createTransient(
                 "the upstream has commits, but its walsender has sent nothing for %d s", timeoutSeconds);
+    }
+
+    private boolean lacksExpiredRows(SourceState state) {
+        return state.hasUnhandledRevision(context.getDefinition().getRetentionRevision());
     }
 
     /** Another publication repeats other transactions, so it cannot verify the history. */

@@ -23,15 +23,16 @@ import java.util.stream.Collectors;
  * @param enumColumns the copied columns whose type is an enum or an array of one
  * @param labels the labels of the enums in the copied columns, in the order of their creation
  * @param hasChildren whether other tables inherit from it
+ * @param mayHaveHadDescendants whether it is partitioned, or has had an INHERITS child since its last ANALYZE
  */
 record SourceTable(
         String name,
         long oid,
-        boolean isPartitioned,
         boolean isLogged,
         boolean isListed,
         boolean mayPublishViaAncestor,
         boolean hasChildren,
+        boolean mayHaveHadDescendants,
         List<SourceColumn> columns,
         String structure,
         String bindings,

@@ -10,27 +10,28 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides after which upstream transactions a source commits. A partition that is attached with rows and detached again leaves
  * no trace in the stream or in a later catalog. With a partitioned table, a state is therefore known to be right only at a
- * snapshot under which the catalog was verified, the boundary, and the transactions between two boundaries are merged.
+ * snapshot under which the catalog was verified, the boundary, and the transactions between two boundaries are merged. The
+ * same holds for a table that has had an INHERITS child.
  */
 final class TransactionMerger {
     private final TransactionSplitter transactions;
     private final RecentRows recentRows;
-    private final boolean hasPartitionedTable;
+    private final boolean mayHaveHadDescendants;
     private @Nullable Commit deferredCommit;
     private @Nullable Probe boundary;
 
     /** The stream has delivered every transaction that the boundary sees once it reaches this LSN. */
     private long boundaryLsn;
 
-    TransactionMerger(TransactionSplitter transactions, RecentRows recentRows, boolean hasPartitionedTable) {
+    TransactionMerger(TransactionSplitter transactions, RecentRows recentRows, boolean mayHaveHadDescendants) {
         this.transactions = transactions;
         this.recentRows = recentRows;
-        this.hasPartitionedTable = hasPartitionedTable;
+        this.mayHaveHadDescendants = mayHaveHadDescendants;
     }
 
     void endTransaction(Commit commit) {
         deferredCommit = commit;
-        if (!hasPartitionedTable) {
+        if (!mayHaveHadDescendants) {
             commitTransactions();
         }
     }

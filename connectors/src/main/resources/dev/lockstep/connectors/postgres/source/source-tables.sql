@@ -57,11 +57,11 @@ LATERAL (
     SELECT json_build_object(
         'name', table_name,
         'oid', root.oid::bigint,
-        'isPartitioned', root.relkind = 'p',
         'isLogged', root.relpersistence = 'p',
         'isListed', EXISTS (SELECT FROM memberships WHERE is_listed),
         'mayPublishViaAncestor', root.relispartition AND EXISTS (SELECT FROM publication WHERE pubviaroot),
         'hasChildren', root.relkind <> 'p' AND EXISTS (SELECT FROM pg_inherits WHERE inhparent = root.oid OFFSET 0),
+        'mayHaveHadDescendants', root.relkind = 'p' OR root.relhassubclass,
         'columns', ARRAY(
             SELECT json_build_object(
                 'name', attname,

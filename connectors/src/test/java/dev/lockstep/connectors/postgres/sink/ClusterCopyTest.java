@@ -1,0 +1,43 @@
+package dev.lockstep.connectors.postgres.sink;
+
+import static dev.lockstep.connectors.ConnectorCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.SQLException;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class ClusterCopyTest extends SinkFixture {
+    /** The parameter is the owner's sink id and snapshot revision: this sink after a RESNAPSHOT or during one, or an older sink. */
+    @ParameterizedTest
+    @ValueSource(strings = {"\\2/99", "\\2/-1", "0/0"})
+    void waitsWhileACopyOfTheClusterAdvancesTheCursor(String owner) throws SQLException {
+        createViewAndSink(CLUSTER, "1");
+        waitForValue("1");
+
+        // The trigger advances the cursor whenever the sink locks it.
+        executeInTarget("""
+                BEGIN;
+                LOCK TABLE lockstep_cursors;
+                UPDATE $v SET value = 7;
+                UPDATE lockstep_cursors SET instance_id = regexp_replace(instance_id, '^([^/]*/[^/]*)/([^/]*).*', '\\1/%s/12345');
+                UPDATE lockstep_cursors SET instance_id = 'other' || instance_id WHERE split_part(instance_id, '/', 3) = '0';
+                CREATE SEQUENCE steps;
+                CREATE FUNCTION advance_cursor() RETURNS trigger LANGUAGE plpgsql
+                    AS 'BEGIN NEW.cursor_timestamp = OLD.cursor_timestamp + nextval(''steps''); RETURN NEW; END';
+                CREATE TRIGGER advance_cursor BEFORE UPDATE ON lockstep_cursors FOR EACH ROW
+                    WHEN (NEW.instance_id = OLD.instance_id AND NEW.instance_id LIKE '%%/12345') EXECUTE FUNCTION advance_cursor();
+                COMMIT""".formatted(owner));
+
+        waitUntil(() -> assertThat(CLUSTER.queryRows(
+                        expandName("SELECT state, last_error FROM lockstep.connectors WHERE name = '$v'")))
+                .singleElement()
+                .asString()
+                .startsWith("retrying|")
+                .contains("a copy of the cluster is running the sink"));
+        assertThat(queryTarget("SELECT value FROM $v")).containsExactly("7");
+
+        executeInTarget("DROP TRIGGER advance_cursor ON lockstep_cursors");
+        waitForValue("1");
+    }
+}

@@ -1,0 +1,73 @@
+package dev.lockstep.connectors.postgres.source;
+
+import static dev.lockstep.connectors.ConnectorCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lockstep.testing.KnownBug;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The mirrored table has a parent or a child only between two reads of the upstream's catalog. */
+final class TransientHierarchyTest extends MirrorFixture {
+    /** The rows fill a segment, so the transaction before them gets a timestamp without the later ones. */
+    private static final String LARGE_UPDATE =
+            "DO 'BEGIN FOR i IN 1..200 LOOP UPDATE $t SET body = repeat(i::text, 50000) WHERE id = 1; END LOOP; END'";
+
+    @Test
+    void copiesANewPartitionThatWasWrittenUnderAnotherRoot() throws Exception {
+        executeLocally(KEYED_TABLE);
+        executeUpstream(
+                KEYED_TABLE + " PARTITION BY RANGE (id)",
+                "CREATE TABLE parent (LIKE $t INCLUDING ALL) PARTITION BY RANGE (id)",
+                "CREATE TABLE $t_a PARTITION OF $t FOR VALUES FROM (0) TO (10); INSERT INTO $t VALUES (1, 5)",
+                "CREATE PUBLICATION $t FOR ALL TABLES WITH (publish_via_partition_root)");
+        createSource(getOptions());
+        waitForStreaming();
+
+        executeUpstream("""
+                ALTER TABLE parent ATTACH PARTITION $t DEFAULT;
+                CREATE TABLE $t_b PARTITION OF $t FOR VALUES FROM (10) TO (20);
+                INSERT INTO $t VALUES (11, 6);
+                ALTER TABLE parent DETACH PARTITION $t""");
+
+        waitForEquality();
+    }
+
+    @Test
+    void publishesNoTotalWithoutTheRowsOfADroppedChild() throws Exception {
+        assertTotalsAfterDroppedChild("SELECT 1", 1);
+    }
+
+    @Test
+    @KnownBug(id = "W43", failure = "(?s)published totals.*\"400\"")
+    void publishesNoTotalWithoutTheRowsOfAChildWhoseTraceAnalyzeHasCleared() throws Exception {
+        // In one round, the wrong state may share its timestamp with the next transaction.
+        assertTotalsAfterDroppedChild("ANALYZE $t", 10);
+    }
+
+    private void assertTotalsAfterDroppedChild(String lastScript, int roundCount) throws Exception {
+        createTables(
+                "CREATE TABLE $t (id int PRIMARY KEY, amount int, body text)",
+                "ALTER TABLE $t SET (autovacuum_enabled = false)",
+                "INSERT INTO $t VALUES (1, 1000, '')");
+        createSource();
+        waitForStreaming();
+        List<String> totals = subscribeToTotal();
+        waitUntil(() -> assertThat(totals).containsExactly("1000"));
+
+        List<String> expectedTotals = new ArrayList<>(List.of("1000"));
+        for (int round = 1; round <= roundCount; round++) {
+            String total = Integer.toString(1000 + round);
+            expectedTotals.add(total);
+            executeWhileDisconnected(
+                    """
+                    CREATE TABLE child () INHERITS ($t);
+                    INSERT INTO child SELECT 2, amount - 400, '' FROM $t;
+                    UPDATE $t SET amount = 400 WHERE id = 1""", LARGE_UPDATE, "DROP TABLE child; UPDATE $t SET amount = " + total, lastScript);
+
+            waitUntil(() -> assertThat(totals).endsWith(total));
+            assertThat(totals).as("published totals").isEqualTo(expectedTotals);
+        }
+    }
+}
