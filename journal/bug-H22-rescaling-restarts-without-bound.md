@@ -20,7 +20,7 @@ After the second such failure in 10 minutes, the coordinator prefers other worke
 met a limit only at a few timestamps then delayed a growth that needed it. Test: `UndersizedWorkerTest`.
 
 **Not fixed.** Without another worker, its group keeps one usable replica; the only alternative is to suspend a view that the peer can compute. A rescaling also starts again after each loss of a worker,
-and after 5 minutes without catching up.
+and after 5 minutes without catching up. `UnattendedRecoveryTest.continuesARescalingThatLosesOneReplica` is the expected failure for a loss.
 
 **The simulation (T1)** now runs seed 293 in CI, and requires every drain to finish while the limited view still exists. It still drops that view before it requires every worker to serve, and exempts
 it from the `AS OF` window, because a rebuilt view has lost its earlier rows.

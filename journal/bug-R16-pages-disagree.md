@@ -39,4 +39,6 @@
 
 **Not reproduced.** The standby's clock skew and the early expiry after an outage follow from reading the code and the pages.
 
-**Test.** None: this change has only prose. A one-off script checked the relative links and anchors. The known issues that were added here have no expected-to-fail tests.
+**Test.** This change has only prose. A one-off script checked the relative links and anchors. The known issues that were added here have expected-to-fail tests in
+`UnattendedRecoveryTest`, `ReadAvailabilityTest`, `BoundedReadDuringBackfillTest`, `ClusterRestartTest`, `LateDuplicateKeyTest` and `PublicHealthTest`. The standby's clock skew has none,
+because it needs two PostgreSQL servers with different clocks. Neither has the interval of a feed on hundreds of machines.

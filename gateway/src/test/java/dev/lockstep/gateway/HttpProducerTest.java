@@ -137,7 +137,7 @@ class HttpProducerTest {
     }
 
     @Test
-    @KnownBug(id = "W27", failure = "the successor of the refused line is applied")
+    @KnownBug(id = "W27", failure = "the successor of the refused line is applied.*\\[1L, 2L, 4L]")
     void appliesNoPipelinedRequestThatArrivesAfterTheErrorLine() throws IOException {
         try (HttpSocket connection = new HttpSocket(http)) {
             startConflictingRequest(connection);

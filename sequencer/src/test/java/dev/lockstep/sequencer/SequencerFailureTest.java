@@ -1,6 +1,7 @@
 package dev.lockstep.sequencer;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lockstep.core.ErrorCode;
@@ -224,7 +225,7 @@ class SequencerFailureTest {
 
     /** The restarted member cannot tell whether its disk lacks an entry that only the paused one has too. */
     @Test
-    @KnownBug(id = "H24", failure = "no leader among sequencers")
+    @KnownBug(id = "H24", failure = "the commit after the restart.*no leader among sequencers")
     void commitsAfterARestartDuringAnotherMembersOutage() {
         TestCluster cluster = new TestCluster(1, 3);
         List<SimulatedNode> followers = cluster.getFollowerMachines();
@@ -232,7 +233,10 @@ class SequencerFailureTest {
         followers.getLast().kill();
         followers.getLast().start();
 
-        assertThat(cluster.submitEntry(cluster.createEntry(null, 0, 1, 0))).isInstanceOf(EntryOutcome.Accepted.class);
+        InputEntry entry = cluster.createEntry(null, 0, 1, 0);
+        assertThatCode(() -> assertThat(cluster.submitEntry(entry)).isInstanceOf(EntryOutcome.Accepted.class))
+                .as("the commit after the restart")
+                .doesNotThrowAnyException();
     }
 
     @Test
@@ -271,7 +275,7 @@ class SequencerFailureTest {
 
     /** Followers do not relay requests, and no member reaches more nodes than the leader. */
     @Test
-    @KnownBug(id = "H13", failure = "no leader among sequencers")
+    @KnownBug(id = "H13", failure = "the commit during the partitions.*no leader among sequencers")
     void commitsWhileEveryMemberLacksALinkToSomeNode() {
         TestCluster cluster = new TestCluster(1, 3);
         InputEntry entry = cluster.createEntry(null, 0, 1, 0);
@@ -285,6 +289,8 @@ class SequencerFailureTest {
                 .getNetwork()
                 .partition(List.of(cluster.getLeaderMachine().getAddress()), List.of(new Address("client", 0)));
 
-        assertThat(cluster.submitEntry(entry)).isInstanceOf(EntryOutcome.Accepted.class);
+        assertThatCode(() -> assertThat(cluster.submitEntry(entry)).isInstanceOf(EntryOutcome.Accepted.class))
+                .as("the commit during the partitions")
+                .doesNotThrowAnyException();
     }
 }
