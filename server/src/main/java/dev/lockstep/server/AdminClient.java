@@ -107,7 +107,7 @@ public final class AdminClient implements AutoCloseable {
         Address address = node.address();
         return switch (node.descriptor().role()) {
             case WORKER -> drainWorker(address);
-            case LOG -> call(() -> sequencers.drainLogNode(address));
+            case LOG -> drainLogNode(node);
             case GATEWAY -> true;
             case SEQUENCER ->
                 throw LockstepException.format(
@@ -116,6 +116,24 @@ public final class AdminClient implements AutoCloseable {
                         NodeRole.SEQUENCER,
                         address);
         };
+    }
+
+    /** Only a request that finds the node dead gives up its disk, which may hold the only copies of some blobs. */
+    private boolean drainLogNode(NodeStatus node) {
+        boolean isDrained = call(() -> sequencers.drainLogNode(node.address()));
+        if (isDrained && node.state() != NodeStatus.State.DOWN && isDown(node.address())) {
+            throw LockstepException.format(
+                    ErrorCode.INVALID_REQUEST,
+                    "log node %s went silent before its drain ended, and may hold the only copies of some blobs; start it,"
+                            + " or drain it again if its disk is lost",
+                    node.address());
+        }
+        return isDrained;
+    }
+
+    private boolean isDown(Address address) {
+        return fetchClusterStatus().nodes().stream()
+                .noneMatch(node -> node.address().equals(address) && node.state() != NodeStatus.State.DOWN);
     }
 
     private boolean drainWorker(Address address) {
@@ -132,10 +150,7 @@ public final class AdminClient implements AutoCloseable {
                     ErrorCode.INVALID_REQUEST, "address=%s is the last worker; add another first", address);
         }
         call(() -> coordinator.setDraining(address, true));
-        return worker != null
-                ? worker.state() == State.DRAINED
-                : fetchClusterStatus().nodes().stream()
-                        .noneMatch(node -> node.address().equals(address) && node.state() != NodeStatus.State.DOWN);
+        return worker != null ? worker.state() == State.DRAINED : isDown(address);
     }
 
     @Override
