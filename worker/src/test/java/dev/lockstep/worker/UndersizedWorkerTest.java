@@ -71,6 +71,8 @@ class UndersizedWorkerTest {
                             ? 1
                             : 0;
         }
+        cluster.restartWorker(undersized, TestCluster.WORKER);
+        cluster.waitForState(undersized, WorkerClusterStatus.State.SERVING);
         assertThat(servingCount)
                 .as("the samples in which the undersized worker serves")
                 .isGreaterThan(360);

@@ -93,7 +93,7 @@ class ScalarAgreementTest {
 
     /** {@link Agreement} tolerates these kinds of difference, although SQL does not leave them open. */
     @Test
-    @KnownBug(id = "T3", failure = "results of invalid or rare input")
+    @KnownBug(id = "T3", failure = "results of invalid or rare input, differenceCount=4]")
     void rejectsExactlyWhatPostgresRejects() throws SQLException {
         List<String> expected = new ArrayList<>();
         List<String> actual = new ArrayList<>();
@@ -109,7 +109,8 @@ class ScalarAgreementTest {
             actual.add(expression + " fails: "
                     + scalarCase.evaluate(SqlTimeZone.UTC, false).startsWith("error"));
         }
-        assertThat(actual).as("results of invalid or rare input").isEqualTo(expected);
+        long differenceCount = actual.stream().filter(result -> !expected.contains(result)).count();
+        assertThat(actual).as("results of invalid or rare input, differenceCount=" + differenceCount).isEqualTo(expected);
     }
 
     private static void compareCases(String subject, Function<ScalarCaseGenerator, ScalarCase> generate)

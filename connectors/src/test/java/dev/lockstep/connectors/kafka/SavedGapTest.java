@@ -51,7 +51,7 @@ final class SavedGapTest extends KafkaFixture {
     }
 
     @Test
-    @KnownBug(id = "L20", failure = "the source must not continue after the unread records")
+    @KnownBug(id = "L20", failure = "the source must not continue after the unread records.*\"4\"")
     void noticesARefillThatIsTrimmedToItsPositionAfterARecordedDeletion() {
         leader.setState(new FakeBroker.State(List.of(leader, follower), 0, listRecords(2), 2));
         waitForPosition("deleted offset of 0");
