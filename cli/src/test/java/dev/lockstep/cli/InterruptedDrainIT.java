@@ -18,11 +18,13 @@ final class InterruptedDrainIT {
     @Test
     void givesUpALogNodesDiskOnlyIfTheRequestFindsItDead(@TempDir Path directory) throws Exception {
         LockstepCommand command = new LockstepCommand(CHECKOUT.launcher(), "-Xms256m -Xmx512m");
-        command.run("cluster start --sequencers 1 --gateways 1 --workers 1 --log-nodes 4 --data-directory " + directory);
+        command.run(
+                "cluster start --sequencers 1 --gateways 1 --workers 1 --log-nodes 4 --data-directory " + directory);
         LocalCluster cluster = new LocalCluster(directory);
         try (AdminClient client = new AdminClient(cluster.getAccess())) {
             Database.waitUntil(() -> assertThat(client.fetchClusterStatus().nodes())
-                    .filteredOn(node -> node.descriptor().name().startsWith("log-") && node.state() == NodeStatus.State.UP)
+                    .filteredOn(
+                            node -> node.descriptor().name().startsWith("log-") && node.state() == NodeStatus.State.UP)
                     .hasSize(4));
             NodeStatus requested = client.findNode("log-0");
             cluster.killNodes(cluster.getNodes().stream()

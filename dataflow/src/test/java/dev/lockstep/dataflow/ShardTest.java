@@ -582,7 +582,8 @@ final class ShardTest {
                                 : createPlan(ShardTest::addSum, ShardTest::addSumKeys));
                 IntStream.range(0, 4).forEach(_ -> step(engine, null));
             }
-            long versionDuringDdl = engine.getShards().getFirst().getActiveCatalog().getVersion();
+            long versionDuringDdl =
+                    engine.getShards().getFirst().getActiveCatalog().getVersion();
             IntStream.range(0, 40).forEach(_ -> step(engine, null));
             assertThat(engine.getShards().getFirst().isBackfilling()).isFalse();
             assertThat(versionDuringDdl).as("the backfill has ended").isGreaterThan(oldVersion);

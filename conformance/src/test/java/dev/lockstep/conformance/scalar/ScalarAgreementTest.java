@@ -109,8 +109,11 @@ class ScalarAgreementTest {
             actual.add(expression + " fails: "
                     + scalarCase.evaluate(SqlTimeZone.UTC, false).startsWith("error"));
         }
-        long differenceCount = actual.stream().filter(result -> !expected.contains(result)).count();
-        assertThat(actual).as("results of invalid or rare input, differenceCount=" + differenceCount).isEqualTo(expected);
+        long differenceCount =
+                actual.stream().filter(result -> !expected.contains(result)).count();
+        assertThat(actual)
+                .as("results of invalid or rare input, differenceCount=" + differenceCount)
+                .isEqualTo(expected);
     }
 
     private static void compareCases(String subject, Function<ScalarCaseGenerator, ScalarCase> generate)
