@@ -11,7 +11,4 @@
 `ANALYZE` before a query of a backfilling view no longer gives `72000`: since queries under a pending catalog are checked at their snapshot, they wait like any other.
 That was confirmed on a running cluster, and has no test of its own.
 
-A related lead: a scan continued in any layout with its shard count, although a restore into other groups may order the rows of a keyless table differently. It now also needs its group count, and otherwise
-fails as retryable. Wrong rows were not reproduced.
-
-**Tests.** `ReadChecksTest`; `RescalingTest.continuesNoScanInOtherGroupsWithTheSameShardCount`.
+**Tests.** `ReadChecksTest`.
