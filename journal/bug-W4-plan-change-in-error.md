@@ -8,7 +8,7 @@ row; in a family, the row's group is withheld.
 
 **Fix.** `ActivationCheck` adds a stage to the activating timestamp. Each shard sends shard 0 the error counts of the views that move, in both plans.
 Shard 0 proposes a failure of each view with a nonzero sum, and a gateway rebuilds it, which expires its cursors. The failure names views and no operators, so the other
-members of the family keep their feeds. A log of semantics revision 2 replays without the check.
+members of the family keep their feeds. DDL without writes waits up to 30 s for that rebuild, because its client's next read got `unavailable` otherwise. A log of semantics revision 2 replays without the check.
 
 | Option | Verdict |
 |---|---|

@@ -38,6 +38,11 @@ class PlanChangeTest {
             } else {
                 createTotals("usd");
             }
+            Gateway gateway = TestCluster.getShared().gateways.getFirst();
+            assertThat(gateway.getFailedViews())
+                    .doesNotContainKey(gateway.getCachedCatalog()
+                            .getRelation(table + "_eur")
+                            .id());
             correctRow(feed, events);
 
             assertThat(feed.getCompletion()).isCompletedExceptionally();

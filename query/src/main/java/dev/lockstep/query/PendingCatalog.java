@@ -96,6 +96,7 @@ final class PendingCatalog {
         if (statements.size() == 1) {
             ViewRebuilds.checkBuiltView(backend, waiter, base, committed);
         }
+        ViewRebuilds.awaitRebuilds(backend, waiter, committed.getVersion());
     }
 
     /** Commits the DDL and {@code writes} in one record, waits until the DDL is active, and returns the timestamp. {@code accessCheck} authorizes the writes against a committed catalog. */

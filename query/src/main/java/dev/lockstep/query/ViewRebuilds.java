@@ -18,9 +18,14 @@ import dev.lockstep.sql.statement.Statement.ChangeCatalog;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /** The catalog changes that rebuild materialized views. A view with a new creation version is backfilled again. */
 public final class ViewRebuilds {
+    private static final long REBUILD_POLL_MILLIS = 20;
+    private static final int MAX_REBUILD_POLL_COUNT = 1500;
+
     private ViewRebuilds() {}
 
     /** Returns whether an earlier release has bound one of the views. */
@@ -73,6 +78,18 @@ public final class ViewRebuilds {
                 throw LockstepException.format(
                         ErrorCode.LIMIT_EXCEEDED, "view \"%s\" cannot be built: %s", view.name(), failure.message());
             }
+        }
+    }
+
+    /** Waits, for a bounded time, until the views that the activation of {@code version} has made outdated are readable again. */
+    static void awaitRebuilds(Backend backend, Waiter waiter, long version) {
+        for (int count = 0;
+                count < MAX_REBUILD_POLL_COUNT
+                        && backend.getFailedViews().values().stream()
+                                .anyMatch(cause -> cause.isOutdated() && cause.catalogVersion() == version);
+                count++) {
+            waiter.awaitCommit(new CompletableFuture<Boolean>()
+                    .completeOnTimeout(true, REBUILD_POLL_MILLIS, TimeUnit.MILLISECONDS));
         }
     }
 
