@@ -1,4 +1,3 @@
-INSERT INTO items (id, category, name, price) VALUES (1, 'replaced', 'replaced by an insert', 9999);
 INSERT INTO items (id, category) VALUES (2, 'ignored'), (301, 'added') ON CONFLICT DO NOTHING;
 INSERT INTO items (id, category) VALUES (3, 'ignored') ON CONFLICT (id) DO UPDATE SET price = items.price * 2;
 UPDATE items SET name = upper(name) WHERE id = 4;

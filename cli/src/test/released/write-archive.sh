@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Writes the archive that ReleasedDataIT opens: the data directory of a killed cluster of a release, the directories of its
+# Writes an archive that ReleasedDataIT opens: the data directory of a killed cluster of a release, the directories of its
 # PostgreSQL and Kafka servers, and what that cluster answered last. Run it as root.
 set -euo pipefail
 if [ $# -ne 3 ]; then
@@ -74,6 +74,8 @@ sleep 10
 "$lockstep" cluster stop --data-directory cluster
 "$lockstep" cluster start --data-directory cluster --node-option checkpoint-interval=3600s
 sleep 10
+# Release 0.1.0 replaces the row, and later releases abort the insert. Either outcome must replay.
+query_cluster -c "INSERT INTO items (id, category, name, price) VALUES (1, 'replaced', 'replaced by an insert', 9999)" || true
 query_cluster -f "$script_directory/log-tail.sql"
 submit_increment 3 >expected/reply
 query_upstream "UPDATE mirrored SET amount = 0 WHERE id = 1"

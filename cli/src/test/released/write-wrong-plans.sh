@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Writes the archive that ReleasedPlansIT opens, with a build of binding revision 2: a cluster with wrong views, whose log ends in
+# Writes the archive that ReleasedPlansIT opens, with build 5d6bf181: a cluster with wrong views, whose log ends in
 # wrongly decided transactions and in a plan that has ended its workers.
 set -euo pipefail
 if [ $# -ne 2 ]; then

@@ -28,8 +28,6 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Tag;
@@ -37,8 +35,15 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.AfterParameterizedClassInvocation;
+import org.junit.jupiter.params.BeforeParameterizedClassInvocation;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Opens the data directory of a killed cluster of release 0.1.0, which {@code write-archive.sh} wrote. */
+/** Opens the data directory of a killed cluster of each release, which {@code write-archive.sh} wrote. */
+@ParameterizedClass(name = "{0}")
+@ValueSource(strings = {"0.1.0", "5d6bf181"})
 @Tag("fixed-ports")
 @Timeout(600)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
@@ -54,18 +59,21 @@ final class ReleasedDataIT {
     private static RunningCluster cluster;
     private static Database lockstep;
 
-    @BeforeAll
-    static void startServers(@TempDir Path temporaryDirectory) throws Exception {
+    @Parameter
+    String release;
+
+    @BeforeParameterizedClassInvocation
+    static void startServers(String release, @TempDir Path temporaryDirectory) throws Exception {
         directory = temporaryDirectory;
         portLock = ReleasedArchives.lockPorts();
-        ReleasedArchives.extractArchive("0.1.0.tar.xz", directory);
+        ReleasedArchives.extractArchive(release + ".tar.xz", directory);
         postgres = PostgresServer.startFromCopy(directory.resolve("postgres"), 9432);
         broker = new KafkaBroker(directory.resolve("kafka"), 9433, 9434);
         cluster = new RunningCluster(directory.resolve("cluster"));
         lockstep = cluster.getDatabase();
     }
 
-    @AfterAll
+    @AfterParameterizedClassInvocation
     static void stopServers() throws Exception {
         postgres.close();
         broker.killProcess();

@@ -17,7 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Opens a cluster of binding revision 2 with wrong views and halted workers, which {@code write-wrong-plans.sh} wrote. */
+/** Opens a cluster of build 5d6bf181 with wrong views and halted workers, which {@code write-wrong-plans.sh} wrote. */
 @Tag("fixed-ports")
 @Timeout(600)
 final class ReleasedPlansIT {
