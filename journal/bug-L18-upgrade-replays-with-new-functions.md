@@ -7,16 +7,18 @@ an upgrade, the deleted row was back, another was gone, and feeds continued on t
 
 **Cause.** The log stores an `UPDATE` or `DELETE` as expressions, and a replay evaluated them with the current functions.
 
-**Fix.** For a segment of format 1, `ReleasedFunctions` substitutes the code of 0.1.0 for regular expressions, date templates and
-interval input, whose results changed for ordinary arguments. A pattern on which RE2/J never finishes takes the current matcher,
-since it has no original result.
+**Fix.** For a segment of format 1, `ReleasedFunctions` substitutes the code of 0.1.0 for every function and cast whose value or error code
+has changed; that release stored error codes in cells. A pattern on which RE2/J never finishes takes the current matcher, since it has no original result.
 
-This is a partial fix. The other changed functions differ in the last digit of a numeric power, root or logarithm, at overflows,
-and in which rare date spellings and field names they accept. Repeating those would take a second copy of most of the module, so
-such a write still needs a checkpoint before the stop. Refusing to start was the alternative, but the sequencers have rewritten
-their files by the time that a worker sees the write, so 0.1.0 could not be started again.
+A first fix covered only regular expressions, date templates and interval input, on the guess that the rest would take a second copy of most of the
+module. It took about 750 more lines. Refusing to start was the alternative, but the sequencers have rewritten their files by the time that a worker
+sees the write, so 0.1.0 could not be started again.
 
-**Cost.** RE2/J is a dependency again, and about 500 lines are frozen copies.
+The list of changes came from the diff, and a one-off comparison checked it: the jar of 0.1.0 evaluated 1,388,000 calls and casts, of every overload and
+pair of types, with random and extreme operands. The current functions gave another result for about 74,000. Reading had missed two causes: days that saturate
+when added to a timestamp, and the order of errors in ISO dates. With those, none differs. The comparison had no operands of megabytes, so the limits on
+lengths follow from reading alone.
 
-**Tests.** `TableSemanticsTest.replaysAWriteOfTheFirstReleaseWithItsFunctions`; `replaysAnExtremeArgumentAsTheFirstReleaseDid` is
-an expected failure.
+**Cost.** RE2/J is a dependency again, and about 1,250 lines are frozen copies. A later change of a function that has no copy must add one.
+
+**Tests.** `ReleasedFunctionsTest`; `TableSemanticsTest.replaysAWriteOfTheFirstReleaseWithItsFunctions` and `replaysAnExtremeArgumentAsTheFirstReleaseDid`.

@@ -20,7 +20,6 @@ import dev.lockstep.expression.ScalarFunction;
 import dev.lockstep.expression.binding.Calls;
 import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.plan.catalog.TableRetention;
-import dev.lockstep.testing.KnownBug;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.Instant;
@@ -221,7 +220,6 @@ class TableSemanticsTest {
     }
 
     @Test
-    @KnownBug(id = "L18", failure = "NUMERIC_OUT_OF_RANGE")
     void replaysAnExtremeArgumentAsTheFirstReleaseDid() {
         Expression position = new Expression.Literal(Integer.MAX_VALUE, DataType.INTEGER);
         Expression overlay = Calls.bind(ScalarFunction.OVERLAY, TEXT_COLUMN, TEXT_COLUMN, position);

@@ -183,7 +183,7 @@ public final class DoubleFunctions {
         return new LockstepException(ErrorCode.NUMERIC_OUT_OF_RANGE, "value out of range for type double precision");
     }
 
-    static void checkPowerDomain(boolean isNegativePowerOfZero, boolean isRootOfNegative) {
+    public static void checkPowerDomain(boolean isNegativePowerOfZero, boolean isRootOfNegative) {
         if (isNegativePowerOfZero || isRootOfNegative) {
             throw new LockstepException(
                     ErrorCode.INVALID_POWER_ARGUMENT,
@@ -193,7 +193,7 @@ public final class DoubleFunctions {
         }
     }
 
-    static void checkLogarithmDomain(boolean isNonPositive) {
+    public static void checkLogarithmDomain(boolean isNonPositive) {
         if (isNonPositive) {
             throw new LockstepException(
                     ErrorCode.INVALID_LOGARITHM_ARGUMENT, "cannot take logarithm of zero or a negative number");

@@ -54,8 +54,7 @@ final class FixedPointLowering {
             return CastLowering.lowerCast(
                     new Call(function, call.arguments(), DataType.numericWithScale(0)), call.type());
         }
-        if (function == ScalarFunction.MULTIPLY
-                && call.arguments().stream().allMatch(FixedPointLowering::isUnboundedInteger)) {
+        if (isCheckedProduct(call)) {
             // Repeated squaring doubles the digits each time. With a fraction, the product soon has no static scale and
             // is checked.
             return Invocation.create(FixedPoint.class, "multiplyChecked", call.type(), call.arguments())
@@ -102,6 +101,13 @@ final class FixedPointLowering {
         return operand instanceof Literal(BigDecimal value, DataType _)
                 ? new Literal(value, type)
                 : new Cast(operand, type);
+    }
+
+    /** Returns whether {@code call} multiplies two whole numerics of any size. */
+    static boolean isCheckedProduct(Call call) {
+        return call.function() == ScalarFunction.MULTIPLY
+                && call.type().isFixedPoint()
+                && call.arguments().stream().allMatch(FixedPointLowering::isUnboundedInteger);
     }
 
     private static boolean isUnboundedInteger(Expression operand) {

@@ -39,9 +39,7 @@ public final class FunctionRegistry {
 
     /** Returns the overload whose parameters are exactly the types of the call's arguments. */
     public static Overload getOverload(Call call) {
-        List<TypeKind> kinds = call.arguments().stream()
-                .map(argument -> Overload.getParameterKind(argument.type()))
-                .toList();
+        List<TypeKind> kinds = getArgumentKinds(call);
         return getOverloads(call.function()).stream()
                 .filter(overload -> overload.acceptsKinds(kinds))
                 .max(Comparator.comparingInt(overload -> overload.parameters().size()))
@@ -49,7 +47,13 @@ public final class FunctionRegistry {
                         "no overload of function=%s takes types=%s".formatted(call.function(), kinds)));
     }
 
-    private static Map<ScalarFunction, List<Overload>> collectOverloads(Class<?>... classes) {
+    static List<TypeKind> getArgumentKinds(Call call) {
+        return call.arguments().stream()
+                .map(argument -> Overload.getParameterKind(argument.type()))
+                .toList();
+    }
+
+    static Map<ScalarFunction, List<Overload>> collectOverloads(Class<?>... classes) {
         Map<ScalarFunction, List<Overload>> overloads = new EnumMap<>(ScalarFunction.class);
         for (Class<?> declaringClass : classes) {
             for (Method method : declaringClass.getMethods()) {

@@ -23,6 +23,11 @@ public final class NumberTemplate {
             })
     public static String formatNumber(BigDecimal value, String template) {
         TextLimits.checkTemplateLength(template);
+        return formatUnlimited(value, template);
+    }
+
+    /** Accepts a template of any length. */
+    public static String formatUnlimited(BigDecimal value, String template) {
         Matcher parts = TEMPLATE.matcher(Ascii.toUpperCase(template));
         if (!parts.matches()) {
             throw LockstepException.format(

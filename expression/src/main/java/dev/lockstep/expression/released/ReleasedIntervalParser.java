@@ -15,7 +15,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** The interval input of release 0.1.0. */
-public final class ReleasedIntervalParser {
+final class ReleasedIntervalParser {
     private static final String NUMBER = "[-+]?(?:\\d+\\.?\\d*|\\.\\d+)";
     private static final Pattern COMPONENT = Pattern.compile("\\G[ ,]*(?:"
             + "(?<timeSign>[-+]?)(?<hours>\\d+):(?<minutes>[0-5]?\\d)(?::(?<seconds>[0-5]?\\d(?:\\.\\d*)?))?(?![\\d.])"
@@ -34,7 +34,7 @@ public final class ReleasedIntervalParser {
         this.text = text;
     }
 
-    public static Interval parseInterval(String text) {
+    static Interval parseInterval(String text) {
         ReleasedIntervalParser parser = new ReleasedIntervalParser(text);
         String normalized = Ascii.toLowerCase(text.strip());
         try {
@@ -92,7 +92,7 @@ public final class ReleasedIntervalParser {
 
     /** Fractions of years round to months; fractions of months, weeks and days carry into the smaller fields. */
     private void addQuantity(String number, String unitName) {
-        TemporalField unit = TemporalField.findByName(unitName).orElseThrow(this::createSyntaxError);
+        TemporalField unit = ReleasedFields.findField(unitName).orElseThrow(this::createSyntaxError);
         if (!seenUnits.add(unit)) {
             throw createSyntaxError();
         }

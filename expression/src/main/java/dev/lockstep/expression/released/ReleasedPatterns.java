@@ -7,6 +7,8 @@ import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.expression.ScalarFunction;
+import dev.lockstep.expression.function.SqlFunction;
 import dev.lockstep.expression.function.PatternFunctions;
 import dev.lockstep.expression.function.TextLimits;
 import java.util.Objects;
@@ -31,20 +33,24 @@ public final class ReleasedPatterns {
 
     private ReleasedPatterns() {}
 
+    @SqlFunction(ScalarFunction.REGEXP_LIKE)
     public static boolean containsMatch(String text, String pattern) {
         return createMatcher(text, pattern, false).find();
     }
 
+    @SqlFunction(ScalarFunction.REGEXP_ILIKE)
     public static boolean containsMatchIgnoringCase(String text, String pattern) {
         return UNFOLDABLE_CHARACTER.matcher(pattern).find()
                 ? PatternFunctions.containsMatchIgnoringCase(text, pattern)
                 : createMatcher(text, pattern, true).find();
     }
 
+    @SqlFunction(ScalarFunction.REGEXP_REPLACE)
     public static String replaceFirstMatch(String text, String pattern, String replacement) {
         return replaceMatches(text, pattern, replacement, "");
     }
 
+    @SqlFunction(ScalarFunction.REGEXP_REPLACE)
     public static String replaceMatches(String text, String pattern, String replacement, String flags) {
         if (!flags.replace("g", "").replace("i", "").isEmpty()) {
             throw LockstepException.format(

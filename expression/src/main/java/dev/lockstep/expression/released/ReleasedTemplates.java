@@ -8,7 +8,8 @@ import dev.lockstep.core.TextWords;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Words;
 import dev.lockstep.expression.function.StringFunctions;
-import dev.lockstep.expression.function.TemporalConstructors;
+import dev.lockstep.expression.ScalarFunction;
+import dev.lockstep.expression.function.SqlFunction;
 import dev.lockstep.expression.value.DateTimes;
 import java.text.ParsePosition;
 import java.time.LocalDateTime;
@@ -42,6 +43,7 @@ public final class ReleasedTemplates {
 
     private ReleasedTemplates() {}
 
+    @SqlFunction(value = ScalarFunction.TO_CHAR, types = {"timestamp, text -> text", "timestamptz, text -> text"})
     public static long formatTimestamp(long timestamp, String template, ValuePool pool) {
         LocalDateTime dateTime = DateTimes.toLocalDateTime(timestamp);
         String text = parseTemplate(template).stream()
@@ -50,10 +52,12 @@ public final class ReleasedTemplates {
         return template.isEmpty() ? Words.NULL : TextWords.fromString(text, pool);
     }
 
+    @SqlFunction(value = ScalarFunction.TO_DATE, types = "text, text -> date")
     public static long parseDate(String text, String template) {
         return DateTimes.getEpochDay(parseTimestamp(text, template));
     }
 
+    @SqlFunction(value = ScalarFunction.TO_TIMESTAMP, types = "text, text -> timestamptz")
     public static long parseTimestamp(String text, String template) {
         DateTimeFormatterBuilder builder = new DateTimeFormatterBuilder().parseCaseInsensitive();
         List<Token> tokens = parseTemplate(template);
@@ -69,7 +73,7 @@ public final class ReleasedTemplates {
                     ErrorCode.INVALID_DATETIME_FORMAT, "text \"%s\" does not match template \"%s\"", text, template);
         }
         int hour = getField(fields, ChronoField.HOUR_OF_DAY, getField(fields, ChronoField.CLOCK_HOUR_OF_AMPM, 0) % 12);
-        return TemporalConstructors.makeTimestamp(
+        return ReleasedDateTimes.makeTimestamp(
                 getField(fields, ChronoField.YEAR, -1),
                 getField(fields, ChronoField.MONTH_OF_YEAR, 1),
                 getField(fields, ChronoField.DAY_OF_MONTH, 1),

@@ -101,7 +101,7 @@ public final class TextInput {
         return TextWords.fromString(text.substring(0, endIndex), pool);
     }
 
-    static LockstepException createSyntaxError(ErrorCode code, DataType type, String text) {
+    public static LockstepException createSyntaxError(ErrorCode code, DataType type, String text) {
         return LockstepException.format(
                 code, "invalid input syntax for type %s: %s", type.kind().getSqlName(), quoteValue(text));
     }
