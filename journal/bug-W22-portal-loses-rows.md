@@ -8,8 +8,11 @@
 
 **Fix.** The writes are resolved before a portal continues, and a flush with an open tag is now an internal error instead of a loss.
 
-The same deferral ran messages that PostgreSQL skips after a failed write. A simple query no longer ends the skipping, and a skipped Parse is undone.
-A skipped Close still takes effect, and a skipped unnamed Parse still removes the earlier unnamed statement; a later use of either gets `26000`. A
-second Execute of a write gets `55000` instead of its tag.
+The same deferral ran messages that PostgreSQL skips after a failed write. A simple query no longer ends the skipping. `StatementUndoLog` undoes
+a skipped Parse, a skipped Close, and the removal of the unnamed statement by a skipped Parse or query. Resolving the writes before each such message
+would have been simpler, but costs a read for each statement of an ordinary pipeline and makes it conflict (R7). A second Execute of a write gets `55000`
+instead of its tag.
+
+**Cost.** A pipeline retains up to 16 MB of replaced statements, which are reserved; beyond that its writes are resolved early.
 
 **Test.** `MessageOrderTest`.

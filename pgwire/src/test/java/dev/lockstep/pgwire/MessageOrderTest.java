@@ -2,7 +2,6 @@ package dev.lockstep.pgwire;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.lockstep.testing.KnownBug;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
@@ -60,7 +59,7 @@ final class MessageOrderTest {
                         .sync())
                 .containsExactly("1", "2", "E 23505", "Z I");
 
-        assertThat(client.addParse("named", "SELECT 1").addBind("", "").sync()).containsExactly("1", "E 26000", "Z I");
+        assertThat(client.addParse("named", "SELECT 1").addBind("", "").addExecute("", 0).sync()).containsExactly("1", "2", "E 23505", "Z I");
     }
 
     @Test
@@ -75,7 +74,6 @@ final class MessageOrderTest {
     }
 
     @Test
-    @KnownBug(id = "W22", failure = "(?s).*the replies to the Bind.*26000.*")
     void skipsACloseThatFollowsAFailedWrite() throws IOException {
         client.addParse("named", "SELECT 1").sync();
         client.addStatement(DUPLICATE)
@@ -85,6 +83,45 @@ final class MessageOrderTest {
         assertThat(client.addBind("", "named").sync())
                 .as("the replies to the Bind")
                 .containsExactly("2", "Z I");
+    }
+
+    @Test
+    void skipsADeallocateThatFollowsAFailedWrite() throws IOException {
+        client.addParse("named", "SELECT 1").sync();
+        client.addStatement(DUPLICATE).addStatement("DEALLOCATE ALL").sync();
+
+        assertThat(client.addBind("", "named").sync()).containsExactly("2", "Z I");
+    }
+
+    @Test
+    void keepsTheUnnamedStatementOfAFailedWrite() throws IOException {
+        client.addStatement(DUPLICATE).addStatement("DELETE FROM items").addQuery("SELECT 1").sync();
+
+        assertThat(client.addBind("", "").addExecute("", 0).sync()).containsExactly("2", "E 23505", "Z I");
+    }
+
+    @Test
+    void undoesOnlyTheMessagesAfterTheFailedWrite() throws IOException {
+        client.addParse("closed", "SELECT 1").addParse("replaced", "SELECT 2").sync();
+        client.addStatement("INSERT INTO items VALUES (2)")
+                .addMessage('C', body -> body.writeByte('S').writeString("closed"))
+                .addStatement(DUPLICATE)
+                .addMessage('C', body -> body.writeByte('S').writeString("replaced"))
+                .addParse("replaced", "SELECT 3")
+                .sync();
+
+        assertThat(client.addBind("", "replaced").addExecute("", 0).addBind("", "closed").sync())
+                .containsExactly("2", "D 2", "C SELECT 1", "E 26000", "Z I");
+    }
+
+    @Test
+    void runsAPipelineWhoseReplacedStatementsExceedTheUndoLimit() throws Exception {
+        for (int id = 2; id < 22; id++) {
+            client.addStatement("INSERT INTO items VALUES (%d) -- %s".formatted(id, "x".repeat(1 << 20)));
+        }
+
+        assertThat(client.sync()).filteredOn("C INSERT 0 1"::equals).hasSize(20);
+        assertThat(server.queryRows("SELECT * FROM items")).hasSize(21);
     }
 
     @Test

@@ -16,7 +16,6 @@ import dev.lockstep.pgwire.feed.FeedRows;
 import dev.lockstep.pgwire.format.BinaryFormat;
 import dev.lockstep.pgwire.format.DataRowEncoder;
 import dev.lockstep.pgwire.format.FormatCodes;
-import dev.lockstep.pgwire.wire.CommandTag;
 import dev.lockstep.pgwire.wire.FrontendMessage;
 import dev.lockstep.pgwire.wire.MessageBuffer;
 import dev.lockstep.query.Backend;
@@ -30,9 +29,7 @@ import dev.lockstep.sql.syntax.StatementSyntax;
 import dev.lockstep.sql.system.PostgresType;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -45,42 +42,23 @@ final class ExtendedQueries {
     private final MessageBuffer output;
     private final SessionObjects objects;
     private final ValuePool parameterPool = new ValuePool();
+    private final StatementUndoLog undoLog;
 
-    /** By statement name, the write whose outcome was open at its Parse. */
-    private final Map<String, CommandTag> writesBeforeParse = new HashMap<>();
-
-    ExtendedQueries(SqlSession session, Backend backend, MessageBuffer output, SessionObjects objects) {
+    ExtendedQueries(SqlSession session, Backend backend, MessageBuffer output, SessionObjects objects, StatementUndoLog undoLog) {
         this.session = session;
         this.backend = backend;
         this.output = output;
         this.objects = objects;
+        this.undoLog = undoLog;
     }
 
     void handleParse(FrontendMessage message) {
         String name = message.readString();
         String text = message.readString();
         List<PostgresType> declaredTypes = message.readList(() -> PostgresType.forOid(message.readInt()));
+        undoLog.recordChange(name);
         objects.statements().addObject(name, () -> prepareStatement(text, declaredTypes));
-        CommandTag precedingWrite = output.findLastDeferredTag();
-        if (precedingWrite != null) {
-            writesBeforeParse.put(name, precedingWrite);
-        }
         output.writeEmptyMessage('1');
-    }
-
-    /** Removes the statements whose Parse followed a failed write, because the client takes those messages for skipped. */
-    void undoSkippedMessages() {
-        writesBeforeParse.forEach((name, write) -> {
-            if (write.findText() == null) {
-                objects.statements().removeObject(name);
-            }
-        });
-        forgetMessages();
-    }
-
-    /** Must follow whenever the outcomes of all writes have been determined. */
-    void forgetMessages() {
-        writesBeforeParse.clear();
     }
 
     void handleBind(FrontendMessage message) {
@@ -120,8 +98,14 @@ final class ExtendedQueries {
     }
 
     void handleClose(FrontendMessage message) {
-        Registry<?> registry = readIsStatement(message) ? objects.statements() : objects.portals();
-        registry.removeObject(message.readString());
+        boolean isStatement = readIsStatement(message);
+        String name = message.readString();
+        if (isStatement) {
+            undoLog.recordChange(name);
+            objects.statements().removeObject(name);
+        } else {
+            objects.portals().removeObject(name);
+        }
         output.writeEmptyMessage('3');
     }
 

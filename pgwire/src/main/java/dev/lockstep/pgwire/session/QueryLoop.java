@@ -34,6 +34,7 @@ final class QueryLoop {
     private final SessionParameters parameters = new SessionParameters();
     private final StatementRunner runner;
     private final ExtendedQueries extendedQueries;
+    private final StatementUndoLog undoLog;
     private boolean isSkippingToSync;
 
     QueryLoop(SqlSession session, Backend backend, FeedService feeds, ClientChannel client) {
@@ -42,7 +43,8 @@ final class QueryLoop {
         output = client.getOutput();
         objects = new SessionObjects(session.getWaiter());
         runner = new StatementRunner(session, feeds, client, objects);
-        extendedQueries = new ExtendedQueries(session, backend, output, objects);
+        undoLog = new StatementUndoLog(session, output, objects.statements());
+        extendedQueries = new ExtendedQueries(session, backend, output, objects, undoLog);
         session.setTransactionEndHandler(objects::closeCursors);
     }
 
@@ -66,6 +68,7 @@ final class QueryLoop {
                 }
             }
         } finally {
+            undoLog.clear();
             objects.clear();
             session.abort();
         }
@@ -106,6 +109,7 @@ final class QueryLoop {
     }
 
     private void runSimpleQuery(String text) {
+        undoLog.recordChange("");
         objects.statements().removeObject("");
         ParsedScript script = CatalogQueries.parseScript(text, session);
         try (QueryMemory.Reservation reservation = session.getWaiter().openHeapReservation()) {
@@ -183,7 +187,7 @@ final class QueryLoop {
             }
             RuntimeException reported = session.abort(LockstepException.from(failure));
             objects.closePortals();
-            extendedQueries.undoSkippedMessages();
+            undoLog.undoSkippedChanges();
             output.discardIncompleteMessage();
             output.writeError("ERROR", LockstepException.from(reported));
             client.flush();
@@ -200,7 +204,7 @@ final class QueryLoop {
         if (output.hasDeferredTags()) {
             session.resolveWrites();
         }
-        extendedQueries.forgetMessages();
+        undoLog.clear();
     }
 
     private void sendReadyForQuery() {
