@@ -11,7 +11,8 @@ views were upgraded in one attempt.
 
 **Fix.** `ViewRebinder` decides each view by itself, and plans it alone as a check.
 
-- A text that is no longer valid, or that names other relations than it did, keeps its plan, with casts at its scans.
+- A text that is no longer valid, or that names other relations than it did, kept its plan, with casts at its scans.
+  [W45](bug-W45-rejected-view-keeps-old-plan.md) ended that.
 - A query that this release refuses as unsupported is one whose result may differ from PostgreSQL's, so the view reports `0A000`.
   Keeping its plan would have kept a wrong answer.
 

@@ -2,30 +2,26 @@ package dev.lockstep.query;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Streams;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.core.TableDefinition;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.Failure;
 import dev.lockstep.expression.Expression.Literal;
-import dev.lockstep.expression.binding.CoercionContext;
-import dev.lockstep.expression.binding.Coercions;
 import dev.lockstep.expression.value.SqlTimeZone;
 import dev.lockstep.optimizer.Optimizer;
 import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.plan.catalog.CatalogView;
+import dev.lockstep.plan.catalog.ConnectorTable;
 import dev.lockstep.plan.logical.LogicalPlan;
-import dev.lockstep.plan.logical.LogicalPlan.ViewScan;
-import dev.lockstep.plan.logical.LogicalPlans;
 import dev.lockstep.sql.binder.Binder;
-import dev.lockstep.sql.decorrelation.Plans;
 import dev.lockstep.sql.parser.SqlParser;
 import dev.lockstep.sql.statement.Statement.ChangeCatalog;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /** Gives a view that an earlier release has bound the plan of this release. No view can keep another from being upgraded. */
 final class ViewRebinder {
@@ -37,16 +33,14 @@ final class ViewRebinder {
     private ViewRebinder() {}
 
     /**
-     * Returns {@code view} bound from its text, or with its stored plan if the text cannot be bound as it was meant. A view for which
-     * this release has no right plan reports FEATURE_NOT_SUPPORTED.
+     * Returns {@code view} bound from its text. If that fails, the view reports FEATURE_NOT_SUPPORTED, because its stored plan may have
+     * any defect of the earlier binder.
      *
      * @param catalog in which the inputs of {@code view} are upgraded already
      */
     static CatalogView rebindView(Catalog catalog, CatalogView view) {
         try {
-            CatalogView bound = tryBindText(catalog, view);
-            CatalogView upgraded =
-                    bound != null ? view.withBinding(bound) : view.withPlan(convertScans(catalog, view.plan()));
+            CatalogView upgraded = view.withBinding(bindInOwnZone(restoreNames(catalog, view), view));
             if (view.materialized()) {
                 Optimizer.checkView(
                         catalog.buildNextVersion().putRelation(upgraded).build(), view.id());
@@ -57,25 +51,42 @@ final class ViewRebinder {
         }
     }
 
-    /**
-     * Returns null if the text is no longer valid, or names other relations than it did. Throws FEATURE_NOT_SUPPORTED for a query
-     * whose result would differ from PostgreSQL's, or whose zone is unknown.
-     */
-    private static @Nullable CatalogView tryBindText(Catalog catalog, CatalogView view) {
-        try {
-            CatalogView bound = bindText(catalog, view, Objects.requireNonNullElse(view.zone(), SqlTimeZone.UTC));
-            if (!bound.dependencyIds().equals(view.dependencyIds())) {
-                return null;
-            }
-            boolean lacksZone =
-                    bound.zone() != null && view.zone() == null && view.bindingRevision() >= FIRST_ZONED_REVISION;
-            return lacksZone ? ZoneInference.findBinding(view.plan(), zone -> bindText(catalog, view, zone)) : bound;
-        } catch (LockstepException failure) {
-            if (failure.getCode() == ErrorCode.FEATURE_NOT_SUPPORTED) {
-                throw failure;
-            }
-            return null;
+    /** Returns {@code catalog} with the names that the text of {@code view} has for its inputs. Only the status table has been renamed. */
+    private static Catalog restoreNames(Catalog catalog, CatalogView view) {
+        if (!(catalog.findRelation(ConnectorTable.PREVIOUS_STATUS_NAME) instanceof CatalogTable previous)
+                || !view.dependencyIds().contains(previous.id())
+                || namesInputs(catalog, view)) {
+            return catalog;
         }
+        TableDefinition successor = ConnectorTable.STATUS.getDefinition(catalog);
+        TableDefinition table = previous.definition();
+        return catalog.buildNextVersion()
+                .removeRelation(successor.id())
+                .putRelation(CatalogTable.of(new TableDefinition(table.id(), successor.name(), table.columns(), table.primaryKey())))
+                .build();
+    }
+
+    private static boolean namesInputs(Catalog catalog, CatalogView view) {
+        try {
+            return bindText(catalog, view, SqlTimeZone.UTC).dependencyIds().equals(view.dependencyIds());
+        } catch (LockstepException _) {
+            return false;
+        }
+    }
+
+    /** Throws if the text is refused, names other relations than it did, or depends on an unknown zone. */
+    private static CatalogView bindInOwnZone(Catalog catalog, CatalogView view) {
+        CatalogView bound = bindText(catalog, view, Objects.requireNonNullElse(view.zone(), SqlTimeZone.UTC));
+        if (!bound.dependencyIds().equals(view.dependencyIds())) {
+            throw LockstepException.format(
+                    ErrorCode.FEATURE_NOT_SUPPORTED,
+                    "the text names relationIds=%s instead of %s",
+                    bound.dependencyIds(),
+                    view.dependencyIds());
+        }
+        boolean lacksZone =
+                bound.zone() != null && view.zone() == null && view.bindingRevision() >= FIRST_ZONED_REVISION;
+        return lacksZone ? ZoneInference.findBinding(view.plan(), zone -> bindText(catalog, view, zone)) : bound;
     }
 
     private static CatalogView bindText(Catalog catalog, CatalogView view, SqlTimeZone zone) {
@@ -91,24 +102,6 @@ final class ViewRebinder {
                 (ChangeCatalog) Binder.bind(catalog, SqlParser.parse(sql).getFirst(), List.of(), zone)
                         .statement();
         return (CatalogView) requireNonNull(change.catalog()).getRelation(TEMPORARY_NAME);
-    }
-
-    /** Converts the columns of the scanned views, whose encoding may have changed, to the types that {@code plan} expects. */
-    private static LogicalPlan convertScans(Catalog catalog, LogicalPlan plan) {
-        return LogicalPlans.transform(plan, node -> {
-            if (!(node instanceof ViewScan scan)) {
-                return node;
-            }
-            LogicalPlan current = new ViewScan(
-                    scan.viewId(), catalog.getRelation(scan.viewId()).getColumnTypes());
-            return Plans.project(
-                    current,
-                    Streams.zip(
-                                    Plans.getColumns(current).stream(),
-                                    scan.getColumnTypes().stream(),
-                                    (column, type) -> Coercions.coerce(column, type, CoercionContext.ASSIGNMENT))
-                            .toList());
-        });
     }
 
     private static LogicalPlan createFailingPlan(List<DataType> types) {

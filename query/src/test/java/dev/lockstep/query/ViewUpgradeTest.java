@@ -10,6 +10,7 @@ import dev.lockstep.optimizer.Optimizer;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.plan.catalog.CatalogView;
+import dev.lockstep.plan.catalog.ConnectorTable;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
@@ -60,14 +61,14 @@ final class ViewUpgradeTest {
     }
 
     @Test
-    void convertsTheInputsOfAKeptPlan() {
+    void bindsTheReadersOfAnInputWhoseEncodingChanges() {
         runScript(session, """
                 CREATE MATERIALIZED VIEW amounts AS SELECT coalesce(amount, 0.00) AS amount FROM t;
                 CREATE VIEW plain AS SELECT sum(amount) FROM amounts;
                 CREATE MATERIALIZED VIEW stored AS SELECT sum(amount) FROM amounts""");
         storeOldView("amounts", "SELECT coalesce(amount, 0) FROM t");
-        storeOldView("plain", "SELECT no_longer_valid FROM amounts");
-        storeOldView("stored", "SELECT no_longer_valid FROM amounts");
+        storeOldView("plain", "SELECT sum(amount) FROM amounts");
+        storeOldView("stored", "SELECT sum(amount) FROM amounts");
         upgradeViews();
 
         assertThat(runScript(session, "TABLE amounts")).containsExactlyInAnyOrder("100.50", "0");
@@ -79,24 +80,29 @@ final class ViewUpgradeTest {
         runScript(session, """
                 CREATE TABLE status (id integer);
                 INSERT INTO status VALUES (7);
-                CREATE MATERIALIZED VIEW renamed_input AS SELECT id FROM status;
+                CREATE MATERIALIZED VIEW renamed_input AS SELECT -id FROM status;
                 CREATE MATERIALIZED VIEW unbindable AS SELECT id FROM t;
+                CREATE MATERIALIZED VIEW invalid AS SELECT max(id) FROM t;
+                CREATE VIEW too_deep AS SELECT max(id) FROM t;
                 CREATE MATERIALIZED VIEW unplannable AS SELECT at FROM t;
                 CREATE MATERIALIZED VIEW corrected AS SELECT max(id) FROM t""");
         TableDefinition status = backend.getCachedCatalog().getTable("status").definition();
-        commit(backend.getCachedCatalog()
-                .buildNextVersion()
-                .putRelation(
-                        CatalogTable.of(new TableDefinition(status.id(), "status_v1", status.columns(), List.of()))));
-        runScript(session, "CREATE TABLE status (id integer)");
-        storeOldView("renamed_input", "SELECT id FROM status");
+        Catalog base = backend.getCachedCatalog();
+        commit(base.buildNextVersion()
+                .putRelation(CatalogTable.of(new TableDefinition(
+                        status.id(), ConnectorTable.PREVIOUS_STATUS_NAME, status.columns(), List.of())))
+                .putRelation(CatalogTable.of(
+                        new TableDefinition(base.getNextId(), "lockstep.connectors", status.columns(), List.of()))));
+        storeOldView("renamed_input", "SELECT id FROM lockstep.connectors");
+        storeOldView("invalid", "SELECT no_longer_valid FROM t");
+        storeOldView("too_deep", "SELECT %s1%s FROM t".formatted("(".repeat(300), ")".repeat(300)));
         storeOldView("unbindable", "SELECT id FROM t FOR UPDATE");
         storeOldView("unplannable", "SELECT now() FROM t");
         storeOldView("corrected", "SELECT min(id) FROM t");
         upgradeViews();
 
         assertThat(runScript(session, "TABLE renamed_input; TABLE corrected")).containsExactly("7", "1");
-        for (String name : List.of("unbindable", "unplannable")) {
+        for (String name : List.of("unbindable", "unplannable", "invalid", "too_deep")) {
             assertThatThrownBy(() -> runScript(session, "TABLE " + name))
                     .hasFieldOrPropertyWithValue("code", ErrorCode.FEATURE_NOT_SUPPORTED);
         }
