@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.time.Instant;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RetentionZoneTest {
     @ParameterizedTest
@@ -37,6 +38,27 @@ class RetentionZoneTest {
             assertThat(((Succeeded) database.query("SELECT * FROM t")).rows()).hasSize(1);
             database.advanceTime(Duration.ofMinutes(2).toMillis());
             assertThat(((Succeeded) database.query("SELECT * FROM t")).rows()).isEmpty();
+        }
+    }
+
+    /** The night has no 02:30, which PostgreSQL reads as 03:30. */
+    @ParameterizedTest
+    @ValueSource(strings = {"", "PRIMARY KEY"})
+    void expiresASkippedLocalTimeByItsInstant(String constraint) {
+        try (ViewComparison comparison = new ViewComparison(1)) {
+            LockstepDatabase database = comparison.getLockstep();
+            comparison.setTimeZone("America/New_York");
+            database.execute("CREATE TABLE t (at timestamp %s) WITH (retention = '1 hour', retention_column = at)"
+                    .formatted(constraint));
+            database.advanceTime(Duration.between(database.getTime(), Instant.parse("2025-03-09T07:50:00Z"))
+                    .toMillis());
+            database.execute("INSERT INTO t VALUES ('2025-03-09 02:30'), ('2025-03-09 03:15'), ('2025-03-09 03:45')");
+
+            for (int expectedCount = 3; expectedCount >= 0; expectedCount--) {
+                database.advanceTime(Duration.ofMinutes(15).toMillis());
+                assertThat(((Succeeded) database.query("SELECT * FROM t")).rows())
+                        .hasSize(expectedCount);
+            }
         }
     }
 }

@@ -47,7 +47,8 @@ final class ReleasedFunctionsTest {
                 : new Call(ScalarFunction.valueOf(name), arguments, createType(resultKind));
 
         assertThat(evaluateToText(expression)).isNotEqualTo(expectedText);
-        assertThat(evaluateToText(ReleasedFunctions.substituteCalls(expression))).isEqualTo(expectedText);
+        assertThat(evaluateToText(ReleasedFunctions.substituteCalls(expression)))
+                .isEqualTo(expectedText);
     }
 
     @Test

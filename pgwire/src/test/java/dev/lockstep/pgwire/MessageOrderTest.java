@@ -59,7 +59,11 @@ final class MessageOrderTest {
                         .sync())
                 .containsExactly("1", "2", "E 23505", "Z I");
 
-        assertThat(client.addParse("named", "SELECT 1").addBind("", "").addExecute("", 0).sync()).containsExactly("1", "2", "E 23505", "Z I");
+        assertThat(client.addParse("named", "SELECT 1")
+                        .addBind("", "")
+                        .addExecute("", 0)
+                        .sync())
+                .containsExactly("1", "2", "E 23505", "Z I");
     }
 
     @Test
@@ -95,7 +99,10 @@ final class MessageOrderTest {
 
     @Test
     void keepsTheUnnamedStatementOfAFailedWrite() throws IOException {
-        client.addStatement(DUPLICATE).addStatement("DELETE FROM items").addQuery("SELECT 1").sync();
+        client.addStatement(DUPLICATE)
+                .addStatement("DELETE FROM items")
+                .addQuery("SELECT 1")
+                .sync();
 
         assertThat(client.addBind("", "").addExecute("", 0).sync()).containsExactly("2", "E 23505", "Z I");
     }
@@ -110,7 +117,10 @@ final class MessageOrderTest {
                 .addParse("replaced", "SELECT 3")
                 .sync();
 
-        assertThat(client.addBind("", "replaced").addExecute("", 0).addBind("", "closed").sync())
+        assertThat(client.addBind("", "replaced")
+                        .addExecute("", 0)
+                        .addBind("", "closed")
+                        .sync())
                 .containsExactly("2", "D 2", "C SELECT 1", "E 26000", "Z I");
     }
 

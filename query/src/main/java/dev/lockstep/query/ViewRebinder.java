@@ -62,7 +62,8 @@ final class ViewRebinder {
         TableDefinition table = previous.definition();
         return catalog.buildNextVersion()
                 .removeRelation(successor.id())
-                .putRelation(CatalogTable.of(new TableDefinition(table.id(), successor.name(), table.columns(), table.primaryKey())))
+                .putRelation(CatalogTable.of(
+                        new TableDefinition(table.id(), successor.name(), table.columns(), table.primaryKey())))
                 .build();
     }
 

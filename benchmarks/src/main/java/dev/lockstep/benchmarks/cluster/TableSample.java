@@ -117,6 +117,8 @@ final class TableSample {
             return false;
         }
         Instant time = value instanceof LocalDateTime local ? local.toInstant(ZoneOffset.UTC) : (Instant) value;
-        return !time.isAfter(Instant.EPOCH.plus(retention.getCutoffMicros(timestamp), ChronoUnit.MICROS));
+        return !time.isAfter(Instant.EPOCH.plus(retention.getCutoffMicros(timestamp), ChronoUnit.MICROS))
+                && (time.isBefore(Instant.EPOCH)
+                        || retention.hasExpired(ChronoUnit.MICROS.between(Instant.EPOCH, time), timestamp));
     }
 }

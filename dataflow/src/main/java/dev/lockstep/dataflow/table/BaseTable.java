@@ -64,7 +64,7 @@ public abstract sealed class BaseTable permits KeyedTable, KeylessTable {
 
     abstract void applyChanges(TableChanges changes, ApplyContext context);
 
-    /** Deletes the rows whose {@code column} is at most {@code cutoff}, among those that the queue has due. */
+    /** Deletes the rows that have expired by {@code column} at {@code cutoff}, among those that the queue has due. */
     abstract void deleteExpiredRows(ExpiryQueue queue, int column, long cutoff, ApplyContext context);
 
     abstract void fillExpiryQueue(ExpiryQueue queue, int column);
@@ -131,6 +131,14 @@ public abstract sealed class BaseTable permits KeyedTable, KeylessTable {
     /** Returns the latest time of the retention column that has expired at {@code timestamp}. */
     final long getCutoff(long timestamp) {
         return retention == null ? Long.MIN_VALUE : retention.getCutoffMicros(timestamp);
+    }
+
+    /** Returns the cutoff at which to examine a row whose retention column is {@code time}; the row has expired if that has been reached. */
+    final long getDueTime(long time, long cutoff) {
+        if (retention == null || !Words.isInline(time)) {
+            return Long.MAX_VALUE;
+        }
+        return time > cutoff ? time : retention.getDueMicros(time);
     }
 
     /** Returns the column that rows expire by, or -1. */

@@ -142,9 +142,12 @@ public final class KeyedTable extends BaseTable {
         while (queue.hasDueEntry(cutoff)) {
             int row = (int) queue.removeFirst();
             long time = rows.contains(row) ? rows.get(row, storedColumnByTable[column]) : Words.NULL;
-            if (Words.isInline(time) && time <= cutoff) {
+            long dueTime = getDueTime(time, cutoff);
+            if (dueTime <= cutoff) {
                 getWriter().deleteRow(row);
                 getWriter().flushIfFull(context);
+            } else if (time <= cutoff && Words.isInline(time)) {
+                queue.add(dueTime, row);
             }
         }
         if (writer != null) {

@@ -197,12 +197,14 @@ public final class KeylessTable extends BaseTable {
         while (queue.hasDueEntry(cutoff)) {
             long sequence = queue.removeFirst();
             Batch kept = editChunk(
-                    sequence,
-                    loadChunk(sequence),
-                    deleteIf(row -> Words.isInline(row[column]) && row[column] <= cutoff),
-                    context);
+                    sequence, loadChunk(sequence), deleteIf(row -> getDueTime(row[column], cutoff) <= cutoff), context);
             if (!kept.isEmpty()) {
-                queue.add(findEarliestTime(kept, column), sequence);
+                long[] times = kept.getColumn(column);
+                long dueTime = Long.MAX_VALUE;
+                for (int row = 0; row < kept.getRowCount(); row++) {
+                    dueTime = Math.min(dueTime, getDueTime(times[row], cutoff));
+                }
+                queue.add(dueTime, sequence);
             }
         }
     }

@@ -82,7 +82,8 @@ public final class ReleasedFunctions {
         return OVERLOADS.getOrDefault(call.function(), List.of()).stream()
                 .filter(overload -> overload.parameters().equals(kinds))
                 .findFirst()
-                .map(overload -> new Invocation(overload.method(), call.arguments(), List.of(), call.type(), true, true));
+                .map(overload ->
+                        new Invocation(overload.method(), call.arguments(), List.of(), call.type(), true, true));
     }
 
     private static Optional<Invocation> findCast(Expression operand, DataType target) {

@@ -18,9 +18,10 @@ public final class ReleasedCasts {
         return switch (target.kind()) {
             case DATE, TIMESTAMP, TIMESTAMPTZ -> ReleasedDateTimeParser.parse(text, target);
             case INTERVAL -> ReleasedIntervalParser.parseInterval(text).toWord(pool);
-            default -> isSignedNan(text.strip())
-                    ? Words.fromError(ErrorCode.INVALID_TEXT_REPRESENTATION)
-                    : Casts.parseText(word, target, pool);
+            default ->
+                isSignedNan(text.strip())
+                        ? Words.fromError(ErrorCode.INVALID_TEXT_REPRESENTATION)
+                        : Casts.parseText(word, target, pool);
         };
     }
 

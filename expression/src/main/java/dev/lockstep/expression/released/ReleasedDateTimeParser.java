@@ -47,7 +47,10 @@ final class ReleasedDateTimeParser {
         Matcher isoDate = ISO_DATE.matcher(text);
         if (isoDate.lookingAt()) {
             // The range error of a leading ISO date precedes any syntax error.
-            DateTimes.toEpochDay(Integer.parseInt(isoDate.group(1)), Integer.parseInt(isoDate.group(2)), Integer.parseInt(isoDate.group(3)));
+            DateTimes.toEpochDay(
+                    Integer.parseInt(isoDate.group(1)),
+                    Integer.parseInt(isoDate.group(2)),
+                    Integer.parseInt(isoDate.group(3)));
         }
         ReleasedDateTimeParser parser = new ReleasedDateTimeParser(text, type);
         long epochDay = parser.parseDate();

@@ -24,7 +24,8 @@ public final class ReleasedDateTimes {
             types = "integer, integer, integer, integer, integer, double -> timestamp")
     public static long makeTimestamp(int year, int month, int day, int hour, int minute, double seconds) {
         return DateTimes.toTimestamp(
-                TemporalConstructors.makeDate(year, month, day), toMicrosOfDay(hour, minute, convertEpochSeconds(seconds)));
+                TemporalConstructors.makeDate(year, month, day),
+                toMicrosOfDay(hour, minute, convertEpochSeconds(seconds)));
     }
 
     @SqlFunction(value = ScalarFunction.TO_TIMESTAMP, types = "double -> timestamptz")
@@ -123,13 +124,15 @@ public final class ReleasedDateTimes {
     }
 
     static long toTimestamp(LocalDateTime dateTime) {
-        return DateTimes.toTimestamp(dateTime.toLocalDate().toEpochDay(), dateTime.toLocalTime().toNanoOfDay() / 1_000);
+        return DateTimes.toTimestamp(
+                dateTime.toLocalDate().toEpochDay(), dateTime.toLocalTime().toNanoOfDay() / 1_000);
     }
 
     /** A leap second has no fraction. */
     static long toMicrosOfDay(int hour, int minute, long secondMicros) {
         if (secondMicros > DateTimes.MICROS_PER_MINUTE) {
-            throw LockstepException.format(ErrorCode.DATETIME_OUT_OF_RANGE, "secondMicros=%d is out of range", secondMicros);
+            throw LockstepException.format(
+                    ErrorCode.DATETIME_OUT_OF_RANGE, "secondMicros=%d is out of range", secondMicros);
         }
         return DateTimes.toMicrosOfDay(hour, minute, secondMicros);
     }
@@ -138,8 +141,7 @@ public final class ReleasedDateTimes {
     private static long shiftTimestamp(long timestamp, Interval interval, int sign) {
         long result = timestamp;
         if (interval.months() != 0) {
-            result = toTimestamp(
-                    DateTimes.toLocalDateTime(result).plusMonths((long) sign * interval.months()));
+            result = toTimestamp(DateTimes.toLocalDateTime(result).plusMonths((long) sign * interval.months()));
         }
         if (interval.days() != 0) {
             result = DateTimes.toTimestamp((long) sign * interval.days(), result);

@@ -1,6 +1,7 @@
 package dev.lockstep.expression.released;
 
 import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Ascii;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.Interval;
@@ -18,15 +19,18 @@ import java.util.Set;
 
 /** {@code date_trunc}, {@code extract} and {@code date_part} as in release 0.1.0, which had fewer fields and no infinite values. */
 public final class ReleasedFields {
-    private static final Set<String> FIELD_NAMES = Set.of((
-            "microsecond microseconds usec usecs us millisecond milliseconds msec msecs ms second seconds sec secs s "
-            + "minute minutes min mins m hour hours hr hrs h day days d week weeks w month months mon mons quarter qtr "
-            + "year years yr yrs y decade decades dec decs century centuries cent c millennium millennia mil mils "
-            + "dow isodow doy isoyear epoch").split(" "));
+    private static final Set<String> FIELD_NAMES = Set.of(
+            ("microsecond microseconds usec usecs us millisecond milliseconds msec msecs ms second seconds sec secs s "
+                            + "minute minutes min mins m hour hours hr hrs h day days d week weeks w month months mon mons quarter qtr "
+                            + "year years yr yrs y decade decades dec decs century centuries cent c millennium millennia mil mils "
+                            + "dow isodow doy isoyear epoch")
+                    .split(" "));
 
     private ReleasedFields() {}
 
-    @SqlFunction(value = ScalarFunction.DATE_TRUNC, types = {"text, timestamp -> timestamp", "text, timestamptz -> timestamptz"})
+    @SqlFunction(
+            value = ScalarFunction.DATE_TRUNC,
+            types = {"text, timestamp -> timestamp", "text, timestamptz -> timestamptz"})
     public static long truncateTimestamp(String unitName, long timestamp) {
         return TemporalFieldFunctions.truncateTimestamp(checkName(unitName), timestamp, SqlTimeZone.UTC);
     }
@@ -51,7 +55,9 @@ public final class ReleasedFields {
         return requireNonNull(TemporalFieldFunctions.extractFromDate(checkName(fieldName), date));
     }
 
-    @SqlFunction(value = ScalarFunction.EXTRACT, types = {"text, timestamp -> numeric", "text, timestamptz -> numeric"})
+    @SqlFunction(
+            value = ScalarFunction.EXTRACT,
+            types = {"text, timestamp -> numeric", "text, timestamptz -> numeric"})
     public static BigDecimal extractFromTimestamp(String fieldName, long timestamp) {
         return requireNonNull(TemporalFieldFunctions.extractFromTimestamp(checkName(fieldName), timestamp));
     }

@@ -8,8 +8,8 @@ import com.google.re2j.PatternSyntaxException;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.expression.ScalarFunction;
-import dev.lockstep.expression.function.SqlFunction;
 import dev.lockstep.expression.function.PatternFunctions;
+import dev.lockstep.expression.function.SqlFunction;
 import dev.lockstep.expression.function.TextLimits;
 import java.util.Objects;
 

@@ -34,7 +34,9 @@ public final class ReleasedStrings {
     @SqlFunction(ScalarFunction.OVERLAY)
     public static String overlayRange(String text, String replacement, int position, int length) {
         String prefix = StringFunctions.getSubstring(text, 1, Math.max(position, 0) - 1);
-        return prefix + replacement + StringFunctions.getSuffix(text, Math.clamp((long) position + length, 0, Integer.MAX_VALUE));
+        return prefix
+                + replacement
+                + StringFunctions.getSuffix(text, Math.clamp((long) position + length, 0, Integer.MAX_VALUE));
     }
 
     @SqlFunction(ScalarFunction.LPAD)
@@ -49,7 +51,9 @@ public final class ReleasedStrings {
         return StringFunctions.padRight(text, length, fill);
     }
 
-    @SqlFunction(value = ScalarFunction.TO_CHAR, types = {"numeric, text -> text", "integer, text -> text", "bigint, text -> text"})
+    @SqlFunction(
+            value = ScalarFunction.TO_CHAR,
+            types = {"numeric, text -> text", "integer, text -> text", "bigint, text -> text"})
     public static String formatNumber(BigDecimal value, String template) {
         return NumberTemplate.formatUnlimited(value, template);
     }
@@ -58,7 +62,8 @@ public final class ReleasedStrings {
     private static void checkPadding(String text, int length, String fill) {
         if (!fill.isEmpty()) {
             long paddingLength = (long) length - StringFunctions.countCharacters(text);
-            TextLimits.checkResultLength(Math.ceilDiv(paddingLength, StringFunctions.countCharacters(fill)) * fill.length());
+            TextLimits.checkResultLength(
+                    Math.ceilDiv(paddingLength, StringFunctions.countCharacters(fill)) * fill.length());
         }
     }
 }

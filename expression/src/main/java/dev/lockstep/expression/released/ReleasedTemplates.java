@@ -7,9 +7,9 @@ import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TextWords;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Words;
-import dev.lockstep.expression.function.StringFunctions;
 import dev.lockstep.expression.ScalarFunction;
 import dev.lockstep.expression.function.SqlFunction;
+import dev.lockstep.expression.function.StringFunctions;
 import dev.lockstep.expression.value.DateTimes;
 import java.text.ParsePosition;
 import java.time.LocalDateTime;
@@ -43,7 +43,9 @@ public final class ReleasedTemplates {
 
     private ReleasedTemplates() {}
 
-    @SqlFunction(value = ScalarFunction.TO_CHAR, types = {"timestamp, text -> text", "timestamptz, text -> text"})
+    @SqlFunction(
+            value = ScalarFunction.TO_CHAR,
+            types = {"timestamp, text -> text", "timestamptz, text -> text"})
     public static long formatTimestamp(long timestamp, String template, ValuePool pool) {
         LocalDateTime dateTime = DateTimes.toLocalDateTime(timestamp);
         String text = parseTemplate(template).stream()

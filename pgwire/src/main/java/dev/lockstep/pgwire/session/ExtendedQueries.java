@@ -44,7 +44,12 @@ final class ExtendedQueries {
     private final ValuePool parameterPool = new ValuePool();
     private final StatementUndoLog undoLog;
 
-    ExtendedQueries(SqlSession session, Backend backend, MessageBuffer output, SessionObjects objects, StatementUndoLog undoLog) {
+    ExtendedQueries(
+            SqlSession session,
+            Backend backend,
+            MessageBuffer output,
+            SessionObjects objects,
+            StatementUndoLog undoLog) {
         this.session = session;
         this.backend = backend;
         this.output = output;

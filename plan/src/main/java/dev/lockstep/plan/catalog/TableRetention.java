@@ -2,6 +2,7 @@ package dev.lockstep.plan.catalog;
 
 import dev.lockstep.core.ByteReader;
 import dev.lockstep.core.ByteWriter;
+import dev.lockstep.core.Words;
 import dev.lockstep.expression.value.SqlTimeZone;
 import dev.lockstep.expression.value.TimeZoneNames;
 import java.time.Duration;
@@ -24,14 +25,28 @@ public record TableRetention(
     }
 
     /**
-     * Returns the latest value of the column that has expired at {@code timestamp}. It never decreases: a local time that
-     * occurs twice expires by its second occurrence.
+     * Returns the latest value of the column that has expired at {@code timestamp}; see {@link #getDueMicros} for the earlier ones. It
+     * never decreases: a local time that occurs twice expires by its second occurrence.
      */
     public long getCutoffMicros(long timestamp) {
         long instant = TimeUnit.MILLISECONDS.toMicros(timestamp - period.toMillis());
         return zone == null || zone.isUtc()
                 ? instant
                 : Math.min(zone.toLocal(instant), zone.toLocal(zone.findNextTransition(instant)) - 1);
+    }
+
+    /**
+     * Returns the cutoff at which a row with the inline word {@code timeMicros} expires. That is the value itself, except for a local time
+     * that the zone skips, which PostgreSQL reads with the offset before the transition.
+     */
+    public long getDueMicros(long timeMicros) {
+        return zone == null || zone.isUtc() || Words.isInfinite(timeMicros)
+                ? timeMicros
+                : zone.toLocal(timeMicros - zone.getOffsetMicrosOfLocal(timeMicros));
+    }
+
+    public boolean hasExpired(long timeMicros, long timestamp) {
+        return getDueMicros(timeMicros) <= getCutoffMicros(timestamp);
     }
 
     void writeTo(ByteWriter writer) {

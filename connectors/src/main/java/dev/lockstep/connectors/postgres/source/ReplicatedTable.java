@@ -147,7 +147,7 @@ final class ReplicatedTable {
     private boolean hasExpired(Tuple row, TableRetention retention) {
         long timeMicros = target.convertValue(row, retention.columnIndex());
         return Words.isInline(timeMicros)
-                && timeMicros <= retention.getCutoffMicros(cluster.gateway().getPublishedTimestamp());
+                && retention.hasExpired(timeMicros, cluster.gateway().getPublishedTimestamp());
     }
 
     private List<Object> getKey(Tuple row) {
