@@ -3,6 +3,7 @@ package dev.lockstep.verifier.actor;
 import com.google.common.collect.ImmutableSet;
 import dev.lockstep.verifier.history.History;
 import dev.lockstep.verifier.history.Promise;
+import dev.lockstep.verifier.history.SqlAbort;
 import dev.lockstep.verifier.history.SqlWrite;
 import dev.lockstep.verifier.model.Change;
 import dev.lockstep.verifier.model.OrderWitness;
@@ -22,8 +23,9 @@ public final class SqlWriter implements Actor {
     private static final Duration STEP_DELAY = Duration.ofMillis(40);
     private static final int TRANSACTIONS_PER_CONNECTION = 10;
 
-    /** A duplicate key, an overflow and a conflict, each of which a workload's transaction may meet. */
-    private static final ImmutableSet<String> ABORT_CODES = ImmutableSet.of("23505", "22003", "40001");
+    /** The failures that a workload's transaction may meet. */
+    private static final ImmutableSet<String> ABORT_CODES =
+            ImmutableSet.of(SqlAbort.DUPLICATE_KEY, SqlAbort.OVERFLOW, SqlAbort.CONFLICT);
 
     private final Context context;
     private final Workload workload;
@@ -45,32 +47,47 @@ public final class SqlWriter implements Actor {
         }
     }
 
-    private void tryTransaction(SqlConnection connection) throws IOException {
+    private void tryTransaction(SqlConnection connection) throws IOException, InterruptedException {
+        long id = LAST_ID.incrementAndGet();
+        List<Change> changes = createChanges(connection);
+        List<Long> rowCounts = new ArrayList<>();
+        History.Submission submission = context.history().beginSubmission();
         try {
-            runTransaction(connection);
+            runTransaction(connection, id, changes, rowCounts);
         } catch (RequestException failure) {
             if (!ABORT_CODES.contains(failure.getCode())) {
                 throw failure;
             }
             context.findings().incrementCount("sql_aborts_" + failure.getCode());
+            long upperTimestamp = context.waitForStrictTimestamp(random);
+            context.history()
+                    .recordSqlAbort(new SqlAbort(
+                            id, failure.getCode(), changes, rowCounts, submission.readTimestamp(), upperTimestamp));
             connection.executeStatement("ROLLBACK");
+        } finally {
+            context.history().endSubmission(submission);
         }
     }
 
-    private void runTransaction(SqlConnection connection) throws IOException {
-        long id = LAST_ID.incrementAndGet();
+    private List<Change> createChanges(SqlConnection connection) throws IOException {
         List<Change> changes = new ArrayList<>();
         workload.generateSqlTransaction(random).forEach(change -> changes.add(pickEquivalent(change)));
         if (random.nextInt(4) == 0) {
             changes.add(OrderWitness.createVersionCheck(
                     connection.queryNumber("SELECT sql_count FROM " + OrderWitness.TABLE_NAME)));
         }
+        return changes;
+    }
+
+    /** Adds the row counts to {@code rowCounts} if all changes succeed before the commit is sent. */
+    private void runTransaction(SqlConnection connection, long id, List<Change> changes, List<Long> rowCounts)
+            throws IOException {
         connection.executeStatement("BEGIN");
         if (random.nextInt(3) == 0) {
             commitTransaction(connection, id, changes, List.of(), OrderWitness.createAppendStatement(id), "COMMIT");
             return;
         }
-        List<Long> rowCounts = executeChanges(connection, changes);
+        rowCounts.addAll(executeChanges(connection, changes));
         connection.executeStatement(OrderWitness.createAppendStatement(id));
         switch (random.nextInt(20)) {
             case 0 -> {

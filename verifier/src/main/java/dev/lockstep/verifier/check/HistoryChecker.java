@@ -42,6 +42,7 @@ public final class HistoryChecker {
     private final ReferenceViews reference;
     private final ObservationChecker observationChecker;
     private final SqlWriteChecker sqlWriteChecker;
+    private final SqlAbortChecker sqlAbortChecker;
     private final Multiset<String> missedUpdateTables = HashMultiset.create();
     private long appliedCount;
     private long sqlCount;
@@ -54,8 +55,9 @@ public final class HistoryChecker {
         this.history = history;
         this.timing = timing;
         this.findings = findings;
+        this.sqlAbortChecker = new SqlAbortChecker(this::getTable, findings);
         for (Table table : schema.tables()) {
-            tables.put(table.name(), new TableModel(table));
+            tables.put(table.name(), new TableModel(table, row -> sqlAbortChecker.recordChangedRow(table.name(), row)));
             mirrors.put(table.name(), schema.getMirror(table.name()));
         }
         this.reference = new ReferenceViews(schema.views(), findings);
@@ -76,7 +78,9 @@ public final class HistoryChecker {
         FeedEvent event = history.pollResolvedEvent();
         if (event != null) {
             reference.applyEvent(event);
+            sqlAbortChecker.beginTimestamp(event.timestamp(), history.takeSqlAborts());
             replayTransactions(event.timestamp());
+            sqlAbortChecker.finishTimestamp(event.timestamp());
             checkTables(event.timestamp());
             // The snapshot holds the missed updates from before the run.
             if (checkedTimestamp != 0) {
@@ -132,6 +136,7 @@ public final class HistoryChecker {
                 }
                 sqlWriteChecker.applyWrite(entry.transactionId(), timestamp, this::applyChange);
                 applyChange(OrderWitness.createLogUpdate(witness, ++sqlCount));
+                sqlAbortChecker.evaluateChangedAborts();
             }
             for (;
                     sourceCount < OrderWitness.getSourceCount(witness) && history.hasSourceTransactions();
@@ -156,12 +161,12 @@ public final class HistoryChecker {
 
     private void applyChanges(List<Change> changes) {
         changes.forEach(this::applyChange);
+        sqlAbortChecker.evaluateChangedAborts();
         findings.addCount("changes", changes.size());
     }
 
     private TableModel.Effect applyChange(Change change) {
-        TableModel.Effect effect = Objects.requireNonNull(tables.get(change.table()), change.table())
-                .applyChange(change);
+        TableModel.Effect effect = getTable(change.table()).applyChange(change);
         if (effect.isMissedUpdate()) {
             missedUpdateTables.add(change.table());
         }
@@ -207,6 +212,10 @@ public final class HistoryChecker {
         }
         findings.addCount("missed_updates", missedUpdateTables.size());
         missedUpdateTables.clear();
+    }
+
+    private TableModel getTable(String name) {
+        return Objects.requireNonNull(tables.get(name), name);
     }
 
     private View getMirror(String tableName) {

@@ -34,6 +34,7 @@ public final class History {
     private final Multiset<Long> openSubmissions = TreeMultiset.create();
     private final NavigableMap<Position, Commit> commits = new TreeMap<>();
     private final List<SqlWrite> sqlWrites = new ArrayList<>();
+    private final List<SqlAbort> sqlAborts = new ArrayList<>();
     private final Queue<List<Change>> sourceTransactions = new ArrayDeque<>();
     private final Queue<Observation> observations =
             new PriorityQueue<>(Comparator.comparingLong(Observation::timestamp));
@@ -83,6 +84,11 @@ public final class History {
         }
         sqlWrites.add(write);
         raiseAcknowledgedPosition(new Position(write.timestamp(), -1));
+    }
+
+    /** Call while a submission that began before the transaction is still open. */
+    public synchronized void recordSqlAbort(SqlAbort abort) {
+        sqlAborts.add(abort);
     }
 
     /** Call before the transactions are sent. */
@@ -150,6 +156,12 @@ public final class History {
     public synchronized List<SqlWrite> takeSqlWrites() {
         List<SqlWrite> taken = List.copyOf(sqlWrites);
         sqlWrites.clear();
+        return taken;
+    }
+
+    public synchronized List<SqlAbort> takeSqlAborts() {
+        List<SqlAbort> taken = List.copyOf(sqlAborts);
+        sqlAborts.clear();
         return taken;
     }
 

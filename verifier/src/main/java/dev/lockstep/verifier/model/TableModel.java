@@ -1,6 +1,7 @@
 package dev.lockstep.verifier.model;
 
 import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
@@ -10,22 +11,25 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** The contents of one table under the documented semantics of inserts, updates and deletes. */
 public final class TableModel {
     private final Table table;
     private final Set<String> keyNames;
+    private final Consumer<Row> rowListener;
     private final ZSet rows = new ZSet();
     private final Map<List<String>, Row> rowsByKey = new HashMap<>();
 
     /** By key, the names of the columns that are in error. An overflowed cell keeps its exact sum in {@link #rows}. */
     private final SetMultimap<List<String>, String> overflowedColumns = HashMultimap.create();
 
-    public TableModel(Table table) {
+    /** {@code rowListener} gets each row that is inserted or deleted. */
+    public TableModel(Table table, Consumer<Row> rowListener) {
         this.table = table;
+        this.rowListener = rowListener;
         this.keyNames = Set.copyOf(table.keyNames());
     }
 
@@ -45,6 +49,33 @@ public final class TableModel {
             storable.add(Row.create(values), weight);
         });
         return storable;
+    }
+
+    /** Returns a model with the rows on which the effects of {@code changes} depend. */
+    public TableModel copyRowsReadBy(List<Change> changes) {
+        Map<Row, Long> matches = new HashMap<>();
+        changes.stream()
+                .filter(change -> change.table().equals(table.name()))
+                .forEach(change -> matches.putAll(findRows(change)));
+        TableModel copy = new TableModel(table, _ -> {});
+        matches.forEach((row, weight) -> {
+            copy.insertRow(row, weight);
+            copy.overflowedColumns.putAll(getKey(row), overflowedColumns.get(getKey(row)));
+        });
+        return copy;
+    }
+
+    /** Returns whether the effect of {@code change} depends on {@code row}. */
+    public boolean isReadBy(Row row, Change change) {
+        Map<String, String> condition = getCondition(change);
+        return !condition.isEmpty() && createPredicate(condition).test(row);
+    }
+
+    /** Returns whether {@code change} adds to a cell that is out of range. */
+    public boolean readsOverflow(Change change) {
+        return findRows(change).keySet().stream()
+                .anyMatch(row -> !Collections.disjoint(
+                        overflowedColumns.get(getKey(row)), change.increments().keySet()));
     }
 
     /** Returns whether the sum of a cell is out of range. */
@@ -72,9 +103,8 @@ public final class TableModel {
             insertRow(row, 1);
             return new Effect(1, false, replaced != null && change.operation() == Change.Operation.INSERT);
         }
-        boolean isKeyed = !keyNames.isEmpty() && keyNames.equals(change.key().keySet());
         boolean isUpdate = change.operation() == Change.Operation.UPDATE;
-        Map<Row, Long> matches = isKeyed ? findByKey(change.key()) : findByPredicate(change.key());
+        Map<Row, Long> matches = findRows(change);
         boolean overflows = false;
         for (Map.Entry<Row, Long> match : matches.entrySet()) {
             if (isUpdate) {
@@ -85,8 +115,23 @@ public final class TableModel {
         }
         return new Effect(
                 matches.values().stream().mapToLong(Long::longValue).sum(),
-                isUpdate && isKeyed && matches.isEmpty(),
+                isUpdate && keyNames.equals(change.key().keySet()) && matches.isEmpty(),
                 overflows);
+    }
+
+    /** Returns the values that a row must have for {@code change} to read it. An insert without a key has none. */
+    private Map<String, String> getCondition(Change change) {
+        return change.operation() == Change.Operation.INSERT
+                ? Maps.filterKeys(change.values(), keyNames::contains)
+                : change.key();
+    }
+
+    private Map<Row, Long> findRows(Change change) {
+        Map<String, String> condition = getCondition(change);
+        if (condition.isEmpty()) {
+            return Map.of();
+        }
+        return keyNames.equals(condition.keySet()) ? findByKey(condition) : findByPredicate(condition);
     }
 
     private Map<Row, Long> findByKey(Map<String, String> key) {
@@ -95,13 +140,17 @@ public final class TableModel {
     }
 
     private Map<Row, Long> findByPredicate(Map<String, String> predicate) {
-        Stream<Map.Entry<Row, Long>> matches = rows.getWeights().entrySet().stream();
+        return new HashMap<>(Maps.filterKeys(rows.getWeights(), createPredicate(predicate)::test));
+    }
+
+    private Predicate<Row> createPredicate(Map<String, String> predicate) {
+        Predicate<Row> matches = _ -> true;
         for (Map.Entry<String, String> condition : predicate.entrySet()) {
             int index = table.getColumnIndex(condition.getKey());
             String value = table.columns().get(index).canonicalize(condition.getValue());
-            matches = matches.filter(entry -> entry.getKey().getValue(index).equals(value));
+            matches = matches.and(row -> row.getValue(index).equals(value));
         }
-        return matches.collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+        return matches;
     }
 
     /** Returns whether an increment leaves its cell out of range. */
@@ -131,12 +180,14 @@ public final class TableModel {
             rowsByKey.put(getKey(row), row);
         }
         rows.add(row, weight);
+        rowListener.accept(row);
     }
 
     private void deleteRow(Row row, long weight) {
         rowsByKey.remove(getKey(row));
         overflowedColumns.removeAll(getKey(row));
         rows.add(row, -weight);
+        rowListener.accept(row);
     }
 
     private List<String> getKey(Row row) {

@@ -4,7 +4,8 @@ import java.util.List;
 
 /** A materialized view that the verifier creates. {@code index} is its position in the schema. */
 public record View(int index, String name, Kind kind, String query, List<Column> columns) {
-    private static final String FILTER_KEY = "2";
+    /** The key of equality filters. It is valid both as an integer and as a text. */
+    public static final String FILTER_KEY = "2";
 
     public enum Kind {
         /** A view of the workload; PostgreSQL is its oracle. */
@@ -23,7 +24,7 @@ public record View(int index, String name, Kind kind, String query, List<Column>
     public String getFilter() {
         Column column = columns.getFirst();
         if (hasEqualityFilter()) {
-            return "\"%s\" = %s".formatted(column.name(), FILTER_KEY);
+            return "\"%s\" = %s".formatted(column.name(), isText(column) ? "'" + FILTER_KEY + "'" : FILTER_KEY);
         }
         String template =
                 column.isInteger() ? "\"%s\" %% 2 = 0" : isText(column) ? "\"%s\" < 'm'" : "\"%s\" IS NOT NULL";
@@ -44,7 +45,8 @@ public record View(int index, String name, Kind kind, String query, List<Column>
 
     /** An equality makes a read a key lookup, and lets the workers filter a feed. */
     private boolean hasEqualityFilter() {
-        return columns.getFirst().isInteger() && index % 3 != 2;
+        Column column = columns.getFirst();
+        return (column.isInteger() && index % 3 != 2) || (isText(column) && index % 2 == 0);
     }
 
     private static boolean isText(Column column) {

@@ -8,6 +8,7 @@ import static dev.lockstep.verifier.workload.RandomValues.pickText;
 import com.google.common.collect.ImmutableList;
 import dev.lockstep.verifier.model.Change;
 import dev.lockstep.verifier.model.Column;
+import dev.lockstep.verifier.model.View;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -30,9 +31,10 @@ public final class FreightWorkload extends GeneratedWorkload {
     private static final int BIN_COUNT = 20_000;
     private static final int SHIPMENT_COUNT = 2_000;
     private static final int SCAN_BATCH_COUNT = 32;
-    private static final ImmutableList<String> REGIONS = ImmutableList.of("north", "south", "east", "west");
+    private static final ImmutableList<String> REGIONS =
+            ImmutableList.of("north", "south", "east", "west", View.FILTER_KEY);
     private static final ImmutableList<String> CARRIERS =
-            ImmutableList.of("air", "barge", "rail", "Überland Spedition");
+            ImmutableList.of("air", "barge", "rail", "Überland Spedition", View.FILTER_KEY);
 
     public FreightWorkload() {
         super("freight.sql");

@@ -8,6 +8,7 @@ import static dev.lockstep.verifier.workload.RandomValues.pickText;
 import com.google.common.collect.ImmutableList;
 import dev.lockstep.verifier.model.Change;
 import dev.lockstep.verifier.model.Column;
+import dev.lockstep.verifier.model.View;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -42,7 +43,7 @@ public final class TelecomWorkload extends GeneratedWorkload {
     private static final int LINE_COUNT = 20_000;
     private static final int HOT_KEY_PERIOD_MILLIS = 3_000;
     private static final ImmutableList<String> PLANS =
-            ImmutableList.of("basic", "family", "prepaid", "pro", "senior", "Élève");
+            ImmutableList.of("basic", "family", "prepaid", "pro", "senior", "Élève", View.FILTER_KEY);
 
     public TelecomWorkload() {
         super("telecom.sql");

@@ -23,6 +23,7 @@ import dev.lockstep.verifier.history.Observation;
 import dev.lockstep.verifier.history.Position;
 import dev.lockstep.verifier.history.Promise;
 import dev.lockstep.verifier.history.Retention;
+import dev.lockstep.verifier.history.SqlAbort;
 import dev.lockstep.verifier.history.SqlWrite;
 import dev.lockstep.verifier.history.Timing;
 import dev.lockstep.verifier.model.Change;
@@ -45,6 +46,8 @@ import java.util.Optional;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each test alters a valid history in one way, and expects the matching violation. */
 final class HistoryCheckerTest {
@@ -74,14 +77,50 @@ final class HistoryCheckerTest {
     }
 
     @Test
-    @KnownBug(id = "T4", failure = "the abort of a write without a conflict must be a violation")
-    void detectsSqlAbortWithoutACause() throws InterruptedException {
-        recordSqlWrite(SqlWrite.Outcome.ABORTED, 0, List.of(createInsert("3")));
-        publishRows(20, Map.of());
+    @KnownBug(id = "T4", failure = "a row that no table has must be a violation")
+    void detectsWrongFilteredQueryOfAViewInError() throws InterruptedException {
+        acknowledgeTransaction(20, 0, List.of(createAdd("1", "100000000")));
+        history.recordReferenceEvent(new FeedEvent(20, true, Map.of(), Set.of(JARS)));
+        assertViolations();
 
+        Selection query = new Selection(jars.view(), JARS, true).toAdHoc();
+        history.recordObservation(new Observation.Contents(
+                "read", 20, 20, Map.of(query, Optional.of(createRows("2,77").getDigest()))));
         assertThat(checkHistory())
-                .as("the abort of a write without a conflict must be a violation")
+                .as("a row that no table has must be a violation")
                 .isNotEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {SqlAbort.DUPLICATE_KEY, SqlAbort.OVERFLOW, SqlAbort.CONFLICT})
+    void detectsSqlAbortWithoutACause(String sqlState) throws InterruptedException {
+        List<Change> changes = List.of(createInsert("3"), createAdd("1", "1"));
+        history.recordSqlAbort(new SqlAbort(7, sqlState, changes, List.of(1L, 1L), 10, 20));
+        acknowledgeTransaction(20, 0, TRANSFER);
+        publishTables(20, "-5", "5", "0,0,0,,0");
+        assertViolations(CORRECT_RESULTS);
+    }
+
+    @Test
+    void acceptsSqlAbortsWhoseCauseExistsOnlyWithinATimestamp() throws InterruptedException {
+        history.recordSqlAbort(new SqlAbort(5, SqlAbort.DUPLICATE_KEY, List.of(createInsert("3")), List.of(), 10, 20));
+        history.recordSqlAbort(
+                new SqlAbort(6, SqlAbort.OVERFLOW, List.of(createAdd("2", "99999999")), List.of(), 10, 20));
+        history.recordSqlAbort(new SqlAbort(7, SqlAbort.CONFLICT, List.of(createAdd("3", "1")), List.of(0L), 10, 20));
+        acknowledgeTransaction(20, 0, List.of(createInsert("3"), createAdd("2", "5")));
+        acknowledgeTransaction(20, 1, List.of(Change.createDelete("jars", Map.of("id", "3")), createAdd("2", "-5")));
+        publishRows(20, Map.of());
+        assertViolations();
+        assertThat(findings.getCounts()).containsEntry("sql_abort_causes", 3L);
+    }
+
+    @Test
+    void detectsSqlAbortWhoseCauseHadEndedBeforeItBegan() throws InterruptedException {
+        history.recordSqlAbort(new SqlAbort(7, SqlAbort.DUPLICATE_KEY, List.of(createInsert("2")), List.of(), 20, 30));
+        acknowledgeTransaction(20, 0, List.of(Change.createDelete("jars", Map.of("id", "2"))));
+        publishRows(20, Map.of(JARS, createRows("1,0")));
+        publishRows(30, Map.of());
+        assertViolations(CORRECT_RESULTS);
     }
 
     @Test
