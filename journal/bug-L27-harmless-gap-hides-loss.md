@@ -7,11 +7,18 @@ former, and `ACCEPT GAP` skipped the latter unreported.
 
 **Cause.** The first gap ended the attempt, and `ACCEPT GAP` moved every partition.
 
-**Fix.** The error of a gap lists the missing offsets of every partition. If none is unread, the source saves that, and `ACCEPT GAP` moves no position
-forward, so a deletion in between is a new gap.
+**Fix.** At a gap, `GapFinder` examines every partition with a dry run of its cursor, and `SavedGap` saves exactly what the message names: an offset
+to resume at, or an offset before which records may be compacted. `ACCEPT GAP` applies only those. All other partitions keep their fingerprints, so
+whatever was missed or has happened since is a new gap. A message is cut at 4,000 characters, so partitions that do not fit are not saved either.
 
-**Cost.** One more request for offsets at a gap. `ACCEPT GAP` still applies to all partitions, so it also accepts a refill or compaction of one that
-the error does not name.
+A truncated partition resumes at the end that the error named; the nearest offset at the time of `ACCEPT GAP` would skip records written in between.
+That would repeat records if the broker had got its log back meanwhile, so the named partitions are verified once more first.
 
-**Tests.** `KafkaSourceIT.namesTheLostRecordsOfAPartitionBesideAHarmlessGapOfAnother`;
+**A first attempt** listed the missing offsets and saved only whether any were unread. `ACCEPT GAP` still removed all fingerprints and accepted
+compaction up to every partition's end, so it passed the refills and compactions that offsets do not show.
+
+**Cost.** One more fetch of each partition at a gap. One outage can need several `ACCEPT GAP`s: for over about 50 partitions, or for compaction beyond
+a partition's first fetch. A gap that an earlier release saved names no losses, so it is reported again.
+
+**Tests.** `AcceptedGapTest`; `KafkaSourceIT.namesTheLostRecordsOfAPartitionBesideAHarmlessGapOfAnother`;
 `SavedGapTest.reportsRecordsThatAreDeletedBeforeALosslessGapIsAccepted`.

@@ -1,5 +1,7 @@
 package dev.lockstep.connectors.kafka;
 
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.errors.InvalidMetadataException;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.io.ByteStreams;
@@ -44,7 +46,25 @@ final class BatchReader {
         this.applier = applier;
     }
 
-    void applyBatches(PartitionCursor cursor, FetchResponseData.PartitionData data) {
+    /** Throws if the fetch has failed or shows a gap. */
+    void applyFetch(PartitionCursor cursor, FetchResponseData.PartitionData data) {
+        Errors error = Errors.forCode(data.errorCode());
+        if (error.exception() instanceof InvalidMetadataException || error == Errors.UNKNOWN_LEADER_EPOCH) {
+            throw new LeaderChangeException(null);
+        }
+        // GapFinder tells deleted records from a truncation, by the partition's offsets.
+        if (error == Errors.OFFSET_OUT_OF_RANGE) {
+            throw cursor.createTruncationError();
+        }
+        error.maybeThrow();
+        if (FetchResponse.isDivergingEpoch(data)) {
+            throw cursor.createTruncationError();
+        }
+        cursor.recordFetch(data.logStartOffset());
+        applyBatches(cursor, data);
+    }
+
+    private void applyBatches(PartitionCursor cursor, FetchResponseData.PartitionData data) {
         Queue<AbortedTransaction> abortedTransactions =
                 new PriorityQueue<>(Comparator.comparingLong(AbortedTransaction::firstOffset));
         abortedTransactions.addAll(requireNonNullElse(data.abortedTransactions(), List.of()));

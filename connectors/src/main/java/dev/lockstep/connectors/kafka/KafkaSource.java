@@ -69,16 +69,15 @@ public final class KafkaSource implements Connector {
                 BrokerClient metadataClient = new BrokerClient(settings);
                 BrokerClient fetchClient = new BrokerClient(settings)) {
             TopicReader reader = new TopicReader(
-                    context, new TopicMetadata(admin, context.getOption("topic")), metadataClient, fetchClient, writer);
+                    context, new TopicMetadata(admin, context.getOption("topic")), metadataClient, fetchClient, () -> new BrokerClient(settings), writer);
             if (state.isGapAccepted()) {
-                state.revealTables();
-                reader.acceptGap();
+                reader.acceptGap(state::revealTables);
             }
             try {
                 reader.startReading();
                 copyRecords(reader, writer);
             } catch (GapException gap) {
-                throw state.saveGap(reader.commitLosses() + gap.getMessage());
+                throw state.saveGap(reader.commitLosses(gap));
             }
         }
     }

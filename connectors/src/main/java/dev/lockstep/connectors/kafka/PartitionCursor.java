@@ -1,5 +1,6 @@
 package dev.lockstep.connectors.kafka;
 
+import dev.lockstep.connectors.kafka.GapException.Reason;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -18,6 +19,10 @@ final class PartitionCursor {
     private final TopicPartition partition;
     private final SourceWriter writer;
     private final boolean allowsCompaction;
+
+    /** Whether the cursor only verifies records, and leaves the position where it is. */
+    private final boolean isDryRun;
+
     private final String offsetName;
 
     /** The last record's leader epoch and checksum, in 32 bits each. */
@@ -43,16 +48,21 @@ final class PartitionCursor {
     /** Whether the next fetch must check that the last record's leader epoch reaches {@link #readOffset}. */
     private boolean needsEpochCheck;
 
-    PartitionCursor(TopicPartition partition, SourceWriter writer, boolean allowsCompaction) {
+    PartitionCursor(TopicPartition partition, SourceWriter writer, boolean allowsCompaction, boolean isDryRun) {
         this.partition = partition;
         this.writer = writer;
         this.allowsCompaction = allowsCompaction;
+        this.isDryRun = isDryRun;
         offsetName = getOffsetName(partition);
         fingerprintName = "fingerprint of " + offsetName;
         skippedCountName = "skipped count of " + offsetName;
         acceptedOffsetName = "accepted offset of " + offsetName;
         deletedOffsetName = "deleted offset of " + offsetName;
         malformedOffsetName = "malformed offset of " + offsetName;
+    }
+
+    PartitionCursor createDryRun() {
+        return new PartitionCursor(partition, writer, allowsCompaction, true);
     }
 
     static String getOffsetName(TopicPartition partition) {
@@ -74,6 +84,9 @@ final class PartitionCursor {
 
     /** Starts reading a partition that begins at {@code firstOffset}. Throws if the position cannot be verified. */
     void rewindToLastRecord(long firstOffset) {
+        if (getNextOffset() < firstOffset) {
+            throw new GapException(Reason.UNREAD_DELETED, partition);
+        }
         boolean hasFingerprint = writer.getPosition(fingerprintName) != null;
         if (!hasFingerprint) {
             // The record before the position becomes the last one.
@@ -85,8 +98,8 @@ final class PartitionCursor {
         if (isVerified && writer.getPosition(RECORDS_DELETIONS_NAME) == null) {
             recordFirstOffset(firstOffset);
         }
-        if (isVerified && firstOffset <= getNextOffset() && !isDeletionRecorded()) {
-            throw createUnverifiableError("retention", "");
+        if (isVerified && !isDeletionRecorded()) {
+            throw new GapException(Reason.LAST_DELETED, partition);
         }
         readOffset = isVerified ? getNextOffset() : getLastRecordOffset();
         needsEpochCheck = !isVerified || getSkippedCount() == 0;
@@ -108,7 +121,9 @@ final class PartitionCursor {
         passDeletedOffsets(offset);
         Long lastFingerprint = writer.getPosition(fingerprintName);
         if (offset >= getNextOffset()) {
-            applier.run();
+            if (!isDryRun) {
+                applier.run();
+            }
             commitRecord(offset, fingerprint);
         } else if (lastFingerprint == null) {
             commitRecord(offset, fingerprint);
@@ -125,14 +140,11 @@ final class PartitionCursor {
             return;
         }
         long requiredOffset = Math.max(getNextOffset(), requireNonNullElse(writer.getPosition(acceptedOffsetName), 0L));
-        String advice = "; set allow_compaction = true if each record supersedes the earlier ones of its key";
         if (!allowsCompaction && endOffset > requiredOffset) {
-            throw new GapException(
-                    "partition=%s has no records from offset=%d to %d, which compaction may have deleted%s",
-                    partition, Math.max(readOffset, requiredOffset), endOffset - 1, advice);
+            throw new GapException(isVerified ? Reason.UNREAD_COMPACTED : Reason.LAST_AND_UNREAD_COMPACTED, partition);
         }
         if (!allowsCompaction && !isVerified) {
-            throw createUnverifiableError("compaction", advice);
+            throw new GapException(Reason.LAST_COMPACTED, partition);
         }
         isVerified = true;
         readOffset = endOffset;
@@ -157,7 +169,7 @@ final class PartitionCursor {
 
     /** Commits the position past the offsets without a record that precede {@link #readOffset}. */
     void commitSkip() {
-        if (readOffset > getNextOffset()) {
+        if (!isDryRun && readOffset > getNextOffset()) {
             writer.putPosition(skippedCountName, readOffset - getLastRecordOffset() - 1);
             writer.commitTransaction(offsetName, readOffset);
         }
@@ -175,8 +187,12 @@ final class PartitionCursor {
         return Long.valueOf(getNextOffset()).equals(writer.getPosition(malformedOffsetName));
     }
 
+    boolean isPositionVerified() {
+        return isVerified && !needsEpochCheck;
+    }
+
     boolean hasReached(long offset) {
-        return isVerified && !needsEpochCheck && getNextOffset() >= offset;
+        return isPositionVerified() && getNextOffset() >= offset;
     }
 
     /** Throws if the log of the partition's confirmed leader, which has leaderEpoch, lacks applied records. */
@@ -186,29 +202,29 @@ final class PartitionCursor {
         }
     }
 
-    /** Continues at {@code offset} from the open transaction on, whatever is missing before {@code endOffset}. */
-    void acceptGap(long offset, long endOffset) {
+    /** Continues at offset from the open transaction on, whatever precedes it. */
+    void resumeAt(long offset) {
         writer.removePosition(fingerprintName);
+        writer.removePosition(skippedCountName);
         writer.removePosition(deletedOffsetName);
         writer.removePosition(malformedOffsetName);
-        writer.putPosition(acceptedOffsetName, endOffset);
+        writer.removePosition(acceptedOffsetName);
         writer.putPosition(offsetName, offset);
     }
 
-    GapException createTruncationError() {
-        return new GapException(
-                "the log of partition=%s was truncated: it no longer has the records before offset=%d that were applied",
-                partition, getNextOffset());
+    /** Passes the compacted records before endOffset from the open transaction on. */
+    void acceptCompaction(long endOffset) {
+        writer.putPosition(acceptedOffsetName, endOffset);
     }
 
-    private GapException createUnverifiableError(String cause, String advice) {
-        return new GapException(
-                "%s has deleted the last applied record of partition=%s, at offset=%d, while the source was disconnected,"
-                        + " so the log may have been truncated and refilled%s",
-                cause, partition, getLastRecordOffset(), advice);
+    GapException createTruncationError() {
+        return new GapException(Reason.TRUNCATED, partition);
     }
 
     private void commitRecord(long offset, long fingerprint) {
+        if (isDryRun) {
+            return;
+        }
         if (getSkippedCount() > 0) {
             writer.removePosition(skippedCountName);
         }

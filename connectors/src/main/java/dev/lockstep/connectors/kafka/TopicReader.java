@@ -1,5 +1,10 @@
 package dev.lockstep.connectors.kafka;
 
+import com.google.common.collect.Sets;
+import java.util.function.Supplier;
+import java.util.Set;
+import java.util.ArrayList;
+import dev.lockstep.connectors.kafka.GapException.Reason;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -28,9 +33,6 @@ import org.jspecify.annotations.Nullable;
 final class TopicReader {
     private static final String TOPIC_ID_NAME = "topic_id";
 
-    /** A position that is 1 if no partition lacked unread records at the saved gap, whose acceptance then skips none. */
-    private static final String IS_LOSSLESS_GAP_NAME = "is_lossless_gap";
-
     private final ConnectorContext context;
     private final TopicMetadata metadata;
     private final LeaderVerifier leaderVerifier;
@@ -39,6 +41,8 @@ final class TopicReader {
     private final TopicMetadata.Description topic;
     private final Map<TopicPartition, Integer> epochs;
     private final RecordFetcher fetcher;
+    private final Supplier<BrokerClient> clientFactory;
+    private final SavedGap savedGap;
     private final Map<TopicPartition, PartitionCursor> cursors;
 
     TopicReader(
@@ -46,10 +50,13 @@ final class TopicReader {
             TopicMetadata metadata,
             BrokerClient metadataClient,
             BrokerClient fetchClient,
+            Supplier<BrokerClient> clientFactory,
             SourceWriter writer) {
         this.context = context;
         this.metadata = metadata;
         this.writer = writer;
+        this.clientFactory = clientFactory;
+        savedGap = new SavedGap(writer);
         leaderVerifier = new LeaderVerifier(metadataClient, metadata.topic());
         batchReader = new BatchReader(new RecordApplier(context, writer));
         topic = metadata.fetchDescription();
@@ -58,64 +65,97 @@ final class TopicReader {
         boolean allowsCompaction =
                 Boolean.parseBoolean(context.getDefinition().options().get("allow_compaction"));
         cursors = Maps.toMap(
-                topic.getPartitions(), partition -> new PartitionCursor(partition, writer, allowsCompaction));
+                topic.getPartitions(), partition -> new PartitionCursor(partition, writer, allowsCompaction, false));
     }
 
-    /** Moves each position to the nearest offset that exists, and commits the open transaction. */
-    void acceptGap() {
-        boolean isReplaced = isTopicReplaced();
-        boolean maySkipRecords = isReplaced || !Long.valueOf(1).equals(writer.getPosition(IS_LOSSLESS_GAP_NAME));
-        writer.removePosition(IS_LOSSLESS_GAP_NAME);
-        Map<TopicPartition, Long> firstOffsets = fetchFirstOffsets();
-        Map<TopicPartition, Long> endOffsets = requireEndOffsets();
-        if (isReplaced) {
-            writer.getSavedPositions().keySet().stream()
+    /** Passes the losses that the saved gap has named, in one transaction with the changes of tableRevealer. */
+    void acceptGap(Runnable tableRevealer) {
+        boolean isDescribed = savedGap.describesTopic(topic.getIdHash());
+        Set<TopicPartition> verifiedPartitions = Set.of();
+        if (isDescribed && !isTopicReplaced()) {
+            // A log that has got its records back keeps its position, since an earlier one would repeat them.
+            verifiedPartitions = findGaps(
+                            Sets.filter(cursors.keySet(), partition -> savedGap.getResumeOffset(partition) != null),
+                            fetchFirstOffsets(),
+                            requireEndOffsets())
+                    .verifiedPartitions();
+        }
+        tableRevealer.run();
+        savedGap.removeLosses();
+        if (!isDescribed) {
+            writer.commitPart();
+            return;
+        }
+        if (isTopicReplaced()) {
+            writer.getPositions().keySet().stream()
                     .filter(name -> name.matches("(.* of )?\\d+"))
                     .forEach(writer::removePosition);
+            cursors.values().forEach(cursor -> cursor.resumeAt(0));
         }
-        endOffsets.forEach((partition, endOffset) -> {
-            long offset = isReplaced
-                    ? 0
-                    : requireNonNullElse(writer.getPosition(PartitionCursor.getOffsetName(partition)), 0L);
-            long minOffset = maySkipRecords ? requireNonNull(firstOffsets.get(partition)) : 0;
-            getCursor(partition).acceptGap(Math.clamp(offset, minOffset, endOffset), endOffset);
-        });
+        for (PartitionCursor cursor : cursors.values()) {
+            Long resumeOffset = savedGap.getResumeOffset(cursor.getPartition());
+            if (resumeOffset != null && !verifiedPartitions.contains(cursor.getPartition())) {
+                cursor.resumeAt(resumeOffset);
+            }
+            Long compactionEnd = savedGap.getCompactionEnd(cursor.getPartition());
+            if (compactionEnd != null) {
+                cursor.acceptCompaction(compactionEnd);
+            }
+        }
         writer.commitTransaction(TOPIC_ID_NAME, topic.getIdHash());
     }
 
     /**
-     * Describes the missing offsets of all partitions, as a prefix of a gap's message, and commits whether unread ones are among them.
-     * It discards the open transaction, and throws unless the leaders are confirmed.
+     * Commits gap together with those of the other partitions, and returns the message that names them. It discards the open
+     * transaction, and throws unless the leaders are confirmed.
      */
-    String commitLosses() {
+    String commitLosses(GapException gap) {
         writer.rollBackTransaction();
+        Map<TopicPartition, Long> firstOffsets = fetchFirstOffsets();
         Map<TopicPartition, Long> endOffsets = requireEndOffsets();
-        if (isTopicReplaced()) {
-            return "";
+        boolean isReplaced = gap.getReason() == Reason.REPLACED;
+        Map<TopicPartition, Reason> reasons = new HashMap<>();
+        if (isReplaced) {
+            Maps.filterValues(firstOffsets, offset -> offset > 0)
+                    .keySet()
+                    .forEach(partition -> reasons.put(partition, Reason.UNREAD_DELETED));
+        } else {
+            reasons.put(requireNonNull(gap.getPartition()), gap.getReason());
+            reasons.putAll(findGaps(cursors.keySet(), firstOffsets, endOffsets).reasons());
         }
-        StringBuilder description = new StringBuilder();
-        boolean isLossless = true;
-        for (Map.Entry<TopicPartition, Long> entry : fetchFirstOffsets().entrySet()) {
-            TopicPartition partition = entry.getKey();
-            long offset = requireNonNullElse(writer.getPosition(PartitionCursor.getOffsetName(partition)), 0L);
-            long endOffset = requireNonNull(endOffsets.get(partition));
-            if (offset < entry.getValue()) {
-                isLossless = false;
-                description.append("partition=%s has lost the unread offsets %d to %d; "
-                        .formatted(partition, offset, entry.getValue() - 1));
-            } else if (offset > endOffset) {
-                description.append("partition=%s has lost the applied offsets %d to %d; "
-                        .formatted(partition, endOffset, offset - 1));
-            }
+        List<SavedGap.Loss> losses = new ArrayList<>();
+        reasons.forEach((partition, reason) -> losses.add(new SavedGap.Loss(
+                partition,
+                reason,
+                isReplaced ? 0 : requireNonNull(writer.getPosition(PartitionCursor.getOffsetName(partition))),
+                requireNonNull(firstOffsets.get(partition)),
+                requireNonNull(endOffsets.get(partition)))));
+        String message = savedGap.commitLosses(topic.getIdHash(), losses);
+        return isReplaced
+                ? "topic \"%s\" was replaced%s".formatted(metadata.topic(), message.isEmpty() ? "" : "; " + message)
+                : message;
+    }
+
+    /** Uses connections of its own, since the reader's may have pending fetches. */
+    private GapFinder.Result findGaps(
+            Set<TopicPartition> partitions,
+            Map<TopicPartition, Long> firstOffsets,
+            Map<TopicPartition, Long> endOffsets) {
+        List<PartitionCursor> dryRuns = partitions.stream()
+                .map(partition -> getCursor(partition).createDryRun())
+                .toList();
+        try (BrokerClient client = clientFactory.get()) {
+            GapFinder.Result result = new GapFinder(new RecordFetcher(client, topic.leaders(), epochs), batchReader)
+                    .findGaps(dryRuns, firstOffsets, endOffsets);
+            fetchUnchangedTopic();
+            return result;
         }
-        writer.commitTransaction(IS_LOSSLESS_GAP_NAME, isLossless ? 1 : 0);
-        return description.toString();
     }
 
     /** Gives each partition a position, and starts at its last applied record. */
     void startReading() {
         if (requireNonNullElse(writer.getPosition(TOPIC_ID_NAME), topic.getIdHash()) != topic.getIdHash()) {
-            throw new GapException("topic \"%s\" was replaced", metadata.topic());
+            throw new GapException(Reason.REPLACED, null);
         }
         Map<TopicPartition, Long> firstOffsets = fetchFirstOffsets();
         // Only the partitions of the source's first start may lack their oldest records.
@@ -182,28 +222,7 @@ final class TopicReader {
         if (partitions.values().stream().anyMatch(data -> FetchResponse.recordsSize(data) > 0)) {
             fetchUnchangedTopic();
         }
-        partitions.forEach((partition, data) -> {
-            PartitionCursor cursor = getCursor(partition);
-            checkFetch(cursor, data);
-            cursor.recordFetch(data.logStartOffset());
-            batchReader.applyBatches(cursor, data);
-        });
-    }
-
-    private static void checkFetch(PartitionCursor cursor, FetchResponseData.PartitionData data) {
-        Errors error = Errors.forCode(data.errorCode());
-        if (error == Errors.OFFSET_OUT_OF_RANGE) {
-            throw new GapException(
-                    "partition=%s does not have offset=%d: unread records were deleted, or the log was truncated",
-                    cursor.getPartition(), cursor.getReadOffset());
-        }
-        if (error.exception() instanceof InvalidMetadataException || error == Errors.UNKNOWN_LEADER_EPOCH) {
-            throw new LeaderChangeException(null);
-        }
-        error.maybeThrow();
-        if (FetchResponse.isDivergingEpoch(data)) {
-            throw cursor.createTruncationError();
-        }
+        partitions.forEach((partition, data) -> batchReader.applyFetch(getCursor(partition), data));
     }
 
     private Map<TopicPartition, Long> listStartOffsets(Map<TopicPartition, Long> firstOffsets) {

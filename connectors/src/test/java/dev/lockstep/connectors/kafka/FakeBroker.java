@@ -1,5 +1,7 @@
 package dev.lockstep.connectors.kafka;
 
+import java.util.ArrayList;
+import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.DataInputStream;
@@ -34,7 +36,7 @@ import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.requests.RequestUtils;
 import org.apache.kafka.common.requests.ResponseHeader;
 
-/** A broker of one partition that answers from its own {@link State}, as one does that has lost its controller. */
+/** A broker of one topic that answers from its own {@link State}, as one does that has lost its controller. */
 final class FakeBroker implements AutoCloseable {
     static final String TOPIC = "events";
 
@@ -47,8 +49,18 @@ final class FakeBroker implements AutoCloseable {
     /** The value that starts one compressed batch with all later values. Its record has 65 MiB. */
     static final String OVERSIZED = "oversized";
 
-    /** The first of replicas is the leader. Each record has the leader epoch 0. */
-    record State(List<FakeBroker> replicas, int leaderEpoch, List<String> values, int firstOffset) {
+    /** The value that stands for a record that compaction has deleted. It cannot be the last one. */
+    static final String COMPACTED = "compacted";
+
+    /** One partition, with a value for each offset from 0 on. Each record has the leader epoch 0. */
+    record Log(List<String> values, int firstOffset) {}
+
+    /** The first of replicas is the leader. */
+    record State(List<FakeBroker> replicas, List<Log> logs, int leaderEpoch) {
+        State(List<FakeBroker> replicas, int leaderEpoch, List<String> values, int firstOffset) {
+            this(replicas, List.of(new Log(values, firstOffset)), leaderEpoch);
+        }
+
         State(List<FakeBroker> replicas, int leaderEpoch, List<String> values) {
             this(replicas, leaderEpoch, values, 0);
         }
@@ -114,8 +126,8 @@ final class FakeBroker implements AutoCloseable {
     private static ApiMessage createResponse(AbstractRequest request, State state) throws InterruptedException {
         return switch (request.apiKey()) {
             case METADATA -> describeTopic(state);
-            case LIST_OFFSETS -> listOffset((ListOffsetsRequest) request, state);
-            case FETCH -> fetchRecord((FetchRequest) request, state);
+            case LIST_OFFSETS -> listOffsets((ListOffsetsRequest) request, state);
+            case FETCH -> fetchRecords((FetchRequest) request, state);
             default -> listVersions();
         };
     }
@@ -145,58 +157,76 @@ final class FakeBroker implements AutoCloseable {
                 .add(new MetadataResponseData.MetadataResponseTopic()
                         .setName(TOPIC)
                         .setTopicId(TOPIC_ID)
-                        .setPartitions(List.of(new MetadataResponseData.MetadataResponsePartition()
+                        .setPartitions(IntStream.range(0, state.logs.size()).mapToObj(index -> new MetadataResponseData.MetadataResponsePartition().setPartitionIndex(index)
                                 .setLeaderId(ids.getFirst())
                                 .setLeaderEpoch(state.leaderEpoch)
                                 .setReplicaNodes(ids)
-                                .setIsrNodes(ids))));
+                                .setIsrNodes(ids)).toList()));
         return response;
     }
 
-    private static ApiMessage listOffset(ListOffsetsRequest request, State state) {
-        boolean isLatest =
-                request.topics().getFirst().partitions().getFirst().timestamp() == ListOffsetsRequest.LATEST_TIMESTAMP;
-        return new ListOffsetsResponseData()
-                .setTopics(List.of(new ListOffsetsResponseData.ListOffsetsTopicResponse()
-                        .setName(TOPIC)
-                        .setPartitions(List.of(new ListOffsetsResponseData.ListOffsetsPartitionResponse()
-                                .setOffset(isLatest ? state.values.size() : state.firstOffset)
-                                .setLeaderEpoch(state.leaderEpoch)))));
+    private static ApiMessage listOffsets(ListOffsetsRequest request, State state) {
+        ListOffsetsResponseData.ListOffsetsTopicResponse topic =
+                new ListOffsetsResponseData.ListOffsetsTopicResponse().setName(TOPIC);
+        for (var partition : request.topics().getFirst().partitions()) {
+            Log log = state.logs.get(partition.partitionIndex());
+            boolean isLatest = partition.timestamp() == ListOffsetsRequest.LATEST_TIMESTAMP;
+            topic.partitions()
+                    .add(new ListOffsetsResponseData.ListOffsetsPartitionResponse()
+                            .setPartitionIndex(partition.partitionIndex())
+                            .setOffset(isLatest ? log.values.size() : log.firstOffset)
+                            .setLeaderEpoch(state.leaderEpoch));
+        }
+        return new ListOffsetsResponseData().setTopics(List.of(topic));
     }
 
-    private static ApiMessage fetchRecord(FetchRequest request, State state) throws InterruptedException {
-        int offset =
-                (int) request.data().topics().getFirst().partitions().getFirst().fetchOffset();
-        FetchResponseData.PartitionData data = new FetchResponseData.PartitionData()
-                .setHighWatermark(state.values.size())
-                .setLogStartOffset(state.firstOffset)
-                .setRecords(MemoryRecords.EMPTY);
-        if (offset < state.firstOffset || offset > state.values.size()) {
-            data.setErrorCode(Errors.OFFSET_OUT_OF_RANGE.code());
-        } else if (offset == state.values.size()) {
+    private static ApiMessage fetchRecords(FetchRequest request, State state) throws InterruptedException {
+        List<FetchResponseData.PartitionData> partitions = new ArrayList<>();
+        boolean isAtEnd = true;
+        for (var partition : request.data().topics().getFirst().partitions()) {
+            Log log = state.logs.get(partition.partition());
+            isAtEnd &= partition.fetchOffset() == log.values.size();
+            partitions.add(readBatch(log, (int) partition.fetchOffset()).setPartitionIndex(partition.partition()));
+        }
+        if (isAtEnd) {
             Thread.sleep(request.maxWait());
-        } else if (state.values.subList(0, offset + 1).contains(OVERSIZED)) {
-            int baseOffset = state.values.indexOf(OVERSIZED);
-            SimpleRecord[] records = state.values.stream()
-                    .skip(baseOffset)
-                    .map(value ->
-                            new SimpleRecord(0, value.equals(OVERSIZED) ? new byte[65 << 20] : value.getBytes(UTF_8)))
-                    .toArray(SimpleRecord[]::new);
-            data.setRecords(
-                    MemoryRecords.withRecords(baseOffset, Compression.gzip().build(), 0, records));
-        } else if (state.values.get(offset).equals(MARKER)) {
-            data.setRecords(MemoryRecords.withEndTransactionMarker(
-                    offset, 0, 0, 1, (short) 0, new EndTransactionMarker(ControlRecordType.COMMIT, 0)));
-        } else {
-            data.setRecords(MemoryRecords.withRecords(
-                    offset,
-                    Compression.NONE,
-                    0,
-                    new SimpleRecord(0, state.values.get(offset).getBytes(UTF_8))));
         }
         return new FetchResponseData()
                 .setResponses(List.of(new FetchResponseData.FetchableTopicResponse()
                         .setTopic(TOPIC)
-                        .setPartitions(List.of(data))));
+                        .setPartitions(partitions)));
+    }
+
+    private static FetchResponseData.PartitionData readBatch(Log log, int offset) {
+        FetchResponseData.PartitionData data = new FetchResponseData.PartitionData()
+                .setHighWatermark(log.values.size())
+                .setLogStartOffset(log.firstOffset)
+                .setRecords(MemoryRecords.EMPTY);
+        if (offset < log.firstOffset || offset > log.values.size()) {
+            return data.setErrorCode(Errors.OFFSET_OUT_OF_RANGE.code());
+        }
+        if (offset == log.values.size()) {
+            return data;
+        }
+        if (log.values.subList(0, offset + 1).contains(OVERSIZED)) {
+            int baseOffset = log.values.indexOf(OVERSIZED);
+            SimpleRecord[] records = log.values.stream()
+                    .skip(baseOffset)
+                    .map(value ->
+                            new SimpleRecord(0, value.equals(OVERSIZED) ? new byte[65 << 20] : value.getBytes(UTF_8)))
+                    .toArray(SimpleRecord[]::new);
+            return data.setRecords(
+                    MemoryRecords.withRecords(baseOffset, Compression.gzip().build(), 0, records));
+        }
+        String value = log.values.get(offset);
+        return switch (value) {
+            case COMPACTED -> readBatch(log, offset + 1);
+            case MARKER ->
+                data.setRecords(MemoryRecords.withEndTransactionMarker(
+                        offset, 0, 0, 1, (short) 0, new EndTransactionMarker(ControlRecordType.COMMIT, 0)));
+            default ->
+                data.setRecords(MemoryRecords.withRecords(
+                        offset, Compression.NONE, 0, new SimpleRecord(0, value.getBytes(UTF_8))));
+        };
     }
 }

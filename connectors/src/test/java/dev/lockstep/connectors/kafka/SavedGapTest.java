@@ -80,7 +80,7 @@ final class SavedGapTest extends KafkaFixture {
                         "SELECT last_error FROM lockstep.connectors WHERE name = '%s'".formatted(name)))
                 .singleElement()
                 .asString()
-                .contains("has lost the unread offsets 2 to 3"));
+                .contains("has lost the unread offsets 1 to 3"));
         execute("ALTER SOURCE $t ACCEPT GAP");
         waitForRowCount(3);
     }

@@ -1,0 +1,61 @@
+package dev.lockstep.connectors.kafka;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.lockstep.connectors.kafka.GapException.Reason;
+import dev.lockstep.connectors.runtime.IntervalTimer;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.apache.kafka.common.TopicPartition;
+
+/** Examines partitions at their positions without applying records, so that one error can name the gaps of all. */
+record GapFinder(RecordFetcher fetcher, BatchReader batchReader) {
+    /** An open transaction in a refilled log can keep the last record's offset from being fetched. */
+    private static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+    /** A partition that is in neither collection could not be examined. */
+    record Result(Map<TopicPartition, Reason> reasons, Set<TopicPartition> verifiedPartitions) {}
+
+    /** Moves each of the dry-run cursors through one fetch, or more until its position is verified. */
+    Result findGaps(
+            Collection<PartitionCursor> cursors,
+            Map<TopicPartition, Long> firstOffsets,
+            Map<TopicPartition, Long> endOffsets) {
+        Map<TopicPartition, Reason> reasons = new HashMap<>();
+        Set<TopicPartition> verifiedPartitions = new HashSet<>();
+        Map<TopicPartition, PartitionCursor> pendingCursors = new HashMap<>();
+        for (PartitionCursor cursor : cursors) {
+            TopicPartition partition = cursor.getPartition();
+            try {
+                cursor.checkEndOffset(
+                        requireNonNull(endOffsets.get(partition)),
+                        requireNonNull(fetcher.epochs().get(partition)));
+                cursor.rewindToLastRecord(requireNonNull(firstOffsets.get(partition)));
+                pendingCursors.put(partition, cursor);
+            } catch (GapException gap) {
+                reasons.put(partition, gap.getReason());
+            }
+        }
+        IntervalTimer timer = new IntervalTimer(TIMEOUT);
+        while (!pendingCursors.isEmpty() && !timer.restartIfElapsed()) {
+            fetcher.pollPartitions(pendingCursors.values()).forEach((partition, data) -> {
+                PartitionCursor cursor = requireNonNull(pendingCursors.remove(partition));
+                try {
+                    batchReader.applyFetch(cursor, data);
+                    if (cursor.isPositionVerified()) {
+                        verifiedPartitions.add(partition);
+                    } else {
+                        pendingCursors.put(partition, cursor);
+                    }
+                } catch (GapException gap) {
+                    reasons.put(partition, gap.getReason());
+                }
+            });
+        }
+        return new Result(reasons, verifiedPartitions);
+    }
+}

@@ -1,0 +1,149 @@
+package dev.lockstep.connectors.kafka;
+
+import static dev.lockstep.connectors.ConnectorCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lockstep.connectors.kafka.FakeBroker.Log;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** ACCEPT GAP passes only the losses that the error has named. Partition 0 starts with the ids 0 and 1, partition 1 with 10. */
+final class AcceptedGapTest extends KafkaFixture {
+    private static final int COMPACTED = -1;
+
+    @BeforeEach
+    void addPartition() {
+        setLogs(createLog(0, 0, 1), createLog(0, 10));
+        waitForRowCount(3);
+    }
+
+    @Test
+    void namesEveryRefilledPartition() {
+        setLogsWhileStopped(createLog(0, 0, 2, 3), createLog(0, 11, 12));
+
+        assertThat(waitForError("was truncated")).contains("events-0 before offset=2", "events-1 before offset=1");
+        acceptGap();
+
+        waitForIds(0, 1, 3, 10, 12);
+    }
+
+    @Test
+    void reportsARefillOfAPartitionThatTheErrorHasNotNamed() {
+        setLogsWhileStopped(createLog(0, 0, 2), createLog(0, 10));
+        assertThat(waitForError("events-0")).doesNotContain("events-1");
+        setLogs(createLog(0, 0, 2), createLog(0, 11, 12));
+
+        acceptGap();
+
+        assertThat(waitForError("events-1 before offset=1")).doesNotContain("events-0");
+        acceptGap();
+        waitForIds(0, 1, 10, 12);
+    }
+
+    @Test
+    void reportsCompactionThatTheErrorHasNotNamed() {
+        setLogsWhileStopped(createLog(0, 0, 2, 3, COMPACTED, 5), createLog(0, 10));
+        assertThat(waitForError("was truncated")).doesNotContain("compaction");
+
+        acceptGap();
+
+        waitForError("events-0 lacks some of the offsets 3 to 4");
+        acceptGap();
+        waitForIds(0, 1, 3, 5, 10);
+    }
+
+    @Test
+    void reportsRecordsThatAreDeletedAfterTheErrorHasNamedOthers() {
+        setLogsWhileStopped(createLog(3, 0, 1, 2, 3, 4, 5), createLog(0, 10));
+        waitForError("events-0 has lost the unread offsets 2 to 2");
+        setLogs(createLog(5, 0, 1, 2, 3, 4, 5), createLog(0, 10));
+
+        acceptGap();
+
+        waitForError("events-0 has lost the unread offsets 3 to 4");
+        acceptGap();
+        waitForIds(0, 1, 5, 10);
+    }
+
+    @Test
+    void readsTheRecordsThatAreWrittenAfterTheErrorHasNamedATruncation() {
+        setLogsWhileStopped(createLog(0, 0), createLog(0, 10));
+        waitForError("events-0 has lost the applied offsets 1 to 1");
+        setLogs(createLog(0, 0, 2, 3), createLog(0, 10));
+
+        acceptGap();
+
+        waitForIds(0, 1, 2, 3, 10);
+    }
+
+    @Test
+    void repeatsNoRecordOfALogThatHasGotItsRecordsBack() {
+        setLogsWhileStopped(createLog(0, 0), createLog(0, 10));
+        waitForError("events-0 has lost the applied offsets 1 to 1");
+        setLogs(createLog(0, 0, 1, 2), createLog(0, 10));
+
+        acceptGap();
+
+        waitForIds(0, 1, 2, 10);
+    }
+
+    @Test
+    void leavesThePartitionsThatOneErrorCannotNameToTheNext() {
+        List<Log> logs = new ArrayList<>(List.of(createLog(0, 0, 1), createLog(0, 10)));
+        logs.addAll(Collections.nCopies(78, createLog(1, 20)));
+        setLogsWhileStopped(logs.toArray(Log[]::new));
+        assertThat(waitForError("events-2 has lost")).doesNotContain("events-79").endsWith("ACCEPT GAP");
+
+        acceptGap();
+
+        waitForError("events-79 has lost the unread offsets 0 to 0");
+        acceptGap();
+        waitForIds(0, 1, 10);
+    }
+
+    private Log createLog(int firstOffset, int... ids) {
+        return new Log(
+                Arrays.stream(ids)
+                        .mapToObj(id -> id == COMPACTED
+                                ? FakeBroker.COMPACTED
+                                : listRecords(id + 1).getLast())
+                        .toList(),
+                firstOffset);
+    }
+
+    private void setLogs(Log... logs) {
+        FakeBroker.State state = new FakeBroker.State(List.of(leader, follower), List.of(logs), 0);
+        leader.setState(state);
+        follower.setState(state);
+    }
+
+    private void setLogsWhileStopped(Log... logs) {
+        execute("ALTER SOURCE $t SET (security_protocol = ssl, sslrootcert = '/absent.pem')");
+        waitUntil(() -> assertThat(queryStatus("state")).isIn("retrying", "failed"));
+        setLogs(logs);
+        execute("ALTER SOURCE $t RESET (security_protocol, sslrootcert)");
+    }
+
+    private void acceptGap() {
+        execute("ALTER SOURCE $t ACCEPT GAP");
+    }
+
+    private String waitForError(String expectedText) {
+        waitUntil(() -> assertThat(queryStatus("last_error")).contains(expectedText));
+        return queryStatus("last_error");
+    }
+
+    private String queryStatus(String column) {
+        return CLUSTER.queryRows("SELECT %s FROM lockstep.connectors WHERE name = '%s'".formatted(column, name))
+                .getFirst();
+    }
+
+    private void waitForIds(int... expectedIds) {
+        waitUntil(() -> assertThat(CLUSTER.queryRows("SELECT id FROM %s ORDER BY id".formatted(name)))
+                .isEqualTo(Arrays.stream(expectedIds).mapToObj(Integer::toString).toList()));
+    }
+}
