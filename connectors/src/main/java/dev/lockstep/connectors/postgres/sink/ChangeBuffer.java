@@ -6,8 +6,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.PeekingIterator;
-import com.google.common.io.Closer;
-import com.google.common.io.FileBackedOutputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -22,7 +20,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** One view's consolidated changes that are not written yet: a map in memory, and sorted runs in temporary files. */
+/** One view's consolidated changes that are not written yet: a map in memory, and sorted runs in a temporary file. */
 final class ChangeBuffer {
     private static final int ROW_OVERHEAD_BYTES = 96;
     private static final int MAX_RUN_COUNT = 64;
@@ -40,7 +38,8 @@ final class ChangeBuffer {
         void readChanges(Iterator<Change> changes) throws IOException, SQLException;
     }
 
-    private final List<FileBackedOutputStream> runs = new ArrayList<>();
+    private final List<Long> runOffsets = new ArrayList<>();
+    private SpillFile file = new SpillFile(0);
     private Map<String, Long> weightsByRow = new HashMap<>();
     private long memoryBytes;
     private int maxRowLength = 1;
@@ -50,7 +49,7 @@ final class ChangeBuffer {
     }
 
     boolean isEmpty() {
-        return weightsByRow.isEmpty() && runs.isEmpty();
+        return weightsByRow.isEmpty() && runOffsets.isEmpty();
     }
 
     void addChange(String row, long weight) {
@@ -62,41 +61,39 @@ final class ChangeBuffer {
 
     /** Moves the changes in memory to a run. Too many runs are merged, which also cancels their changes. */
     void spillChanges() throws IOException, SQLException {
-        FileBackedOutputStream run = new FileBackedOutputStream(0);
+        if (runOffsets.size() < Math.clamp(MAX_MERGE_BYTES / maxRowLength, 2, MAX_RUN_COUNT)) {
+            runOffsets.add(file.getSizeBytes());
+            writeRun(sortMemory(), file);
+            clearMemory();
+            return;
+        }
+        SpillFile merged = new SpillFile(0);
         try {
-            if (runs.size() < Math.clamp(MAX_MERGE_BYTES / maxRowLength, 2, MAX_RUN_COUNT)) {
-                writeRun(sortMemory(), run);
-                clearMemory();
-            } else {
-                scanChanges(changes -> writeRun(changes, run));
-                clearChanges();
-            }
+            scanChanges(changes -> writeRun(changes, merged));
         } finally {
-            runs.add(run);
+            clearChanges();
+            file = merged;
+            runOffsets.add(0L);
         }
     }
 
     void scanChanges(ChangeReader reader) throws IOException, SQLException {
-        if (runs.isEmpty()) {
+        if (runOffsets.isEmpty()) {
             reader.readChanges(Iterators.transform(weightsByRow.entrySet().iterator(), ChangeBuffer::createChange));
             return;
         }
-        try (Closer closer = Closer.create()) {
-            List<Iterator<Change>> inputs = new ArrayList<>(List.of(sortMemory()));
-            for (FileBackedOutputStream run : runs) {
-                inputs.add(readRun(
-                        closer.register(new DataInputStream(run.asByteSource().openBufferedStream()))));
-            }
-            reader.readChanges(consolidateChanges(Iterators.peekingIterator(Iterators.mergeSorted(inputs, ROW_ORDER))));
+        List<Iterator<Change>> inputs = new ArrayList<>(List.of(sortMemory()));
+        for (long offset : runOffsets) {
+            inputs.add(readRun(new DataInputStream(file.openInput(offset))));
         }
+        reader.readChanges(consolidateChanges(Iterators.peekingIterator(Iterators.mergeSorted(inputs, ROW_ORDER))));
     }
 
-    /** Also deletes the files. */
+    /** Also deletes the file. */
     void clearChanges() throws IOException {
         clearMemory();
-        while (!runs.isEmpty()) {
-            runs.removeLast().reset();
-        }
+        runOffsets.clear();
+        file.close();
     }
 
     private void clearMemory() {
@@ -116,17 +113,17 @@ final class ChangeBuffer {
     }
 
     /** Writes each change as its weight, length and row, and then the weight 0. */
-    private static void writeRun(Iterator<Change> changes, FileBackedOutputStream run) throws IOException {
-        try (DataOutputStream output = new DataOutputStream(new BufferedOutputStream(run))) {
-            while (changes.hasNext()) {
-                Change change = changes.next();
-                byte[] row = change.row.getBytes(UTF_8);
-                output.writeLong(change.weight);
-                output.writeInt(row.length);
-                output.write(row);
-            }
-            output.writeLong(0);
+    private static void writeRun(Iterator<Change> changes, SpillFile target) throws IOException {
+        DataOutputStream output = new DataOutputStream(new BufferedOutputStream(target));
+        while (changes.hasNext()) {
+            Change change = changes.next();
+            byte[] row = change.row.getBytes(UTF_8);
+            output.writeLong(change.weight);
+            output.writeInt(row.length);
+            output.write(row);
         }
+        output.writeLong(0);
+        output.flush();
     }
 
     private static Iterator<Change> readRun(DataInputStream input) {

@@ -1,6 +1,5 @@
 package dev.lockstep.connectors.postgres.sink;
 
-import com.google.common.io.FileBackedOutputStream;
 import dev.lockstep.query.feed.FeedEvent;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -14,7 +13,7 @@ import java.sql.SQLException;
 final class SnapshotSpool implements AutoCloseable {
     private static final int MAX_MEMORY_BYTES = 1 << 20;
 
-    private final FileBackedOutputStream storage = new FileBackedOutputStream(MAX_MEMORY_BYTES);
+    private final SpillFile storage = new SpillFile(MAX_MEMORY_BYTES);
     private final DataOutputStream output = new DataOutputStream(storage);
     private long partCount;
 
@@ -29,16 +28,16 @@ final class SnapshotSpool implements AutoCloseable {
 
     /** Passes on the parts, and deletes them. */
     void drainParts(SinkWriter writer) throws IOException, SQLException {
-        try (DataInputStream input = new DataInputStream(storage.asByteSource().openBufferedStream())) {
+        try (DataInputStream input = new DataInputStream(storage.openInput(0))) {
             for (; partCount > 0; partCount--) {
                 writer.addRows(input.readInt(), input.readNBytes(input.readInt()));
             }
         }
-        storage.reset();
+        storage.close();
     }
 
     @Override
     public void close() throws IOException {
-        storage.reset();
+        storage.close();
     }
 }

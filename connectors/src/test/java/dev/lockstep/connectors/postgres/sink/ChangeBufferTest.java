@@ -1,5 +1,13 @@
 package dev.lockstep.connectors.postgres.sink;
 
+import java.util.UUID;
+import java.io.File;
+import java.io.IOException;
+import java.util.stream.Stream;
+import java.util.List;
+import java.nio.file.Path;
+import java.nio.file.Files;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.HashMap;
@@ -31,5 +39,19 @@ final class ChangeBufferTest {
 
         assertThat(weights).isEqualTo(expectedWeights);
         assertThat(buffer.isEmpty()).isTrue();
+    }
+
+    @Test
+    void spillsToNoFileThatCouldOutlastTheProcess() throws Exception {
+        String row = UUID.randomUUID().toString();
+        ChangeBuffer buffer = new ChangeBuffer();
+        buffer.addChange(row, 1);
+
+        buffer.spillChanges();
+
+        File[] files = new File(System.getProperty("java.io.tmpdir"))
+                .listFiles(file -> file.length() == row.length() + 2 * Long.BYTES + Integer.BYTES && file.isFile());
+        assertThat(files).noneSatisfy(file -> assertThat(file).content(ISO_8859_1).contains(row));
+        buffer.clearChanges();
     }
 }
