@@ -14,12 +14,18 @@ L22's fix hid the tables only after it had connected and verified the upstream's
 The source hides the tables before it connects. The position `awaits_verification` keeps that from starting the snapshot, so a gap is
 still found first.
 
-The `ALTER TABLE` and the hiding are two transactions. Reads between them still lack the rows. Closing that interval needs the statement
-to write `lockstep.unavailable_tables` itself.
+That alone left the interval between the `ALTER TABLE` and the hiding. The workers close it: the shard that has a source's position
+`handled_revision` reports its tables as unavailable while that is below the catalog's retention revision. A source from release 0.1.0
+saves the position at its first attempt.
+
+## Alternatives
+
+The statement could write `lockstep.unavailable_tables`, as `CREATE SOURCE` does. That would overwrite the row of a gap or of a partial
+snapshot, and the end of an earlier snapshot that is in flight would delete it.
 
 ## Cost
 
-One more commit for each such statement.
+One more commit for each such statement. Once a mirror has had one, each step scans `lockstep.source_positions`.
 
 ## Tests
 

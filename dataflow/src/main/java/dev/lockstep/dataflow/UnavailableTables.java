@@ -1,5 +1,9 @@
 package dev.lockstep.dataflow;
 
+import org.jspecify.annotations.Nullable;
+import dev.lockstep.expression.text.TextOutput;
+import dev.lockstep.core.DataType;
+import dev.lockstep.core.Batch;
 import dev.lockstep.change.ChangeDraft;
 import dev.lockstep.change.ChangeSegmentBuilder;
 import dev.lockstep.core.ErrorCode;
@@ -17,10 +21,14 @@ import java.util.stream.Stream;
 
 /**
  * Reports an error for each table in this shard's rows of {@link ConnectorTable#UNAVAILABLE_TABLES}, and for the views
- * that read it. A source can thus load a table over many timestamps and reveal it at one.
+ * that read it. A source can thus load a table over many timestamps and reveal it at one. The same errors start with a retention that
+ * would have kept a mirror's expired rows, and last until the source has copied them again.
  */
 final class UnavailableTables {
     private static final int TABLE_ID_COLUMN = 1;
+    private static final int SOURCE_ID_COLUMN = 0;
+    private static final int POSITION_NAME_COLUMN = 1;
+    private static final int POSITION_VALUE_COLUMN = 2;
 
     private final BaseTables tables;
     private List<Integer> cachedTableIds = List.of();
@@ -85,19 +93,46 @@ final class UnavailableTables {
     }
 
     private List<Integer> listTableIds(Catalog catalog) {
-        CatalogRelation relation = catalog.findRelation(ConnectorTable.UNAVAILABLE_TABLES.getTableName());
-        if (relation == null
-                || !(tables.findTable(relation.id()) instanceof KeyedTable table)
-                || table.getRowCount() == 0) {
-            return List.of();
-        }
         List<Integer> tableIds = new ArrayList<>();
-        table.scanRange(0, table.getPositionLimit(), rows -> {
-            for (int row = 0; row < rows.getRowCount(); row++) {
-                tableIds.add((int) rows.getColumn(TABLE_ID_COLUMN)[row]);
+        KeyedTable listedTables = findNonEmptyTable(catalog, ConnectorTable.UNAVAILABLE_TABLES);
+        if (listedTables != null) {
+            listedTables.scanRange(0, listedTables.getPositionLimit(), rows -> {
+                for (int row = 0; row < rows.getRowCount(); row++) {
+                    tableIds.add((int) rows.getColumn(TABLE_ID_COLUMN)[row]);
+                }
+            });
+        }
+        for (CatalogConnector source : catalog.getConnectors()) {
+            if (source.getRetentionRevision() > 0) {
+                addIncompleteTables(catalog, source, tableIds);
             }
-        });
+        }
         tableIds.removeIf(tableId -> tables.findTable(tableId) == null);
         return tableIds;
+    }
+
+    /** Adds the source's tables if this shard has its handled revision, and that precedes its retention revision. */
+    private void addIncompleteTables(Catalog catalog, CatalogConnector source, List<Integer> tableIds) {
+        KeyedTable positions = findNonEmptyTable(catalog, ConnectorTable.POSITIONS);
+        if (positions == null) {
+            return;
+        }
+        positions.scanRange(0, positions.getPositionLimit(), rows -> {
+            for (int row = 0; row < rows.getRowCount(); row++) {
+                if (rows.getWord(SOURCE_ID_COLUMN, row) == source.id()
+                        && TextOutput.format(rows.getWord(POSITION_NAME_COLUMN, row), DataType.TEXT, tables.getPool())
+                                .equals(ConnectorTable.HANDLED_REVISION)
+                        && rows.getWord(POSITION_VALUE_COLUMN, row) < source.getRetentionRevision()) {
+                    tableIds.addAll(source.relationIds());
+                }
+            }
+        });
+    }
+
+    private @Nullable KeyedTable findNonEmptyTable(Catalog catalog, ConnectorTable systemTable) {
+        CatalogRelation relation = catalog.findRelation(systemTable.getTableName());
+        return relation != null && tables.findTable(relation.id()) instanceof KeyedTable table && table.getRowCount() > 0
+                ? table
+                : null;
     }
 }

@@ -32,9 +32,6 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public final class SourceState {
-    /** The connector's revision when its tables last became available. */
-    private static final String HANDLED_REVISION = "handled_revision";
-
     /** The connector's revision when it found the gap. */
     private static final String GAP_REVISION = "gap_revision";
 
@@ -105,7 +102,15 @@ public final class SourceState {
 
     /** Returns whether the connector has reached revision since its tables last became available. */
     public boolean hasUnhandledRevision(long revision) {
-        return revision > requireNonNullElse(writer.getPosition(HANDLED_REVISION), 0L);
+        return revision > requireNonNullElse(writer.getPosition(ConnectorTable.HANDLED_REVISION), 0L);
+    }
+
+    /** Saves the handled revision that release 0.1.0 lacked, with which the workers compare the retention revision. */
+    public void saveMissingRevision() {
+        if (!isHidden() && writer.getPosition(ConnectorTable.HANDLED_REVISION) == null) {
+            writer.commitTransaction(ConnectorTable.HANDLED_REVISION, 0);
+            writer.saveCommitted();
+        }
     }
 
     /** Returns whether an operator has decided to continue after the saved gap. */
@@ -146,7 +151,7 @@ public final class SourceState {
         source.relationIds().forEach(tableId -> Drafts.deleteRow(draft, (long) source.id(), (long) tableId));
         inheritedEntries.forEach(entry -> Drafts.deleteRow(draft, entry.sourceId(), entry.tableId()));
         writer.removePosition(GAP_REVISION);
-        writer.putPosition(HANDLED_REVISION, source.getRevision(Request.RETRY));
+        writer.putPosition(ConnectorTable.HANDLED_REVISION, source.getRevision(Request.RETRY));
         hiddenReason = null;
     }
 

@@ -118,6 +118,10 @@ public final class BaseTables {
         return missedUpdates;
     }
 
+    public ValuePool getPool() {
+        return pool;
+    }
+
     public MemoryBudget getMemoryBudget() {
         return store.getAllocator().getBudget();
     }

@@ -60,6 +60,9 @@ public enum ConnectorTable {
     /** The name of a {@link #STATUS} table from release 0.1.0, which lacks {@code lag_ms}. Views may still read it. */
     public static final String PREVIOUS_STATUS_NAME = Catalog.SYSTEM_PREFIX + "connectors_v1";
 
+    /** The name in {@link #POSITIONS} of a source's revision when its tables last became available. */
+    public static final String HANDLED_REVISION = "handled_revision";
+
     private final String tableName;
     private final int keyColumnCount;
     private final ImmutableList<Column> columns;

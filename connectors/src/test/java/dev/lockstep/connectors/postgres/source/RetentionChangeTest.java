@@ -15,6 +15,7 @@ final class RetentionChangeTest extends MirrorFixture {
         executeLocally(definition + " WITH (retention_column = updated_at, retention = '1 day')");
         createSource();
         waitForRows("SELECT id FROM $t", List.of("2"));
+        executeLocally("CREATE MATERIALIZED VIEW $t_count AS SELECT count(*) FROM $t");
         disconnectSource();
         executeLocally("ALTER TABLE $t RESET (retention, retention_column)");
     }
@@ -26,6 +27,16 @@ final class RetentionChangeTest extends MirrorFixture {
         reconnectSource();
 
         waitForEquality();
+    }
+
+    @Test
+    void hidesTheTableFromTheTimestampOfTheStatement() throws Exception {
+        assertUnavailable("TABLE $t");
+        assertUnavailable("TABLE $t_count");
+
+        reconnectSource();
+
+        waitForRows("TABLE $t_count", List.of("2"));
     }
 
     @Test
