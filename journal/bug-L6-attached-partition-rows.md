@@ -12,7 +12,8 @@ and the source stayed `running`. Writes to a mirrored table while it was briefly
 
 ## Fix
 
-- The proof is deleted. A new partition must have been created as one, or be empty when the source sees it.
+- The proof is deleted. A new partition must have been created as one, be empty when the source sees it, or have exactly
+  the rows that its first streamed writer inserted after the attachment, beside those of later streamed transactions that only insert.
 - pgoutput describes a partition before its first change. If that is a mirrored table or one of its partitions, and the change has
   another table's OID, the source takes a snapshot.
 - A mirrored partition's `TRUNCATE` is not sent while the publication has its root, if only briefly. Under
@@ -20,14 +21,14 @@ and the source stayed `running`. Writes to a mirrored table while it was briefly
 
 ## Alternatives
 
-Comparing row counts was rejected on paper: updates preserve them.
+Comparing the total row counts proves nothing, because updates preserve them.
 
 ## Cost
 
-An empty table that is attached and written before the next read of the catalog causes a snapshot.
+An empty table that is attached and written before the next read of the catalog is scanned, and causes a snapshot unless that proof holds.
 
 ## Tests
 
 `UnreportedChangeTest.copiesAnAttachedPartitionWhoseFirstSlotIsReused` and `noticesWritesWhileATableIsBrieflyAPartition`.
-`needsNoSnapshotForNewPartitions` no longer writes a partition in the transaction that adds it, since that now needs a snapshot.
+`needsNoSnapshotForNewPartitions` covers the proof.
 `noticesChangesWhileAPartitionsRootIsBrieflyPublished` covers the changed publication.

@@ -1,15 +1,13 @@
 package dev.lockstep.dataflow;
 
-import org.jspecify.annotations.Nullable;
-import dev.lockstep.expression.text.TextOutput;
-import dev.lockstep.core.DataType;
-import dev.lockstep.core.Batch;
 import dev.lockstep.change.ChangeDraft;
 import dev.lockstep.change.ChangeSegmentBuilder;
+import dev.lockstep.core.DataType;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.dataflow.output.ViewError;
 import dev.lockstep.dataflow.table.BaseTables;
 import dev.lockstep.dataflow.table.KeyedTable;
+import dev.lockstep.expression.text.TextOutput;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogConnector;
 import dev.lockstep.plan.catalog.CatalogRelation;
@@ -18,6 +16,7 @@ import dev.lockstep.plan.catalog.Dependencies;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reports an error for each table in this shard's rows of {@link ConnectorTable#UNAVAILABLE_TABLES}, and for the views
@@ -131,7 +130,9 @@ final class UnavailableTables {
 
     private @Nullable KeyedTable findNonEmptyTable(Catalog catalog, ConnectorTable systemTable) {
         CatalogRelation relation = catalog.findRelation(systemTable.getTableName());
-        return relation != null && tables.findTable(relation.id()) instanceof KeyedTable table && table.getRowCount() > 0
+        return relation != null
+                        && tables.findTable(relation.id()) instanceof KeyedTable table
+                        && table.getRowCount() > 0
                 ? table
                 : null;
     }

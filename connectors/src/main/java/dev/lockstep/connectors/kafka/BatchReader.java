@@ -1,7 +1,5 @@
 package dev.lockstep.connectors.kafka;
 
-import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.errors.InvalidMetadataException;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.io.ByteStreams;
@@ -18,8 +16,10 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
 import org.apache.kafka.common.InvalidRecordException;
+import org.apache.kafka.common.errors.InvalidMetadataException;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FetchResponseData.AbortedTransaction;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.DefaultRecord;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;

@@ -69,7 +69,12 @@ public final class KafkaSource implements Connector {
                 BrokerClient metadataClient = new BrokerClient(settings);
                 BrokerClient fetchClient = new BrokerClient(settings)) {
             TopicReader reader = new TopicReader(
-                    context, new TopicMetadata(admin, context.getOption("topic")), metadataClient, fetchClient, () -> new BrokerClient(settings), writer);
+                    context,
+                    new TopicMetadata(admin, context.getOption("topic")),
+                    metadataClient,
+                    fetchClient,
+                    () -> new BrokerClient(settings),
+                    writer);
             if (state.isGapAccepted()) {
                 reader.acceptGap(state::revealTables);
             }

@@ -1,9 +1,9 @@
 package dev.lockstep.connectors.kafka;
 
-import dev.lockstep.connectors.kafka.GapException.Reason;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.lockstep.connectors.kafka.GapException.Reason;
 import dev.lockstep.connectors.source.SourceWriter;
 import java.util.Optional;
 import org.apache.kafka.common.TopicPartition;

@@ -1,6 +1,5 @@
 package dev.lockstep.connectors.kafka;
 
-
 import dev.lockstep.connectors.kafka.GapException.Reason;
 import dev.lockstep.connectors.source.SourceWriter;
 import java.util.ArrayList;
@@ -48,8 +47,7 @@ record SavedGap(SourceWriter writer) {
         int length = 0;
         int omittedCount = 0;
         for (Loss loss : losses.stream()
-                .sorted(Comparator.comparing(Loss::reason)
-                        .thenComparingInt(loss -> loss.partition.partition()))
+                .sorted(Comparator.comparing(Loss::reason).thenComparingInt(loss -> loss.partition.partition()))
                 .toList()) {
             String detail = "partition=%s %s".formatted(loss.partition, loss.describeOffsets());
             length += detail.length() + ", ".length();

@@ -1,28 +1,26 @@
 package dev.lockstep.connectors.kafka;
 
-import com.google.common.collect.Sets;
-import java.util.function.Supplier;
-import java.util.Set;
-import java.util.ArrayList;
-import dev.lockstep.connectors.kafka.GapException.Reason;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Splitter;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import dev.lockstep.connectors.kafka.GapException.Reason;
 import dev.lockstep.connectors.runtime.ConnectorContext;
 import dev.lockstep.connectors.runtime.ConnectorException;
 import dev.lockstep.connectors.source.SourceWriter;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.errors.InvalidMetadataException;
 import org.apache.kafka.common.message.FetchResponseData;
-import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.jspecify.annotations.Nullable;
 

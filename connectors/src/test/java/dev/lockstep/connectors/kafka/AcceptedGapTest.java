@@ -96,7 +96,9 @@ final class AcceptedGapTest extends KafkaFixture {
         List<Log> logs = new ArrayList<>(List.of(createLog(0, 0, 1), createLog(0, 10)));
         logs.addAll(Collections.nCopies(78, createLog(1, 20)));
         setLogsWhileStopped(logs.toArray(Log[]::new));
-        assertThat(waitForError("events-2 has lost")).doesNotContain("events-79").endsWith("ACCEPT GAP");
+        assertThat(waitForError("events-2 has lost"))
+                .doesNotContain("events-79")
+                .endsWith("ACCEPT GAP");
 
         acceptGap();
 
@@ -144,6 +146,7 @@ final class AcceptedGapTest extends KafkaFixture {
 
     private void waitForIds(int... expectedIds) {
         waitUntil(() -> assertThat(CLUSTER.queryRows("SELECT id FROM %s ORDER BY id".formatted(name)))
-                .isEqualTo(Arrays.stream(expectedIds).mapToObj(Integer::toString).toList()));
+                .isEqualTo(
+                        Arrays.stream(expectedIds).mapToObj(Integer::toString).toList()));
     }
 }

@@ -1,7 +1,5 @@
 package dev.lockstep.connectors.kafka;
 
-import java.util.ArrayList;
-import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.DataInputStream;
@@ -11,10 +9,12 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
@@ -157,11 +157,14 @@ final class FakeBroker implements AutoCloseable {
                 .add(new MetadataResponseData.MetadataResponseTopic()
                         .setName(TOPIC)
                         .setTopicId(TOPIC_ID)
-                        .setPartitions(IntStream.range(0, state.logs.size()).mapToObj(index -> new MetadataResponseData.MetadataResponsePartition().setPartitionIndex(index)
-                                .setLeaderId(ids.getFirst())
-                                .setLeaderEpoch(state.leaderEpoch)
-                                .setReplicaNodes(ids)
-                                .setIsrNodes(ids)).toList()));
+                        .setPartitions(IntStream.range(0, state.logs.size())
+                                .mapToObj(index -> new MetadataResponseData.MetadataResponsePartition()
+                                        .setPartitionIndex(index)
+                                        .setLeaderId(ids.getFirst())
+                                        .setLeaderEpoch(state.leaderEpoch)
+                                        .setReplicaNodes(ids)
+                                        .setIsrNodes(ids))
+                                .toList()));
         return response;
     }
 

@@ -44,7 +44,7 @@ final class CatalogVerifier {
 
     private static final Duration VISIBILITY_POLL_INTERVAL = Duration.ofMillis(1);
 
-    /** How long the stream may take to deliver what shows a change of partitions or files to be harmless. */
+    /** The least time for which the stream may deliver what shows a change of partitions to be harmless. */
     private static final Duration EVIDENCE_TIMEOUT = Duration.ofSeconds(2);
 
     private final PostgresDatabase database;
@@ -66,6 +66,8 @@ final class CatalogVerifier {
     private final Map<String, PartitionVerifier> partitionVerifiers = new HashMap<>();
     private final Map<String, LabelVerifier> labelVerifiers = new HashMap<>();
 
+    private final RewriteVerifier rewrites = new RewriteVerifier();
+
     /** Verified table values that await the end of the open transaction. */
     private Map<String, Long> uncommittedValues = Map.of();
 
@@ -73,6 +75,8 @@ final class CatalogVerifier {
     private List<String> verifiedDescriptions = List.of();
     private @Nullable Probe verifiedProbe;
     private @Nullable IntervalTimer evidenceTimer;
+    private long classVersions;
+    private boolean mayHaveHadDescendants;
     private long verifiedSequence;
     private long receivedLsn;
 
@@ -88,6 +92,20 @@ final class CatalogVerifier {
         return mappings;
     }
 
+    /** Returns the {@link Positions#CLASS_VERSIONS} as of the last verification. */
+    long getClassVersions() {
+        return classVersions;
+    }
+
+    boolean mayHaveHadDescendants() {
+        return mayHaveHadDescendants;
+    }
+
+    /** Returns whether a table has a new file that only {@link #verifyCatalogAtSnapshot} can verify. */
+    boolean hasUnverifiedRewrites() {
+        return !rewrites.isEmpty();
+    }
+
     /** Notes that every transaction before lsn has arrived. */
     void setReceivedLsn(long lsn) {
         receivedLsn = lsn;
@@ -95,22 +113,17 @@ final class CatalogVerifier {
 
     void addTransaction(int xid) {
         xids.add(xid);
+        partitionVerifiers.values().forEach(verifier -> verifier.getWrites().endTransaction(xid));
     }
 
-    /** Notes a transaction that has left a table empty by truncating it. */
-    void addTruncation(String tableName, int xid) {
-        getPartitionVerifier(tableName).recordTruncation(xid);
+    StreamedWrites getWrites(String tableName) {
+        return getPartitionVerifier(tableName).getWrites();
     }
 
     /** Notes the description of a table, or of one of its partitions, under which changes have arrived. */
     void addRelation(String tableName, Relation relation) {
         relationsByTableName.put(tableName, relation);
         getPartitionVerifier(tableName).recordChange(relation.oid());
-    }
-
-    /** Notes the transaction of the first change under a description. */
-    void addWriter(String tableName, Relation relation, int xid) {
-        getPartitionVerifier(tableName).recordWriter(relation.oid(), xid);
     }
 
     /** Notes that a change of a partition has arrived with the OID of its root. Throws if a mirror misses it. */
@@ -145,7 +158,7 @@ final class CatalogVerifier {
         connection.setAutoCommit(false);
         PostgresDatabase.executeUpdate(connection, "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ ONLY");
         Probe probe = Probe.fetchProbe(connection);
-        boolean isVerified = compareCatalog(probe, true);
+        boolean isVerified = compareCatalog(probe, true) && rewrites.verifyRewrites(mappings, probe, receivedLsn);
         connection.setAutoCommit(true);
         return isVerified ? probe : null;
     }
@@ -160,17 +173,21 @@ final class CatalogVerifier {
             for (TableMapping mapping : newMappings) {
                 checkColumns(mapping);
                 checkPublishedRoots(mapping);
-                checkFormerChildren(mapping.source());
-                if (!checkPartitions(mapping, canWait) || !checkPersistence(mapping, canWait)) {
+                if (!checkPartitions(mapping, laterProbe, canWait)) {
                     return false;
                 }
+                checkPersistence(mapping, laterProbe);
             }
             adoptMappings(newMappings);
         }
         for (TableMapping mapping : mappings) {
             checkStreamedChanges(mapping, laterProbe);
         }
-        partitionVerifiers.values().forEach(PartitionVerifier::clearWriters);
+        partitionVerifiers.forEach((name, verifier) -> {
+            if (!rewrites.hasRewrite(name)) {
+                verifier.getWrites().clearTransactions();
+            }
+        });
         labelVerifiers.values().forEach(LabelVerifier::clearLabels);
         xids.clear();
         relationsByTableName.clear();
@@ -217,13 +234,13 @@ final class CatalogVerifier {
     }
 
     /** probe was taken after the catalog that mapping describes. */
-    private void checkStreamedChanges(TableMapping mapping, Probe probe) {
+    private void checkStreamedChanges(TableMapping mapping, Probe probe) throws SQLException {
         SourceTable source = mapping.source();
         if (!relationsByTableName.get(source.name()).stream().allMatch(mapping::isCompatible)) {
             throw createFailure(
                     mapping, "was written while it had other columns, partitions or another replica identity");
         }
-        if (getPartitionVerifier(source.name()).wasWrittenByCreator(source.partitions(), probe)) {
+        if (getPartitionVerifier(source.name()).mayBeTruncatedByCreator(source.partitions(), probe)) {
             throw createFailure(mapping, "has a new partition that the transaction which added it may have truncated");
         }
         if (!getLabelVerifier(mapping).hasOnlyCurrentLabels(source, probe)) {
@@ -237,15 +254,6 @@ final class CatalogVerifier {
                 .flatMap(partition -> rootOidsByPartitionOid.get(partition.oid()).stream())
                 .anyMatch(rootOid -> rootOid != source.oid())) {
             throw createFailure(mapping, "was written while its changes were published as those of another table");
-        }
-    }
-
-    /** Ends an attempt that may not merge transactions. The next one merges the unsent ones; see {@link TransactionMerger}. */
-    private void checkFormerChildren(SourceTable source) {
-        SourceTable verified = findVerifiedTable(source.name());
-        if (verified != null && !verified.mayHaveHadDescendants() && source.mayHaveHadDescendants()) {
-            throw ConnectorException.createTransient(
-                    "source table \"%s\" has had an INHERITS child; reconnecting", source.name());
         }
     }
 
@@ -290,7 +298,7 @@ final class CatalogVerifier {
         }
     }
 
-    private boolean checkPartitions(TableMapping mapping, boolean canWait) throws SQLException {
+    private boolean checkPartitions(TableMapping mapping, Probe probe, boolean canWait) throws SQLException {
         List<Partition> known = listKnownPartitions(mapping);
         List<Partition> current = mapping.source().partitions();
         if (known.equals(current)) {
@@ -299,10 +307,14 @@ final class CatalogVerifier {
         PartitionVerifier verifier = getPartitionVerifier(mapping.table().name());
         if ((verifiedProbe == null
                         || verifier.haveKeptRows(known, current, verifiedProbe.getHorizonXid(), isCaughtUp(current)))
-                && verifier.wereAddedEmpty(listAdded(known, current))) {
+                && verifier.wereAddedEmpty(listAdded(known, current), probe)) {
             return true;
         }
-        checkCanWait(mapping, canWait, "may have gained or lost rows with an attached, removed or truncated partition");
+        evidenceTimer = requireNonNullElse(evidenceTimer, new IntervalTimer(EVIDENCE_TIMEOUT));
+        if (!canWait || (isCaughtUp(current) && evidenceTimer.restartIfElapsed())) {
+            throw createFailure(
+                    mapping, "may have gained or lost rows with an attached, removed or truncated partition");
+        }
         return false;
     }
 
@@ -310,24 +322,20 @@ final class CatalogVerifier {
      * SET UNLOGGED and SET LOGGED rewrite the table, and the writes between them are not in the log. An unreported TRUNCATE also
      * leaves a new file.
      */
-    private boolean checkPersistence(TableMapping mapping, boolean canWait) throws SQLException {
+    private void checkPersistence(TableMapping mapping, Probe probe) throws SQLException {
+        if (!hasChanged(TableValue.FILE, mapping)) {
+            return;
+        }
         SourceTable source = mapping.source();
+        PartitionVerifier verifier = getPartitionVerifier(source.name());
         boolean hasStayedLogged =
                 source.isListed() || (source.toastOid() != 0 && !hasChanged(TableValue.TOAST, mapping));
-        if (!hasChanged(TableValue.FILE, mapping)
-                || (hasStayedLogged && !source.mayPublishViaAncestor())
-                || getPartitionVerifier(source.name())
-                        .hasOnlyLoggedWrites(
-                                source.getRootPartition(),
-                                verifiedProbe,
-                                isCaughtUp(List.of(source.getRootPartition())))) {
-            return true;
+        boolean hasKeptRows = !rewrites.hasRewrite(source.name())
+                && ((hasStayedLogged && !source.mayPublishViaAncestor())
+                        || (verifiedProbe != null && verifier.hasOldRow(source.getRootPartition(), verifiedProbe)));
+        if (!hasKeptRows) {
+            rewrites.addRewrite(source.name(), verifier, probe);
         }
-        checkCanWait(
-                mapping,
-                canWait,
-                "was rewritten, and may have been changed while it was UNLOGGED or published via an ancestor");
-        return false;
     }
 
     /** Returns whether every transaction before the change that has led to these files has arrived. */
@@ -335,13 +343,6 @@ final class CatalogVerifier {
         return receivedLsn
                 >= lsnsByPartitions.merge(
                         partitions, Probe.fetchProbe(connection).flushedLsn(), Math::min);
-    }
-
-    private void checkCanWait(TableMapping mapping, boolean canWait, String change) {
-        evidenceTimer = requireNonNullElse(evidenceTimer, new IntervalTimer(EVIDENCE_TIMEOUT));
-        if (!canWait || evidenceTimer.restartIfElapsed()) {
-            throw createFailure(mapping, change);
-        }
     }
 
     /** Returns the verified partitions. Only their hash is saved, so an attempt's first check allows only additions. */
@@ -366,7 +367,7 @@ final class CatalogVerifier {
         for (TableMapping mapping : newMappings) {
             SourceTable verified = findVerifiedTable(mapping.table().name());
             PartitionVerifier verifier = getPartitionVerifier(mapping.table().name());
-            if (verified == null) {
+            if (verified == null && !rewrites.hasRewrite(mapping.table().name())) {
                 verifier.addPartitions(List.of(mapping.source().getRootPartition()));
             }
             verifier.addPartitions(listAdded(
@@ -374,6 +375,9 @@ final class CatalogVerifier {
                     mapping.source().partitions()));
         }
         mappings = newMappings;
+        classVersions = Positions.hashClassVersions(mappings);
+        mayHaveHadDescendants =
+                mappings.stream().anyMatch(mapping -> mapping.source().mayHaveHadDescendants());
         uncommittedValues = Positions.computeTableValues(mappings);
     }
 

@@ -97,7 +97,7 @@ final class ChangeStream {
     }
 
     private void applyMessage(ByteBuffer message) throws SQLException {
-        PgoutputDecoder.Begin begin = merger.isMerging() ? PgoutputDecoder.Begin.peekMessage(message) : null;
+        PgoutputDecoder.Begin begin = merger.hasBoundary() ? PgoutputDecoder.Begin.peekMessage(message) : null;
         if (begin != null) {
             merger.commitBefore(begin);
             commitProgress(receivedLsn);
@@ -110,7 +110,7 @@ final class ChangeStream {
         catalog.setReceivedLsn(receivedLsn);
         history.advanceTo(receivedLsn);
         merger.commitAt(receivedLsn);
-        if (!history.isVerified() || merger.isMerging()) {
+        if (!history.isVerified() || merger.isMerging() || catalog.hasUnverifiedRewrites()) {
             return;
         }
         catalog.commitTableValues();
@@ -126,14 +126,14 @@ final class ChangeStream {
 
     private void sendIfDue() throws SQLException {
         long startNanos = System.nanoTime();
-        boolean needsBoundary = merger.needsBoundary() && !decoder.isInTransaction();
+        boolean needsBoundary = merger.needsBoundary() && history.isVerified() && !decoder.isInTransaction();
         if ((needsBoundary || (writer.isIdle() && writer.getBuilder().getTransactionCount() > 0))
                 && startNanos - nextSendNanos >= 0) {
             boolean isVerified = needsBoundary ? verifyBoundary() : catalog.verifyCatalog(true);
             long endNanos = System.nanoTime();
             nextSendNanos =
                     endNanos + Math.min(IDLE_TO_VERIFICATION_RATIO * (endNanos - startNanos), PROBE_INTERVAL.toNanos());
-            if (isVerified) {
+            if (isVerified && !merger.mustWithholdCommits() && !catalog.hasUnverifiedRewrites()) {
                 writer.sendIfIdle();
             }
         }
@@ -150,6 +150,7 @@ final class ChangeStream {
     private void verifyCatalog() {
         try {
             catalog.verifyCatalog(false);
+            merger.checkSend();
         } catch (SQLException failure) {
             throw ConnectorException.createTransient("cannot read the upstream's catalog: %s", failure.getMessage());
         }

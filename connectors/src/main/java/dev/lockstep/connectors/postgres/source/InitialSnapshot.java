@@ -55,6 +55,7 @@ record InitialSnapshot(
         long lsn = importSnapshot(slots);
         List<TableMapping> mappings = lockTables();
         Positions.computeTableValues(mappings).forEach(writer::putPosition);
+        writer.putPosition(Positions.CLASS_VERSIONS, Positions.hashClassVersions(mappings));
         state.hideTables(REASON, true);
         writer.commitPart();
 

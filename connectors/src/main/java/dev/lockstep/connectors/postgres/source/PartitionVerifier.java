@@ -4,10 +4,10 @@ import static dev.lockstep.connectors.postgres.PostgresDatabase.queryRows;
 
 import com.google.common.collect.Maps;
 import dev.lockstep.connectors.postgres.source.SourceTable.Partition;
+import dev.lockstep.connectors.postgres.source.StreamedWrites.Transaction;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -24,20 +24,19 @@ final class PartitionVerifier {
                     AND a.xmin = original.xmin AND a.cmin = original.cmin)""";
 
     private final Connection connection;
-    private final String qualifiedTableName;
+    private final PartitionScanner scanner;
+    private final StreamedWrites writes = new StreamedWrites();
 
     /** The partitions that were empty when this attempt first saw them, and have had no streamed change since. */
     private final Set<Long> emptyOids = new HashSet<>();
 
-    /** The oldest transaction that has changed each partition under a new description, since the last verification. */
-    private final Map<Long, Integer> writerXidsByOid = new HashMap<>();
-
-    /** The last streamed transaction whose last change of the table was a TRUNCATE, or 0. */
-    private int truncationXid;
-
     PartitionVerifier(Connection connection, String qualifiedTableName) {
         this.connection = connection;
-        this.qualifiedTableName = qualifiedTableName;
+        scanner = new PartitionScanner(connection, qualifiedTableName);
+    }
+
+    StreamedWrites getWrites() {
+        return writes;
     }
 
     /** Notes which of the partitions are empty, so that they can later be dropped or rewritten. */
@@ -53,46 +52,72 @@ final class PartitionVerifier {
         emptyOids.remove(partitionOid);
     }
 
-    void recordWriter(long partitionOid, int xid) {
-        writerXidsByOid.merge(partitionOid, xid, Probe::getOlderXid);
-    }
-
-    void clearWriters() {
-        writerXidsByOid.clear();
-    }
-
     /**
-     * Returns whether a partition may have been written by the transaction that created it. That transaction truncates it in
-     * place, which neither the stream nor the catalog shows. probe follows partitions.
+     * Returns whether the transaction that created a partition may have truncated it. It does so in place, which neither the stream
+     * nor the catalog shows, but then the partition lacks some of its streamed rows. probe follows partitions.
      */
-    boolean wasWrittenByCreator(List<Partition> partitions, Probe probe) {
-        return partitions.stream().anyMatch(partition -> {
-            Integer xid = writerXidsByOid.get(partition.oid());
-            return xid != null && probe.isWrittenSince(partition.attachmentXid(), xid);
-        });
-    }
-
-    void recordTruncation(int xid) {
-        truncationXid = xid;
-    }
-
-    /**
-     * Returns true if an unpartitioned table's new file cannot hold writes that were made while it was UNLOGGED.
-     *
-     * @param verifiedProbe precedes the verification of the previous file, if this attempt has verified it
-     * @param isCaughtUp whether every transaction before the rewrite has arrived
-     */
-    boolean hasOnlyLoggedWrites(Partition table, @Nullable Probe verifiedProbe, boolean isCaughtUp)
-            throws SQLException {
-        if (queryBoolean(
-                "SELECT EXISTS (SELECT FROM pg_class WHERE oid = ?::oid AND xmin::text = ?)",
-                table.oid(),
-                Integer.toUnsignedString(truncationXid))) {
-            return isEmpty(table);
+    boolean mayBeTruncatedByCreator(List<Partition> partitions, Probe probe) throws SQLException {
+        for (Transaction writer : writes.getTransactions()) {
+            if (writer.partitionOids().isEmpty()) {
+                continue;
+            }
+            boolean mayBeCreator = false;
+            long rowCount = 0;
+            for (Partition partition : partitions) {
+                if (writer.partitionOids().contains(partition.oid())
+                        && probe.isWrittenSince(partition.attachmentXid(), writer.xid())) {
+                    mayBeCreator = true;
+                    rowCount += scanner.countRows(partition, writer.xid());
+                }
+            }
+            if (mayBeCreator && (!writer.isInsertOnly() || rowCount != writer.insertCount())) {
+                return true;
+            }
         }
-        return emptyOids.contains(table.oid())
-                ? isCaughtUp && isEmpty(table)
-                : verifiedProbe != null && hasOldRow(table, verifiedProbe.getHorizonXid());
+        return false;
+    }
+
+    /** Returns true if a partition's new file has kept the rows of the one that verifiedProbe precedes. */
+    boolean hasOldRow(Partition partition, Probe verifiedProbe) throws SQLException {
+        return scanner.hasOldRow(partition, verifiedProbe.getHorizonXid());
+    }
+
+    /** Returns the streamed transaction that has truncated an unpartitioned table and last changed its pg_class row. */
+    @Nullable
+    Transaction findTruncation(SourceTable table) {
+        return writes.findTransaction(
+                transaction -> transaction.isTruncating() && transaction.xid() == (int) table.classXid());
+    }
+
+    /**
+     * Returns true if an unpartitioned table has exactly the streamed rows, although it may have been UNLOGGED before its new file.
+     * SET LOGGED copies the rows and then changes the pg_class row, so a row from a later command was logged.
+     *
+     * @param rewriteProbe sees the new file
+     * @param isCaughtUp whether every transaction that rewriteProbe sees has arrived
+     */
+    boolean hasOnlyLoggedWrites(SourceTable table, Probe rewriteProbe, boolean isCaughtUp) throws SQLException {
+        Partition root = table.getRootPartition();
+        Transaction truncation = findTruncation(table);
+        if (truncation == null) {
+            return isCaughtUp && emptyOids.contains(table.oid()) && isEmpty(root);
+        }
+        if (truncation.isInsertOnly() && truncation.insertCount() == 0 && isEmpty(root)) {
+            return true;
+        }
+        // A later update of an unlogged row streams all of it, unless it has TOAST values.
+        Set<Integer> laterXids =
+                writes.listLaterXids(truncation, later -> later.isInsertOnly() || table.toastOid() == 0);
+        return scanner.hasOnlyRowsOf(
+                root,
+                truncation,
+                fetchCommandId("pg_class", "oid", root, truncation),
+                xid -> laterXids.contains(xid) || (table.toastOid() == 0 && !rewriteProbe.areVisible(Set.of(xid))));
+    }
+
+    /** Returns whether the partition's file is still the one that its description has, whatever the transaction's snapshot. */
+    boolean hasCurrentFile(Partition partition) throws SQLException {
+        return queryBoolean("SELECT pg_relation_filenode(?::oid) = ?::oid", partition.oid(), partition.fileNumber());
     }
 
     /**
@@ -111,7 +136,7 @@ final class PartitionVerifier {
                     ? wasEmpty
                     : next.equals(previous)
                             || (next.attachmentXid() == previous.attachmentXid()
-                                    && (wasEmpty ? isCaughtUp && isEmpty(next) : hasOldRow(next, horizonXid)));
+                                    && (wasEmpty ? isCaughtUp && isEmpty(next) : scanner.hasOldRow(next, horizonXid)));
             if (!hasKeptRows) {
                 return false;
             }
@@ -119,8 +144,8 @@ final class PartitionVerifier {
         return true;
     }
 
-    /** Returns true if each new partition was created as one, or is empty. */
-    boolean wereAddedEmpty(Collection<Partition> partitions) throws SQLException {
+    /** Returns true if each new partition was created as one, is empty, or has only streamed rows. probe follows partitions. */
+    boolean wereAddedEmpty(Collection<Partition> partitions, Probe probe) throws SQLException {
         boolean hasAttachedSubtree = false;
         for (Partition partition : partitions) {
             hasAttachedSubtree |= !partition.hasFile() && !queryBoolean(CREATED_AS_PARTITION_QUERY, partition.oid());
@@ -131,7 +156,8 @@ final class PartitionVerifier {
                     || (partition.fileNumber() == partition.oid()
                             && (isEmpty(partition)
                                     || (!hasAttachedSubtree
-                                            && queryBoolean(CREATED_AS_PARTITION_QUERY, partition.oid()))));
+                                            && (queryBoolean(CREATED_AS_PARTITION_QUERY, partition.oid())
+                                                    || hasOnlyStreamedRows(partition, probe)))));
             if (!wasEmpty) {
                 return false;
             }
@@ -148,22 +174,35 @@ final class PartitionVerifier {
     }
 
     /**
-     * VACUUM FULL and CLUSTER keep the rows' transaction ids. No old one outlasts TRUNCATE or an ALTER that rewrites values. It
-     * reads through the table, on which the user has privileges. The bounds avoid locking the other partitions.
+     * ATTACH PARTITION excludes the partition's writers. So a transaction that has streamed a change of it has made all its changes
+     * after the attachment, unless it is the attaching one, and so have the transactions that commit later.
      */
-    private boolean hasOldRow(Partition partition, int horizonXid) throws SQLException {
-        List<String> bounds = queryRows(
-                connection,
-                "SELECT coalesce(pg_get_partition_constraintdef(?::oid), 'true') WHERE has_table_privilege(?::text, 'SELECT')",
-                row -> row.getString(1),
-                partition.oid(),
-                qualifiedTableName);
-        return !bounds.isEmpty()
-                && queryBoolean(
-                        "SELECT EXISTS (SELECT FROM %s r WHERE r.tableoid = ?::oid AND %s AND r.ctid < '(64,0)' AND age(r.xmin) > age(?::text::xid))"
-                                .formatted(qualifiedTableName, bounds.getFirst()),
+    private boolean hasOnlyStreamedRows(Partition partition, Probe probe) throws SQLException {
+        Transaction writer = writes.findTransaction(
+                transaction -> transaction.partitionOids().contains(partition.oid()));
+        if (writer == null) {
+            return false;
+        }
+        long commandId = probe.isWrittenSince(partition.attachmentXid(), writer.xid())
+                ? fetchCommandId("pg_inherits", "inhrelid", partition, writer)
+                : PartitionScanner.NO_COMMAND_ID;
+        return scanner.hasOnlyRowsOf(
+                partition, writer, commandId, writes.listLaterXids(writer, Transaction::isInsertOnly)::contains);
+    }
+
+    /** Returns the command of writer that wrote the partition's row in a catalog table, or Long.MAX_VALUE if that is unknown. */
+    private long fetchCommandId(String catalogName, String oidColumn, Partition partition, Transaction writer)
+            throws SQLException {
+        return queryRows(
+                        connection,
+                        "SELECT cmin::text::bigint FROM %s WHERE %s = ?::oid AND xmin = ?::text::xid AND xmax = '0'"
+                                .formatted(catalogName, oidColumn),
+                        row -> row.getLong(1),
                         partition.oid(),
-                        Integer.toUnsignedString(horizonXid));
+                        Integer.toUnsignedString(writer.xid()))
+                .stream()
+                .findFirst()
+                .orElse(Long.MAX_VALUE);
     }
 
     private boolean queryBoolean(String query, Object... parameters) throws SQLException {

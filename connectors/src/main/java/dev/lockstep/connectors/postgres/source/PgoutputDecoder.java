@@ -10,9 +10,7 @@ import dev.lockstep.connectors.source.SourceWriter;
 import java.nio.ByteBuffer;
 import java.sql.SQLException;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,9 +40,6 @@ final class PgoutputDecoder {
     private final HistoryVerifier history;
     private final Map<Integer, ReplicatedTable> tablesByOid = new HashMap<>();
 
-    /** The tables whose last change in the open transaction is a TRUNCATE. */
-    private final Set<String> truncatedTableNames = new HashSet<>();
-
     private boolean isInTransaction;
     private int xid;
 
@@ -61,11 +56,7 @@ final class PgoutputDecoder {
         this.history = history;
         TransactionSplitter transactions = new TransactionSplitter(writer, state, new BulkWriter(cluster, writer));
         RecentRows recentRows = new RecentRows(transactions, writer);
-        merger = new TransactionMerger(
-                transactions,
-                recentRows,
-                catalog.getMappings().stream()
-                        .anyMatch(mapping -> mapping.source().mayHaveHadDescendants()));
+        merger = new TransactionMerger(transactions, recentRows, catalog);
         for (TableMapping mapping : catalog.getMappings()) {
             TableWriter target = new TableWriter(mapping, writer.getBuilder(), transactions::sendIfFull);
             tablesByOid.put((int) mapping.source().oid(), new ReplicatedTable(cluster, mapping, target, recentRows));
@@ -111,8 +102,6 @@ final class PgoutputDecoder {
         isInTransaction = false;
         if (history.isVerified()) {
             catalog.addTransaction(xid);
-            truncatedTableNames.forEach(name -> catalog.addTruncation(name, xid));
-            truncatedTableNames.clear();
             merger.endTransaction(commit);
         } else {
             history.addRepeatedTransaction(commit);
@@ -144,10 +133,11 @@ final class PgoutputDecoder {
             catalog.addPublishedRoot(relation.oid(), Integer.toUnsignedLong(oid));
         }
         if (table != null) {
-            if (relation != null) {
-                catalog.addWriter(table.getName(), relation, xid);
+            StreamedWrites writes = catalog.getWrites(table.getName());
+            writes.recordChange(type == 'I');
+            if (relation != null && (int) relation.oid() != oid) {
+                writes.recordPartition(relation.oid());
             }
-            truncatedTableNames.remove(table.getName());
             Tuple first = table.readTuple(message);
             Tuple last = message.hasRemaining() ? table.readTuple(message) : first;
             catalog.getLabelVerifier(table.getMapping()).recordRow(last, xid);
@@ -166,7 +156,7 @@ final class PgoutputDecoder {
         for (int index = 0; index < tableCount; index++) {
             ReplicatedTable table = tablesByOid.get(message.getInt());
             if (table != null && history.isVerified()) {
-                truncatedTableNames.add(table.getName());
+                catalog.getWrites(table.getName()).recordTruncation();
                 table.applyTruncate();
             }
         }

@@ -28,6 +28,9 @@ final class Positions {
 
     static final String LAST_COMMIT_TIME = "last_commit_time";
 
+    /** A hash of the versions of the tables' pg_class rows at the snapshot, or at the last boundary of merged transactions. */
+    static final String CLASS_VERSIONS = "class_versions";
+
     /** What is saved of each {@link SourceTable}. */
     enum TableValue {
         OID,
@@ -71,6 +74,13 @@ final class Positions {
 
     static long hashPublication(ConnectorContext context) {
         return hashText(context.getOption("publication"));
+    }
+
+    static long hashClassVersions(List<TableMapping> mappings) {
+        return mappings.stream()
+                .mapToLong(mapping ->
+                        hashText(mapping.source().oid() + "/" + mapping.source().classXid()))
+                .sum();
     }
 
     /** Returns a committed value, or 0 if there is none. */

@@ -37,6 +37,17 @@ public final class PostgresSource implements Connector {
     @Override
     public void runAttempt() throws SQLException {
         checkSoleWriter();
+        while (true) {
+            try {
+                resumeMirror();
+                return;
+            } catch (MergeRequiredException _) {
+                // The saved positions precede the change of the catalog, so the next stream merges from its start.
+            }
+        }
+    }
+
+    private void resumeMirror() throws SQLException {
         try (SourceWriter writer = SourceWriter.open(context)) {
             SourceState state = new SourceState(context, writer);
             if (Positions.getValue(writer, Positions.LSN) == 0 && !state.isHidden()) {
@@ -44,6 +55,7 @@ public final class PostgresSource implements Connector {
                 writer.commitPart();
                 writer.saveCommitted();
             }
+            state.saveMissingRevision();
             if (lacksExpiredRows(state) && !state.isHidden()) {
                 state.hideUntilVerified(RETENTION_CAUSE);
                 writer.commitPart();
@@ -53,6 +65,10 @@ public final class PostgresSource implements Connector {
                 mirrorTables(connection, writer, state);
             } catch (DivergenceException divergence) {
                 throw saveDivergence(writer, divergence);
+            } catch (MergeRequiredException restart) {
+                writer.discardUnsent();
+                writer.saveCommitted();
+                throw restart;
             }
         }
     }
@@ -99,6 +115,9 @@ public final class PostgresSource implements Connector {
             catalog.verifyCatalog(false);
             if (writer.getPosition(Positions.PUBLICATION) == null) {
                 writer.commitTransaction(Positions.PUBLICATION, Positions.hashPublication(context));
+            }
+            if (writer.getPosition(Positions.CLASS_VERSIONS) == null) {
+                writer.commitTransaction(Positions.CLASS_VERSIONS, catalog.getClassVersions());
             }
             new ChangeStream(context, connection, writer, catalog, history)
                     .copyChanges(replication, slots.getSlotName(generation), stallTimeout);

@@ -14,6 +14,7 @@ import java.util.stream.Collectors;
  *     partition and is detached
  * @param columnVersions changes with every ALTER of a copied column
  * @param fileNumber changes with every rewrite, including TRUNCATE and VACUUM FULL
+ * @param classXid the transaction that last changed its pg_class row
  * @param toastOid 0 without a TOAST table; changes when ALTER rewrites the table, but not with TRUNCATE or VACUUM FULL
  * @param keyOid the key's constraint, which REINDEX CONCURRENTLY keeps, else its index, else 0
  * @param keyColumnCount the number of the key's columns, including generated ones, which {@code columns} omits
@@ -38,6 +39,7 @@ record SourceTable(
         String bindings,
         String columnVersions,
         long fileNumber,
+        long classXid,
         long toastOid,
         long keyOid,
         int keyColumnCount,

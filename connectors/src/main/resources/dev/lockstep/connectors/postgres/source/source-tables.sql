@@ -84,6 +84,7 @@ LATERAL (
             ARRAY(SELECT version FROM memberships WHERE NOT is_direct ORDER BY 1)),
         'columnVersions', ARRAY(SELECT version FROM copied ORDER BY attnum)::text,
         'fileNumber', root.relfilenode::bigint,
+        'classXid', root.xmin::text::bigint,
         'toastOid', root.reltoastrelid::bigint,
         'keyOid', coalesce(
             (SELECT min(c.oid::bigint) FROM identity_index JOIN pg_constraint c ON conindid = indexrelid

@@ -1,18 +1,13 @@
 package dev.lockstep.connectors.postgres.sink;
 
-import java.util.UUID;
-import java.io.File;
-import java.io.IOException;
-import java.util.stream.Stream;
-import java.util.List;
-import java.nio.file.Path;
-import java.nio.file.Files;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.File;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Random;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
 final class ChangeBufferTest {
@@ -51,7 +46,8 @@ final class ChangeBufferTest {
 
         File[] files = new File(System.getProperty("java.io.tmpdir"))
                 .listFiles(file -> file.length() == row.length() + 2 * Long.BYTES + Integer.BYTES && file.isFile());
-        assertThat(files).noneSatisfy(file -> assertThat(file).content(ISO_8859_1).contains(row));
+        assertThat(files)
+                .noneSatisfy(file -> assertThat(file).content(ISO_8859_1).contains(row));
         buffer.clearChanges();
     }
 }

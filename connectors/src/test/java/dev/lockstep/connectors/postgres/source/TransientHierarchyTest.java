@@ -3,7 +3,7 @@ package dev.lockstep.connectors.postgres.source;
 import static dev.lockstep.connectors.ConnectorCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.lockstep.testing.KnownBug;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -13,6 +13,13 @@ final class TransientHierarchyTest extends MirrorFixture {
     /** The rows fill a segment, so the transaction before them gets a timestamp without the later ones. */
     private static final String LARGE_UPDATE =
             "DO 'BEGIN FOR i IN 1..200 LOOP UPDATE $t SET body = repeat(i::text, 50000) WHERE id = 1; END LOOP; END'";
+
+    private static final String TABLE = "CREATE TABLE $t (id int PRIMARY KEY, amount int, body text)";
+
+    private static final String MOVE_TO_CHILD = """
+            CREATE TABLE child () INHERITS ($t);
+            INSERT INTO child SELECT 2, amount - 400, '' FROM $t;
+            UPDATE $t SET amount = 400 WHERE id = 1""";
 
     @Test
     void copiesANewPartitionThatWasWrittenUnderAnotherRoot() throws Exception {
@@ -40,17 +47,35 @@ final class TransientHierarchyTest extends MirrorFixture {
     }
 
     @Test
-    @KnownBug(id = "W43", failure = "(?s)published totals.*\"400\"")
     void publishesNoTotalWithoutTheRowsOfAChildWhoseTraceAnalyzeHasCleared() throws Exception {
         // In one round, the wrong state may share its timestamp with the next transaction.
         assertTotalsAfterDroppedChild("ANALYZE $t", 10);
     }
 
+    @Test
+    void publishesNoTotalWithoutTheRowsOfAChildThatCameAndWentWhileTheStreamWasPaused() throws Exception {
+        createTables(TABLE, "INSERT INTO $t VALUES (1, 1000, '')", "CREATE PUBLICATION $t FOR TABLE $t");
+        try (PausingProxy proxy = new PausingProxy(server.getPort(), Duration.ofSeconds(2))) {
+            createSource(getOptions(proxy.getPort(), "postgres"));
+            waitForStreaming();
+            List<String> totals = subscribeToTotal();
+            waitUntil(() -> assertThat(totals).containsExactly("1000"));
+            executeUpstream("UPDATE $t SET body = '%s' || repeat('x', 100000)".formatted(PausingProxy.TRIGGER));
+            waitUntil(() -> assertThat(proxy.getPauseCount()).isPositive());
+
+            executeUpstream(
+                    MOVE_TO_CHILD + "; UPDATE $t SET body = ''",
+                    LARGE_UPDATE,
+                    "DROP TABLE child; UPDATE $t SET amount = 1001",
+                    "ANALYZE $t");
+
+            waitUntil(() -> assertThat(totals).endsWith("1001"));
+            assertThat(totals).containsExactly("1000", "1001");
+        }
+    }
+
     private void assertTotalsAfterDroppedChild(String lastScript, int roundCount) throws Exception {
-        createTables(
-                "CREATE TABLE $t (id int PRIMARY KEY, amount int, body text)",
-                "ALTER TABLE $t SET (autovacuum_enabled = false)",
-                "INSERT INTO $t VALUES (1, 1000, '')");
+        createTables(TABLE, "ALTER TABLE $t SET (autovacuum_enabled = false)", "INSERT INTO $t VALUES (1, 1000, '')");
         createSource();
         waitForStreaming();
         List<String> totals = subscribeToTotal();
@@ -61,10 +86,7 @@ final class TransientHierarchyTest extends MirrorFixture {
             String total = Integer.toString(1000 + round);
             expectedTotals.add(total);
             executeWhileDisconnected(
-                    """
-                    CREATE TABLE child () INHERITS ($t);
-                    INSERT INTO child SELECT 2, amount - 400, '' FROM $t;
-                    UPDATE $t SET amount = 400 WHERE id = 1""", LARGE_UPDATE, "DROP TABLE child; UPDATE $t SET amount = " + total, lastScript);
+                    MOVE_TO_CHILD, LARGE_UPDATE, "DROP TABLE child; UPDATE $t SET amount = " + total, lastScript);
 
             waitUntil(() -> assertThat(totals).endsWith(total));
             assertThat(totals).as("published totals").isEqualTo(expectedTotals);

@@ -27,6 +27,11 @@ final class UnreportedChangeTest extends MirrorFixture {
                 "CREATE TABLE $t_new PARTITION OF $t DEFAULT; INSERT INTO $t VALUES (11, 600, 11); TRUNCATE $t_new",
                 "BEGIN; SAVEPOINT nested; CREATE TABLE $t_new PARTITION OF $t DEFAULT; INSERT INTO $t VALUES (11, 600, 11);"
                         + " TRUNCATE $t_new; INSERT INTO $t VALUES (12, 0, 12); RELEASE nested; COMMIT",
+                "CREATE TABLE $t_new PARTITION OF $t DEFAULT; INSERT INTO $t VALUES (11, 0, 11), (12, 600, 12);"
+                        + " TRUNCATE $t_new; INSERT INTO $t VALUES (11, 0, 11)",
+                // The partition has as many rows as were streamed.
+                "CREATE TABLE $t_new (LIKE $t); INSERT INTO $t_new VALUES (11, 600, 11);"
+                        + " ALTER TABLE $t ATTACH PARTITION $t_new DEFAULT; INSERT INTO $t VALUES (13, 0, 13), (2, -600, 2)",
                 "ALTER TABLE $t RENAME amount TO swap; ALTER TABLE $t RENAME other TO amount; ALTER TABLE $t RENAME swap TO other;"
                         + " INSERT INTO $t (id, amount, other) VALUES (2, 999, 2)"
             })
@@ -49,19 +54,20 @@ final class UnreportedChangeTest extends MirrorFixture {
         List<String> slots = listSlots();
 
         executeUpstream(
-                "CREATE TABLE $t_a PARTITION OF $t FOR VALUES FROM (10) TO (20)",
-                "INSERT INTO $t VALUES (11, 1, 11)",
+                "CREATE TABLE $t_a PARTITION OF $t FOR VALUES FROM (10) TO (20); INSERT INTO $t VALUES (11, 1, 11)",
                 "CREATE TABLE $t_b (LIKE $t INCLUDING ALL)",
                 "ALTER TABLE $t ATTACH PARTITION $t_b FOR VALUES FROM (20) TO (30)",
-                "INSERT INTO $t VALUES (12, 1, 12)");
-        waitForEquality();
-        executeUpstream("INSERT INTO $t VALUES (21, 1, 21)");
+                "INSERT INTO $t VALUES (21, 1, 21)",
+                "CREATE TABLE $t_c (LIKE $t)",
+                "ALTER TABLE $t ATTACH PARTITION $t_c FOR VALUES FROM (30) TO (40); INSERT INTO $t VALUES (31, 1, 31)");
         waitForEquality();
         waitUntil(() -> executeLocally("SET min_timestamp = 0; SET max_staleness = '2s'; TABLE $t"));
         executeWhileDisconnected(
                 "CREATE TABLE $t_d PARTITION OF $t FOR VALUES FROM (40) TO (50) PARTITION BY LIST (id)",
                 "CREATE TABLE $t_e PARTITION OF $t_d DEFAULT",
-                "INSERT INTO $t VALUES (41, 1, 41)");
+                "INSERT INTO $t VALUES (41, 1, 41)",
+                "CREATE TABLE $t_f PARTITION OF $t FOR VALUES FROM (50) TO (60); INSERT INTO $t VALUES (51, 1, 51), (52, 1, 52)",
+                "INSERT INTO $t VALUES (53, 1, 53)");
 
         waitForEquality();
         assertThat(listSlots()).isEqualTo(slots);
@@ -226,7 +232,10 @@ final class UnreportedChangeTest extends MirrorFixture {
                 "TRUNCATE $t; ALTER TABLE $t SET UNLOGGED; INSERT INTO $t VALUES (2, 6)",
                 "TRUNCATE $t; INSERT INTO $t VALUES (2, 6); ALTER TABLE $t SET UNLOGGED; DELETE FROM $t",
                 "TRUNCATE $t; INSERT INTO $t VALUES (2, 6); ALTER TABLE $t SET UNLOGGED; TRUNCATE $t;"
-                        + " ALTER TABLE $t SET LOGGED; INSERT INTO $t VALUES (3, 7)"
+                        + " ALTER TABLE $t SET LOGGED; INSERT INTO $t VALUES (3, 7)",
+                "TRUNCATE $t; INSERT INTO $t VALUES (2, 6); ALTER TABLE $t SET UNLOGGED; UPDATE $t SET amount = 7",
+                "BEGIN; TRUNCATE $t; SAVEPOINT nested; ALTER TABLE $t SET UNLOGGED; INSERT INTO $t VALUES (2, 6);"
+                        + " ALTER TABLE $t SET LOGGED; RELEASE nested; GRANT SELECT ON $t TO PUBLIC; INSERT INTO $t VALUES (3, 7); COMMIT"
             })
     void noticesWritesToABrieflyUnloggedTable(String statements) throws Exception {
         startMirrorOfAllTables(KEYED_TABLE);
@@ -256,12 +265,43 @@ final class UnreportedChangeTest extends MirrorFixture {
 
         executeUpstream("VACUUM FULL $t", "INSERT INTO $t VALUES (2, 6)");
         waitForEquality();
+        executeUpstream("TRUNCATE $t; INSERT INTO $t VALUES (3, 7)");
+        waitForEquality();
+        executeUpstream("TRUNCATE $t");
+        waitForEquality();
+        executeUpstream("INSERT INTO $t VALUES (4, 8)");
+        waitForEquality();
         executeUpstream("INSERT INTO $t VALUES (3, 7); TRUNCATE $t");
         waitForEquality();
         executeUpstream("INSERT INTO $t VALUES (3, 7)");
         waitForEquality();
 
         assertThat(listSlots()).isEqualTo(slots);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"TRUNCATE $t; INSERT", "BEGIN; TRUNCATE $t; COMMIT; INSERT"})
+    void needsNoSnapshotForRepeatedReloads(String scriptStart) throws Exception {
+        startMirrorOfAllTables(KEYED_TABLE);
+        List<String> slots = listSlots();
+        String reload = scriptStart + " INTO $t SELECT id, %d FROM generate_series(1, %d) AS id";
+
+        executeWhileDisconnected(reload.formatted(1, 3), reload.formatted(2, 2), "INSERT INTO $t VALUES (0, 2)");
+        waitForEquality();
+        // These rows fill several segments.
+        executeUpstream("INSERT INTO $t VALUES (-1, 2)", reload.formatted(3, 300_000), reload.formatted(4, 200_000));
+        waitForRows("SELECT count(*), sum(amount) FROM $t", List.of("200000|800000"));
+
+        assertThat(listSlots()).isEqualTo(slots);
+    }
+
+    @Test
+    void noticesThatATableWasEmptiedWhileItWasUnloggedAndTheSourceDisconnected() throws Exception {
+        startMirrorOfAllTables(KEYED_TABLE);
+
+        executeWhileDisconnected("ALTER TABLE $t SET UNLOGGED", "DELETE FROM $t", "ALTER TABLE $t SET LOGGED");
+
+        waitForEquality();
     }
 
     @Test
