@@ -10,6 +10,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class LogMembershipTest {
     private static final Duration SILENCE = Duration.ofSeconds(8);
@@ -76,6 +78,41 @@ class LogMembershipTest {
         drainNode(leaving);
 
         assertThat(blobs).allMatch(blob -> cluster.countCopies(blob) == 3);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"INPUT", "CHECKPOINT"})
+    void refusesTheDrainOfADeadNodeThatHasTheOnlyCopyOfABlob(BlobKind kind) {
+        TestCluster small = new TestCluster(1, 1);
+        SimulatedNode original = small.logMachines.getFirst();
+        // The blob's record is beyond the first page of the search.
+        small.simulation.runFor(Duration.ofMinutes(1));
+        InputEntry entry = small.createEntry(null, 0, 1, 0);
+        BlobId blob = kind == BlobKind.INPUT ? entry.chunks().getFirst().blob() : small.writeBlob(kind);
+        if (kind == BlobKind.INPUT) {
+            small.submitEntry(entry);
+        } else {
+            small.waitFor(
+                    small.getLeader().compareAndSetWorkerState(new WorkerState(1, new byte[0], 0, List.of(blob))));
+        }
+        original.kill();
+        IntStream.range(0, 3).forEach(_ -> small.addLogNode());
+        small.simulation.runFor(SILENCE);
+        small.waitFor(small.client.drainLogNode(original.getAddress()));
+        small.simulation.runFor(SILENCE);
+
+        String outcome = small.waitFor(small.client
+                .drainLogNode(original.getAddress())
+                .handle((isDrained, failure) -> failure == null ? "isDrained=" + isDrained : failure.toString()));
+        assertThat(outcome).contains("no running log node has blob=" + blob);
+
+        original.start();
+        small.simulation.runFor(SILENCE);
+        original.kill();
+        small.simulation.runFor(SILENCE);
+        assertThat(small.waitFor(small.client.drainLogNode(original.getAddress())))
+                .isTrue();
+        assertThat(small.countCopies(blob)).isEqualTo(3);
     }
 
     @Test

@@ -3,6 +3,8 @@ package dev.lockstep.sequencer.leader;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Sets;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
 import dev.lockstep.log.BlobId;
 import dev.lockstep.log.LogView;
 import dev.lockstep.sequencer.ClusterHistory;
@@ -134,7 +136,10 @@ public final class Leadership {
      */
     public CompletableFuture<Boolean> drainLogNode(Address node) {
         if (state.getLogView().isDraining(node)) {
-            return readLinearizably(() -> logMembership.isDrained(state.getLogView(), node));
+            return readLinearizably(() -> logMembership.isDrained(state.getLogView(), node))
+                    .thenCompose(isDrained -> isDrained && state.getLogView().hasDeparted(node)
+                            ? confirmNoLostBlob(node)
+                            : completedFuture(isDrained));
         }
         return commitLogView(logMembership.drainMember(state.getLogView(), node))
                 .thenCompose(isApplied -> isApplied ? completedFuture(false) : drainLogNode(node));
@@ -154,6 +159,21 @@ public final class Leadership {
                 next.replayFloorTimestamp(),
                 List.copyOf(Sets.difference(nextBlobs, currentBlobs)),
                 List.copyOf(Sets.difference(currentBlobs, nextBlobs)))));
+    }
+
+    /** Returns false if a log node does not answer, and fails if a needed blob is on none of them. */
+    private CompletableFuture<Boolean> confirmNoLostBlob(Address departedNode) {
+        return new LostBlobSearch(messenger, state).findLostBlob().handle((lost, failure) -> {
+            if (failure == null && lost.isPresent()) {
+                throw LockstepException.format(
+                        ErrorCode.INVALID_REQUEST,
+                        "log node %s is silent, and no running log node has blob=%s; start it and drain it again, on an empty"
+                                + " directory only if its disk is lost",
+                        departedNode,
+                        lost.get());
+            }
+            return failure == null;
+        });
     }
 
     private void updateMembers() {
