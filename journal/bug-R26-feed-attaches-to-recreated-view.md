@@ -10,7 +10,10 @@ snapshot of the new view. If it was only dropped, the feed ended with `UNDEFINED
 **Fix.** The gateway sends the views' ids, and a feed without a cursor sends them back. Both are optional ends of their messages, so the protocol version stays, and an earlier client
 works as before.
 
-**What remains.** An `EventSource` that reconnects without a cursor still gets a snapshot of whatever view has the name, marked as a snapshot and with its schema. Its
-event id is documented as a number, and so cannot carry the views' ids. If the view was only dropped, it gets `view_dropped`.
+An `EventSource` cannot send the views' ids, because its event id is documented as a number. But that number is the timestamp of its last event, so the gateway answers `view_dropped`
+if a view was not active then. A rebuild also makes a view inactive at earlier timestamps. One that was in error there is recognized by its id in that timestamp's errors, and gets its snapshot.
 
-**Test.** `ClientCallbacksTest.endsAFeedWithoutACursorWhoseViewIsDroppedDuringAFailover`; `HttpReconnectTest`, in which the recreated view is a known bug.
+**Cost.** A history read for an old id. A healthy view that is rebuilt meanwhile ends such a feed, as it ends those with a cursor. An id beyond the retained history starts a new feed.
+
+**Tests.** `ClientCallbacksTest.endsAFeedWithoutACursorWhoseViewIsDroppedDuringAFailover`; `HttpReconnectTest.endsAFeedWithoutACursorWhoseViewIsRecreated` and
+`sendsASnapshotToAFeedWithoutACursorWhoseViewIsRebuilt`.

@@ -20,6 +20,7 @@ import dev.lockstep.gateway.read.ScanRouter;
 import dev.lockstep.gateway.read.SharedLookups;
 import dev.lockstep.gateway.read.SnapshotChooser;
 import dev.lockstep.gateway.read.Timeline;
+import dev.lockstep.gateway.read.ViewState;
 import dev.lockstep.gateway.read.ViewStates;
 import dev.lockstep.gateway.read.WriteOutcomes;
 import dev.lockstep.gateway.status.StatusReporter;
@@ -138,6 +139,11 @@ public final class Gateway implements Backend {
     /** Returns a strict timestamp with its catalog, without waiting for the workers. */
     public CompletableFuture<Snapshot> fetchStrictSnapshot() {
         return EventLoopCalls.callOnEventLoop(environment, catalogs::acquireStrictSnapshot);
+    }
+
+    /** Returns the state of a view of the newest catalog at a timestamp, once that is published. */
+    public CompletableFuture<ViewState> fetchViewState(int viewId, long timestamp) {
+        return EventLoopCalls.callOnEventLoop(environment, () -> viewStates.getViewState(viewId, timestamp));
     }
 
     /** Returns the newest timestamp that every worker group has completed, or 0. */

@@ -2,8 +2,10 @@ package dev.lockstep.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.lockstep.testing.KnownBug;
+import dev.lockstep.optimizer.Optimizer;
+import dev.lockstep.plan.catalog.Catalog;
 import java.io.IOException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -36,7 +38,6 @@ class HttpReconnectTest {
     }
 
     @Test
-    @KnownBug(id = "R26", failure = "the feed must not get a snapshot of the recreated view")
     void endsAFeedWithoutACursorWhoseViewIsRecreated() throws IOException {
         TestHttpClient resuming = dropViewOfFeedWithoutCursor();
         cluster.administrator.execute("CREATE MATERIALIZED VIEW %s AS SELECT id FROM %s".formatted(view, table));
@@ -45,7 +46,27 @@ class HttpReconnectTest {
         assertThat(resuming.get("/v1/subscribe?max_snapshot_rows=0&views=" + view)
                         .body())
                 .as("the feed must not get a snapshot of the recreated view")
+                .contains("view_dropped")
                 .doesNotContain("max_snapshot_rows");
+    }
+
+    @Test
+    void sendsASnapshotToAFeedWithoutACursorWhoseViewIsRebuilt() throws IOException {
+        TestHttpClient resuming = openFeedWithoutCursor();
+        Gateway gateway = cluster.gateways.getFirst();
+        Catalog catalog = gateway.fetchCatalog().join();
+        Catalog.Builder rebuilt = catalog.buildNextVersion()
+                .resetCreationVersion(catalog.getMaterializedView(view).id());
+        gateway.changeCatalog(Optimizer.attachPlan(rebuilt.build())).join();
+
+        for (TestHttpClient client : List.of(
+                resuming,
+                http.withHeader("last-event-id", "01000"),
+                http.withHeader("last-event-id", "0" + Long.MAX_VALUE))) {
+            try (var feed = client.subscribe("views=" + view)) {
+                assertThat(feed.readEvent().data().has("snapshot")).isTrue();
+            }
+        }
     }
 
     private String createTicketPath() {
@@ -53,14 +74,19 @@ class HttpReconnectTest {
                 + http.post("/v1/tickets").getJson().get("ticket").asText();
     }
 
-    /** Returns a client that sends the id of a snapshot of the view in error. */
     private TestHttpClient dropViewOfFeedWithoutCursor() throws IOException {
+        TestHttpClient resuming = openFeedWithoutCursor();
+        cluster.administrator.execute("DROP MATERIALIZED VIEW " + view);
+        return resuming;
+    }
+
+    /** Returns a client that sends the id of a snapshot of the view in error. */
+    private TestHttpClient openFeedWithoutCursor() throws IOException {
         cluster.administrator.execute("CREATE MATERIALIZED VIEW %s AS SELECT 1 / id FROM %s".formatted(view, table));
         cluster.administrator.execute("INSERT INTO %s VALUES (0, 1)".formatted(table));
         try (var feed = http.subscribe("views=" + view)) {
             String eventId = feed.readEvent().id();
             assertThat(eventId).startsWith("0");
-            cluster.administrator.execute("DROP MATERIALIZED VIEW " + view);
             return http.withHeader("last-event-id", eventId);
         }
     }

@@ -2,6 +2,7 @@ package dev.lockstep.gateway.http;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Longs;
 import org.jspecify.annotations.Nullable;
 
 /** The id of a server-sent event: {@code TIMESTAMP}, or {@code TIMESTAMP-FINGERPRINT}. */
@@ -25,6 +26,13 @@ record EventId(long timestamp, long fingerprint) {
         }
         boolean isResumable = lastEventId.length() == 1 || !lastEventId.startsWith(NOT_RESUMABLE_PREFIX);
         return isResumable ? parseId("Last-Event-ID", lastEventId) : null;
+    }
+
+    /** Returns the timestamp in a Last-Event-ID that is not a cursor, or 0. */
+    static long findNonResumableTimestamp(HttpExchange exchange) {
+        String lastEventId = getLastEventId(exchange);
+        Long timestamp = lastEventId.startsWith(NOT_RESUMABLE_PREFIX) ? Longs.tryParse(lastEventId) : null;
+        return timestamp == null ? 0 : timestamp;
     }
 
     private static EventId parseId(String name, String text) {

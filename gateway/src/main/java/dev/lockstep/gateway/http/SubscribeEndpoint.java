@@ -5,7 +5,9 @@ import dev.lockstep.core.LockstepException;
 import dev.lockstep.gateway.access.Principal;
 import dev.lockstep.gateway.connection.ConnectionContext;
 import dev.lockstep.gateway.feed.FeedViews;
+import dev.lockstep.gateway.read.ViewState;
 import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.query.Snapshot;
 import dev.lockstep.query.feed.FeedRequest;
 import dev.lockstep.query.feed.FeedView;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -15,6 +17,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /** {@code GET /v1/subscribe}. */
@@ -43,7 +48,8 @@ record SubscribeEndpoint(ConnectionContext context) {
         EventId eventId = EventId.findCursor(exchange);
         Long cursor = eventId == null ? null : eventId.timestamp();
         long fingerprint = eventId == null ? 0 : eventId.fingerprint();
-        Catalog catalog = context.gateway().fetchCatalog().join();
+        Snapshot strict = context.gateway().fetchStrictSnapshot().join();
+        Catalog catalog = strict.catalog();
         principal.checkCredentials(catalog, context.gateway());
         checkClusterId(exchange, cursor);
         exchange.detectDisconnect();
@@ -59,6 +65,12 @@ record SubscribeEndpoint(ConnectionContext context) {
                                 cursor != null
                                         || !EventId.getLastEventId(exchange).isEmpty()))
                         .toList());
+        long lastEventTimestamp = EventId.findNonResumableTimestamp(exchange);
+        if (lastEventTimestamp > 0
+                && lastEventTimestamp <= strict.timestamp()
+                && !context.gateway().getHistory().isForeign(lastEventTimestamp)) {
+            views.forEach(view -> checkNotRecreated(view, lastEventTimestamp));
+        }
         FeedRequest request = new FeedRequest(
                 principal.userName(),
                 views,
@@ -94,12 +106,45 @@ record SubscribeEndpoint(ConnectionContext context) {
         }
     }
 
+    /**
+     * Refuses a view that the feed's earlier connection cannot have had. One that was in error there may have been rebuilt
+     * since, and keeps its id. Beyond the retained history, the request counts as a new feed.
+     */
+    private void checkNotRecreated(FeedView view, long lastEventTimestamp) {
+        ViewState state;
+        try {
+            state = context.gateway()
+                    .fetchViewState(view.id(), lastEventTimestamp)
+                    .orTimeout(MAX_STALL_MILLIS, TimeUnit.MILLISECONDS)
+                    .join();
+        } catch (CompletionException failure) {
+            if (failure.getCause() instanceof TimeoutException) {
+                throw createStallError();
+            }
+            if (LockstepException.from(failure).getCode() == ErrorCode.CURSOR_EXPIRED) {
+                return;
+            }
+            throw failure;
+        }
+        if (!state.isActive() && state.error() == null) {
+            throw LockstepException.format(
+                    ErrorCode.VIEW_DROPPED,
+                    "view \"%s\" was created again after the feed's last event at timestamp=%d",
+                    view.name(),
+                    lastEventTimestamp);
+        }
+    }
+
+    private static LockstepException createStallError() {
+        return new LockstepException(ErrorCode.UNAVAILABLE, "the gateway is not publishing timestamps");
+    }
+
     private void superviseStream(HttpExchange exchange, Principal principal, EventStreamSink sink) {
         try {
             while (!exchange.channel.closeFuture().awaitUninterruptibly(CHECK_INTERVAL_MILLIS)) {
                 principal.checkCredentials(context.gateway().getCachedCatalog(), context.gateway());
                 if (context.gateway().getOutageMillis() > MAX_STALL_MILLIS) {
-                    throw new LockstepException(ErrorCode.UNAVAILABLE, "the gateway is not publishing timestamps");
+                    throw createStallError();
                 }
             }
         } catch (LockstepException failure) {
