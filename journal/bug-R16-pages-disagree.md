@@ -20,7 +20,7 @@
 | D10 valid cursors | Partly fixed (R4). Open: its rest, and the cursors of a rebuilt view, which were added. |
 | D11 foreign cursors, D12 final output | Fixed for cursors with a fingerprint, open for bare ones (W24). |
 | D13 `AS OF` | Partly fixed. Open: R6 and T2. "Over 20 s" is the right figure; see [verification.md](verification.md). |
-| D14 freshness bounds | Understated lag is fixed (W16), except under clock skew between a standby and its primary. That and the waits of 100 ms and 1 s were added. |
+| D14 freshness bounds | Understated lag is fixed (W16), except under clock skew between a standby and its primary. That was added; for the waits, see [their own entry](bug-R16-public-health-and-waiting-bounded-reads.md). |
 | D15 an event every 250 ms, D16 timestamps from the past | Open, and added. A majority of fast clocks is outside the failure model. |
 | D17 exact money | Consistent: a column's scale asks for the rounding, as in PostgreSQL, and an `add` is refused instead of rounded. |
 | D18 change streams | Consistent: an update of a key is malformed, and a missed update appears at its timestamp and stays for at least a minute. |
@@ -28,7 +28,7 @@
 | D20 runtime errors | Fixed (R3, W9) but for R27. The SQL reference now agrees with the planner's page on what guards an expression. |
 | D21 defaults | The SQL reference was wrong about change streams. The gateway's clock is no longer used (L19). |
 | D22 connectors | Compaction (L20) and `UNLOGGED` (W14) are fixed. Open: the rest of L20. |
-| D23 authentication | The security page now has `--allow-plaintext`. The connectors in `/health` were added to the known issues. |
+| D23 authentication | The security page now has `--allow-plaintext`. `/health` lists the connectors only with credentials. |
 | D24 feed buffers | The security page was wrong. The isolation page has all limits, from `ChannelFeedSink` and `EventQueue`. |
 | D25 upgrades | Releases cannot share a cluster; only JDKs can differ. The client's version is still 0.1.0 although its protocol has changed, which its page says. |
 | D26 headline latency | The pages name the headline figure. Most scaling runs recorded only the other one. |

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.gateway.status.ConnectorMonitor;
 import dev.lockstep.gateway.status.ConnectorStatus;
-import dev.lockstep.testing.KnownBug;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
@@ -21,7 +20,6 @@ class PublicHealthTest {
     }
 
     @Test
-    @KnownBug(id = "R16", failure = "the body of /health without credentials")
     void namesNoConnectorWithoutCredentials() {
         monitor.setStatuses(List.of(new ConnectorStatus("merger_target", "source", null, "running", 1, null)));
 
@@ -30,5 +28,18 @@ class PublicHealthTest {
 
         assertThat(reply.status()).isEqualTo(200);
         assertThat(reply.body()).as("the body of /health without credentials").doesNotContain("merger_target");
+    }
+
+    @Test
+    void listsConnectorsOnlyForValidCredentials() {
+        monitor.setStatuses(List.of(new ConnectorStatus("merger_target", "source", null, "failed", 1, null)));
+        TestHttpClient http = cluster.createHttpClient(0);
+
+        TestHttpClient.Reply reply =
+                http.withUser(Gateway.SUPERUSER_NAME, "wrong").get("/health");
+
+        assertThat(reply.status()).isEqualTo(200);
+        assertThat(reply.body()).isEqualTo("{\"status\":\"degraded\"}");
+        assertThat(http.get("/health").body()).contains("degraded", "merger_target");
     }
 }

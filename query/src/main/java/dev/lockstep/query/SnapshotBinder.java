@@ -14,8 +14,6 @@ import dev.lockstep.sql.parser.ParsedStatement;
 import dev.lockstep.sql.statement.Statement;
 import dev.lockstep.sql.statement.Statement.Select;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Binds one statement. A query is bound against the catalog of its transaction's snapshot, at which its views are active. */
@@ -26,9 +24,6 @@ record SnapshotBinder(
         SessionTransaction transaction,
         ParsedStatement parsed,
         List<Literal> values) {
-    /** A read with a freshness bound waits for a small view's backfill, and is refused during a longer one. */
-    private static final long MAX_BOUNDED_WAIT_MILLIS = 1000;
-
     /** Binds against the newest catalog, or for a query that DDL has since invalidated, against that of the snapshot. */
     Statement bindStatement() {
         transaction.refreshCatalog(parsed);
@@ -47,7 +42,8 @@ record SnapshotBinder(
 
     /**
      * Acquires the snapshot of a query that {@link #bindStatement} has just returned, and binds it there. If {@code
-     * mayReplaceSnapshot}, it waits for views that are being backfilled. Any other statement is returned unchanged.
+     * mayReplaceSnapshot}, a read without a freshness bound waits for views that are being backfilled. Any other statement is
+     * returned unchanged.
      */
     Statement rebindQuery(Statement statement, ReadOptions options, boolean mayReplaceSnapshot) {
         Select query = findQuery(statement);
@@ -83,15 +79,10 @@ record SnapshotBinder(
             if (!mayReplaceSnapshot) {
                 throw createUnavailableError(ErrorCode.CATALOG_CONFLICT, snapshot);
             }
-            CompletableFuture<Boolean> activation =
-                    backend.awaitCatalogVersion(requiredVersion).thenApply(_ -> true);
             if (options.maxStalenessMillis() != null) {
-                activation.completeOnTimeout(
-                        false, Math.min(options.maxStalenessMillis(), MAX_BOUNDED_WAIT_MILLIS), TimeUnit.MILLISECONDS);
-            }
-            if (!waiter.await(activation)) {
                 throw createUnavailableError(ErrorCode.STALENESS_EXCEEDED, snapshot);
             }
+            waiter.await(backend.awaitCatalogVersion(requiredVersion));
             transaction.releaseSnapshot();
         }
     }

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
 import dev.lockstep.core.ErrorCode;
-import dev.lockstep.testing.KnownBug;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -18,7 +17,6 @@ final class BoundedReadDuringBackfillTest {
     private int waitCount;
 
     @Test
-    @KnownBug(id = "R16", failure = "the waits of the bounded read for the backfill")
     void refusesABackfillingViewWithoutWaiting() {
         runScript(
                 backend.openSession(),

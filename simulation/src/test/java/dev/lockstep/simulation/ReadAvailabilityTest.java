@@ -13,6 +13,7 @@ import dev.lockstep.simulation.engine.EngineCluster;
 import dev.lockstep.simulation.engine.EngineShape;
 import dev.lockstep.simulation.engine.SchemaChanger;
 import dev.lockstep.testing.KnownBug;
+import dev.lockstep.transport.simulation.SimulatedNode;
 import dev.lockstep.transport.simulation.Simulation;
 import java.time.Duration;
 import java.util.List;
@@ -64,10 +65,27 @@ class ReadAvailabilityTest {
     }
 
     @Test
+    void refusesADistantMinTimestampWithoutWaiting() {
+        checkRefusedAtOnce(gateway.getPublishedTimestamp() + 10_000);
+    }
+
+    @Test
+    void refusesAnUnpublishedMinTimestampWithoutWaitingWhileOutputStalls() {
+        engine.getCluster().getNodes(NodeRole.WORKER).forEach(SimulatedNode::pause);
+        simulation.runFor(Duration.ofSeconds(2));
+
+        checkRefusedAtOnce(gateway.getPublishedTimestamp() + 1);
+    }
+
+    @Test
     @KnownBug(id = "R16", failure = "the state of the bounded read after 50 ms")
     void refusesAnUnpublishedMinTimestampWithoutWaiting() {
-        CompletableFuture<Snapshot> read =
-                gateway.acquireSnapshot(new ReadOptions(null, 1_000L, gateway.getPublishedTimestamp() + 10_000));
+        checkRefusedAtOnce(gateway.getPublishedTimestamp() + 500);
+    }
+
+    private void checkRefusedAtOnce(long minTimestamp) {
+        CompletableFuture<Snapshot> read = gateway.acquireSnapshot(new ReadOptions(null, 1_000L, minTimestamp));
+
         simulation.runFor(Duration.ofMillis(50));
         Future.State earlyState = read.state();
         simulation.runFor(Duration.ofSeconds(1));

@@ -17,6 +17,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletionException;
 
 /** Checks a request's origin and credentials, and passes it to its endpoint. */
 final class HttpRouter {
@@ -145,22 +146,30 @@ final class HttpRouter {
             if (!gateway.isServing()) {
                 throw new LockstepException(ErrorCode.UNAVAILABLE, "the gateway is not publishing timestamps");
             }
-            ConnectorMonitor connectors = gateway.getStatusReporter().getConnectors();
-            // A connector's failure concerns every gateway, so a load balancer must not act on it.
-            exchange.sendJson(
-                    connectors.getStatuses().isEmpty()
-                            ? Map.of("status", "ok")
-                            : Map.of(
-                                    "status",
-                                    connectors.getStatuses().stream().allMatch(ConnectorStatus::isRunning)
-                                            ? "ok"
-                                            : "degraded",
-                                    "connectors",
-                                    connectors.describeConnectors(false)));
+            exchange.sendJson(describeHealth(exchange));
         } else if (!ConsoleFiles.serveFile(exchange, path)) {
             exchange.sendFailure(
                     HttpResponseStatus.NOT_FOUND,
                     LockstepException.format(ErrorCode.UNDEFINED_OBJECT, "path=%s does not exist", path));
+        }
+    }
+
+    /** A connector's failure concerns every gateway, so it only changes the body, on which a load balancer does not act. */
+    private Map<String, Object> describeHealth(HttpExchange exchange) {
+        ConnectorMonitor connectors = gateway.getStatusReporter().getConnectors();
+        List<ConnectorStatus> statuses = connectors.getStatuses();
+        String status = statuses.stream().allMatch(ConnectorStatus::isRunning) ? "ok" : "degraded";
+        return !statuses.isEmpty() && mayReadStatus(exchange)
+                ? Map.of("status", status, "connectors", connectors.describeConnectors(false))
+                : Map.of("status", status);
+    }
+
+    private boolean mayReadStatus(HttpExchange exchange) {
+        try {
+            authentication.authenticate(exchange, false).checkScope(Principal.Scope.READ);
+            return true;
+        } catch (LockstepException | CompletionException _) {
+            return false;
         }
     }
 

@@ -24,6 +24,9 @@ public final class SnapshotChooser {
     /** A client's own commit is published within milliseconds, so a short wait avoids refusing its next read. */
     private static final Duration MIN_TIMESTAMP_WAIT = Duration.ofMillis(100);
 
+    /** A min_timestamp that is further ahead of the published timestamp, or output that has stalled for longer, gets no wait. */
+    private static final long MAX_AWAITED_LAG_MILLIS = 1_000;
+
     private static final Duration MAX_GATHER_DELAY = Duration.ofMillis(10);
 
     private static final long MAX_PROBE_AGE_MILLIS = 10_000;
@@ -136,12 +139,7 @@ public final class SnapshotChooser {
     }
 
     private CompletableFuture<Snapshot> acquireBounded(long maxStalenessMillis, long minTimestamp) {
-        CompletableFuture<Void> waited = new CompletableFuture<>();
-        timeline.awaitTimestamp(minTimestamp).thenRun(() -> waited.complete(null));
-        if (!waited.isDone()) {
-            environment.getScheduler().schedule(MIN_TIMESTAMP_WAIT, () -> waited.complete(null));
-        }
-        return waited.thenApply(_ -> {
+        return awaitMinTimestamp(minTimestamp).thenApply(_ -> {
             long timestamp = timeline.getPublishedTimestamp();
             if (timestamp < minTimestamp) {
                 throw LockstepException.format(
@@ -166,6 +164,19 @@ public final class SnapshotChooser {
                     ages.getMinTimestamp(
                             environment.getClock().getMonotonicMillis(), getWallMillis(), maxStalenessMillis));
         });
+    }
+
+    /** Completes once minTimestamp is published, or is not about to be. */
+    private CompletableFuture<Void> awaitMinTimestamp(long minTimestamp) {
+        long publishedTimestamp = timeline.getPublishedTimestamp();
+        if (minTimestamp <= publishedTimestamp
+                || Math.max(minTimestamp - publishedTimestamp, timeline.getStallMillis()) > MAX_AWAITED_LAG_MILLIS) {
+            return CompletableFuture.completedFuture(null);
+        }
+        CompletableFuture<Void> waited = new CompletableFuture<>();
+        timeline.awaitTimestamp(minTimestamp).thenRun(() -> waited.complete(null));
+        environment.getScheduler().schedule(MIN_TIMESTAMP_WAIT, () -> waited.complete(null));
+        return waited;
     }
 
     private static Snapshot checkNotInFuture(String parameterName, long timestamp, Snapshot strict) {
