@@ -20,15 +20,29 @@
    transaction), the refusal does not cover earlier connections, and a transaction that was sent on one fails with `OUTCOME_UNKNOWN`. The new command `FenceSequence` and a
    tagged field of the snapshot hold this; older fences replay as they were. A first version had no fences at all. It was truthful, but lost the definite answer after every failover.
    A second dropped a fence once another stream had used its number; but a replaying copy would take that transaction for its own, and continue with the next.
+4. The refusal of an HTTP line is logged before it is reported (`FenceRequests`), with the newest timestamp and the request's catalog version. Each entry carries a timestamp
+   from before its request: the one at which its connection was accepted, or last got a response with no request waiting. Under a later catalog, the sequencers answer
+   `outcome_unknown` to an entry for that number whose timestamp is not above the fence's. That covers a partition, HTTP/1.0 and a proxy that holds its connection open.
+   Beyond 4,096 fences, the oldest is widened to its user instead of being forgotten.
 
-A fence for HTTP was designed and dropped. In case 2 the paused gateway has not read the request yet, so it would take its ticket after the fence.
+A fence by tickets that a gateway takes when it reads the request was designed and dropped: in case 2 the paused gateway has not read the request yet. A fence without the
+catalog condition would fail the ordinary correction of a malformed line on a pooled connection.
 
-**What remains.** A copy whose connection still looks open when it arrives, because a proxy or a partition delays the close for longer than the bytes, or because it
-is HTTP/1.0, applies if the cause of the refusal was corrected meanwhile. It is byte for byte the request that a producer rightly sends after a `GRANT`, on an open
-connection, so no gateway can accept one and refuse the other. The alternative is `outcome_unknown` for every invalid line. The copy still applies only once, and only
-if the producer has not used its number for something else.
+**What remains.** A proxy that forwards the copy on a connection which it has opened or used since the refusal; likewise a pipelined copy that arrives just after an earlier response.
+Such a request equals the one that a producer rightly sends after a `GRANT`. `sequence_gap` is not fenced, because its cause is corrected by the producer's ordinary next request.
 
-**Cost.** The codes above, and 250 ms for a producer that half-closes.
+| Option | Verdict |
+|---|---|
+| Refuse the same content for good | A producer that repeats its line until the `GRANT` never continues. |
+| Answer the first k repetitions with `outcome_unknown` | A client that has made k + 1 attempts defeats it, and every `curl` after a `CREATE TABLE` fails k times. |
+| `outcome_unknown` for each refusal that DDL could reverse | That is every malformed line, which is promised a refusal with its column and value. A producer would retry it without end. |
+
+The copy still applies only once, and only if the producer has not used its number for something else.
+
+**Cost.** The codes above, 250 ms for a producer that half-closes, and a quorum write for each refusal of an HTTP producer. After a refusal and DDL, each connection that was idle
+since before the refusal gets one retryable `outcome_unknown` for that number.
 
 **Tests.** `IngestMemoryTest.refusesWhatExceedsTheLimitRetryablyAndReleasesEverything`, `HttpProducerTest.doesNotApplyARequestWhoseClientHasClosedTheConnection` and
-`ProducerStreamsTest.reportsARefusalAfterAFailoverAsFinalOnlyIfItIsFenced`, with `ProducerTableTest`. `HttpProducerTest.doesNotApplyADelayedCopyOfARefusedRetry` shows what remains.
+`ProducerStreamsTest.reportsARefusalAfterAFailoverAsFinalOnlyIfItIsFenced`, with `ProducerTableTest`. For the fence of requests,
+`HttpProducerTest.doesNotApplyADelayedCopyOfARefusedRetry` and `doesNotApplyADelayedCopyToATableThatIsCreatedAfterTheRefusal`.
+`doesNotApplyACopyThatAProxyForwardsOnANewConnection` shows what remains.

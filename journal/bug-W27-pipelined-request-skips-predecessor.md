@@ -9,13 +9,17 @@
 **Fix.** A producer's error closes the connection, so nothing behind it is served. If the response had already started, its header has promised to keep the connection, and
 a close would break the next request of a client that reuses it. Such a connection is closed only if another request has already arrived.
 
-**An attempt that failed.** The connection remembered the failed number, and refused the producer's next request if that started after it. `VerifyIT` failed: a client with a
-pool corrects the line on another connection, and returns to the first with a later number.
+A connection that stays open remembers the failed number. If the producer's next request on it starts after that number, it gets `outcome_unknown`, or `sequence_gap` as before. On the wire a late pipelined
+request equals that of a client that has read the error and continues. But replies are ordered, so a client that repeats the request has read the error, and is served.
 
-**What remains.** A pipelined request that arrives after the error line of a started response is served, and applies if another instance has used the numbers before it. On the
-wire it equals the request of a client that has read the error and continues, which must be served.
+**An attempt that failed.** A first version refused such a request for good. `VerifyIT` failed: a client with a pool corrects the line on another connection, and returns to the
+first with a later number.
 
-**Cost.** A new connection after each refusal.
+**What remains.** Two requests in flight on two connections, while another instance has used the first one's numbers. The second equals the other instance's own next request, which
+must be served: nothing in a request names its instance.
 
-**Tests.** `HttpProducerTest.appliesNoPipelinedRequestAfterARefusedOne` and `appliesNoPipelinedRequestAfterOneWhoseLaterLineIsRefused`.
-`appliesNoPipelinedRequestThatArrivesAfterTheErrorLine` shows what remains.
+**Cost.** A new connection after each refusal, and one retry for a client that skips a failed line on the same connection.
+
+**Tests.** `HttpProducerTest.appliesNoPipelinedRequestAfterARefusedOne`, `appliesNoPipelinedRequestAfterOneWhoseLaterLineIsRefused` and
+`appliesNoPipelinedRequestThatArrivesAfterTheErrorLine`. `keepsAConnectionUsableAfterAnErrorLine` used to send the very request of the last test and expect its success; it now
+continues at the failed number. `appliesNoRequestWhosePredecessorIsRefusedOnAnotherConnection` shows what remains.

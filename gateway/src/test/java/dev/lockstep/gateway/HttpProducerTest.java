@@ -130,6 +130,8 @@ class HttpProducerTest {
             connection.sendText(createLine(3));
             connection.readUntil("sequence_conflict");
 
+            connection.sendRequest(createPath(2), createLine(2));
+            connection.readUntil("timestamp");
             connection.sendRequest(createPath(3), createLine(4), CLOSE_HEADER);
 
             assertThat(connection.readRemaining()).contains("timestamp");
@@ -137,7 +139,6 @@ class HttpProducerTest {
     }
 
     @Test
-    @KnownBug(id = "W27", failure = "the successor of the refused line is applied.*\\[1L, 2L, 4L]")
     void appliesNoPipelinedRequestThatArrivesAfterTheErrorLine() throws IOException {
         try (HttpSocket connection = new HttpSocket(http)) {
             startConflictingRequest(connection);
@@ -146,9 +147,25 @@ class HttpProducerTest {
             connection.readUntil("sequence_conflict");
 
             connection.sendRequest(createPath(3), createLine(4), CLOSE_HEADER);
-            connection.readRemaining();
+            assertThat(connection.readRemaining()).contains("HTTP/1.1 503", "outcome_unknown");
         }
-        assertThat(readIds()).as("the successor of the refused line is applied").containsExactly(1L, 2L);
+        assertThat(readIds()).containsExactly(1L, 2L);
+        assertThat(http.post(createPath(3), createLine(4)).status()).isEqualTo(200);
+    }
+
+    @Test
+    @KnownBug(id = "W27", failure = "the successor of the refused line is applied.*\\[1L, 3L]")
+    void appliesNoRequestWhosePredecessorIsRefusedOnAnotherConnection() throws IOException {
+        http.post(createPath(1), createLine(1));
+        try (HttpSocket first = new HttpSocket(http);
+                HttpSocket second = new HttpSocket(http)) {
+            first.sendRequest(createPath(1), createLine(2), CLOSE_HEADER);
+            second.sendRequest(createPath(2), createLine(3), CLOSE_HEADER);
+
+            assertThat(first.readRemaining()).contains("sequence_conflict");
+            second.readRemaining();
+        }
+        assertThat(readIds()).as("the successor of the refused line is applied").containsExactly(1L);
     }
 
     @Test
@@ -185,18 +202,86 @@ class HttpProducerTest {
         assertThat(readIds()).containsExactly(2L);
     }
 
+    /** Returns the client of a new user without grants. */
+    private TestHttpClient createUser() {
+        cluster.administrator.execute("CREATE USER %s PASSWORD 'secret'".formatted(table));
+        return http.withUser(table, "secret");
+    }
+
+    /** Returns a connection that the gateway has already served. */
+    private static HttpSocket openAcceptedSocket(TestHttpClient client) throws IOException {
+        HttpSocket socket = new HttpSocket(client);
+        socket.sendRequest("/v1/tickets", "");
+        socket.readUntil("\"}");
+        return socket;
+    }
+
+    /** Returns once the producers' gateway knows the timestamp of the GRANT. */
+    private void grantWrite() {
+        new SqlSession(cluster.gateways.getFirst(), Gateway.SUPERUSER_NAME)
+                .executeScript("GRANT WRITE ON %1$s TO %1$s".formatted(table), _ -> {});
+        cluster.gateways.getFirst().fetchCatalog().join();
+    }
+
+    @Test
+    void doesNotApplyADelayedCopyOfARefusedRetry() throws IOException {
+        TestHttpClient producer = createUser();
+        // The first attempt is delayed by a partition, or by a proxy that keeps its own connection to the gateway open.
+        try (HttpSocket delayed = openAcceptedSocket(producer)) {
+            assertThat(producer.post(createPath(1), createLine(1)).getError()).isEqualTo("403 permission_denied");
+            grantWrite();
+
+            delayed.sendRequest(createPath(1), createLine(1));
+            assertThat(delayed.readRemaining()).contains("outcome_unknown");
+        }
+        assertThat(readIds()).isEmpty();
+        try (HttpSocket repeated = new HttpSocket(producer)) {
+            repeated.sendRequest(createPath(1), createLine(1), CLOSE_HEADER);
+            assertThat(repeated.readRemaining()).contains("timestamp");
+        }
+    }
+
+    @Test
+    void doesNotApplyADelayedCopyToATableThatIsCreatedAfterTheRefusal() throws IOException {
+        String line = createLine(1).replace(table, table + "_new");
+        try (HttpSocket delayed = openAcceptedSocket(http);
+                HttpSocket reused = new HttpSocket(http)) {
+            assertThat(http.post(createPath(1), line).getError()).isEqualTo("400 undefined_table");
+            reused.sendRequest("/v1/sql", "{'sql':'CREATE TABLE %s_new (id bigint, balance int)'}".formatted(table));
+            reused.readUntil("results");
+
+            delayed.sendRequest(createPath(1), line, CLOSE_HEADER);
+            assertThat(delayed.readRemaining()).contains("outcome_unknown");
+
+            // This connection has had a response since the refusal.
+            reused.sendRequest(createPath(1), line, CLOSE_HEADER);
+            assertThat(reused.readRemaining()).contains("index");
+        }
+    }
+
+    @Test
+    void appliesACorrectedLineOnAConnectionThatIsOlderThanTheRefusal() throws IOException {
+        try (HttpSocket pooled = openAcceptedSocket(http)) {
+            assertThat(http.post(createPath(1), createLine(1).replace("balance", "absent"))
+                            .status())
+                    .isEqualTo(400);
+
+            pooled.sendRequest(createPath(1), createLine(1), CLOSE_HEADER);
+
+            assertThat(pooled.readRemaining()).contains("timestamp");
+        }
+    }
+
     @Test
     @KnownBug(id = "W11", failure = "the refused transaction is applied")
-    void doesNotApplyADelayedCopyOfARefusedRetry() throws IOException {
-        cluster.administrator.execute("CREATE USER %s PASSWORD 'secret'".formatted(table));
-        TestHttpClient producer = http.withUser(table, "secret");
-        // The first attempt is delayed by a proxy that keeps its own connection to the gateway open.
-        try (HttpSocket delayed = new HttpSocket(producer)) {
-            assertThat(producer.post(createPath(1), createLine(1)).getError()).isEqualTo("403 permission_denied");
-            cluster.administrator.execute("GRANT WRITE ON %1$s TO %1$s".formatted(table));
+    void doesNotApplyACopyThatAProxyForwardsOnANewConnection() throws IOException {
+        TestHttpClient producer = createUser();
+        assertThat(producer.post(createPath(1), createLine(1)).getError()).isEqualTo("403 permission_denied");
+        grantWrite();
 
-            delayed.sendRequest(createPath(1), createLine(1), CLOSE_HEADER);
-            delayed.readRemaining();
+        try (HttpSocket forwarded = new HttpSocket(producer)) {
+            forwarded.sendRequest(createPath(1), createLine(1), CLOSE_HEADER);
+            forwarded.readRemaining();
         }
         assertThat(readIds()).as("the refused transaction is applied").isEmpty();
     }

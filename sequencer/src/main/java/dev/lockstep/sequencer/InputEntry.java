@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param chunks the change segments: one, or several for a single large transaction
  * @param streamId identifies the sender's ordered stream, or is 0; the admitted entry does not keep it
  * @param isChained whether the entry may only follow an entry of its own stream, whose outcome the sender does not know
+ * @param sentAfterTimestamp a timestamp that precedes the entry's HTTP request, if any; the admitted entry does not keep it
  */
 public record InputEntry(
         @Nullable String producer,
@@ -25,7 +26,8 @@ public record InputEntry(
         int skipCount,
         List<BlobSlice> chunks,
         @Tag(6) long streamId,
-        @Tag(7) boolean isChained) {
+        @Tag(7) boolean isChained,
+        @Tag(8) @Nullable Long sentAfterTimestamp) {
     public InputEntry {
         checkArgument(
                 skipCount >= 0 && skipCount < transactionCount,
@@ -40,12 +42,13 @@ public record InputEntry(
             int transactionCount,
             int skipCount,
             List<BlobSlice> chunks) {
-        this(producer, firstSequence, transactionCount, skipCount, chunks, 0, false);
+        this(producer, firstSequence, transactionCount, skipCount, chunks, 0, false, null);
     }
 
+    /** Returns this entry in another stream, without a request. */
     public InputEntry withStream(long newStreamId, boolean isChainedToStream) {
         return new InputEntry(
-                producer, firstSequence, transactionCount, skipCount, chunks, newStreamId, isChainedToStream);
+                producer, firstSequence, transactionCount, skipCount, chunks, newStreamId, isChainedToStream, null);
     }
 
     public long getFirstAppliedSequence() {

@@ -158,6 +158,18 @@ public final class SequencerClient {
                 .thenApply(SequencerProtocol.CommandResponse::isApplied);
     }
 
+    /**
+     * Returns false if sequence is applied. Otherwise no request that was sent before this call applies it under a catalog after
+     * catalogVersion.
+     */
+    public CompletableFuture<Boolean> fenceRequests(String producer, long sequence, long catalogVersion) {
+        return channel.call(
+                        SequencerProtocol.FENCE_REQUESTS,
+                        () -> new Command.FenceRequests(producer, sequence, catalogVersion),
+                        Policy.WRITE)
+                .thenApply(SequencerProtocol.CommandResponse::isApplied);
+    }
+
     public CompletableFuture<ProducerList> listProducers(String prefix) {
         return readFromLeader(SequencerProtocol.LIST_PRODUCERS, new SequencerProtocol.ProducerPrefix(prefix));
     }

@@ -203,6 +203,7 @@ public final class SequencerNode {
 
     private void registerWriteHandlers() {
         serve(SequencerProtocol.FENCE_SEQUENCE, Leadership::commitCommand);
+        serve(SequencerProtocol.FENCE_REQUESTS, Leadership::commitCommand);
         serve(
                 SequencerProtocol.RETIRE_PRODUCERS,
                 (leader, request) -> leader.commitCommand(new Command.RetireProducers(request.prefix())));

@@ -54,6 +54,7 @@ final class HttpExchange {
     final HttpRequest request;
     final RequestBody body;
     final HttpInbox inbox;
+    final ProducerConnection producers;
     /** The highest timestamp that the connection has seen. */
     final LongAccumulator seenTimestamp;
 
@@ -62,7 +63,13 @@ final class HttpExchange {
     private volatile boolean isResponseStarted;
     private boolean isTicketRedeemed;
 
-    HttpExchange(Channel channel, HttpRequest request, HttpInbox inbox, LongAccumulator seenTimestamp) {
+    HttpExchange(
+            Channel channel,
+            HttpRequest request,
+            HttpInbox inbox,
+            LongAccumulator seenTimestamp,
+            ProducerConnection producers) {
+        this.producers = producers;
         this.channel = channel;
         this.request = request;
         this.inbox = inbox;
@@ -221,6 +228,9 @@ final class HttpExchange {
 
     private HttpResponse prepareResponse(HttpResponse response, String contentType) {
         isResponseStarted = true;
+        if (!inbox.hasQueuedRequest()) {
+            producers.recordIdle();
+        }
         if ((HttpUtil.is100ContinueExpected(request) && !body.isStarted()) || inbox.hasOverflowed()) {
             setHeader(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
         }

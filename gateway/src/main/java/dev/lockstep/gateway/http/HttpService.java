@@ -2,6 +2,7 @@ package dev.lockstep.gateway.http;
 
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.gateway.Gateway;
 import dev.lockstep.gateway.RequestTickets;
 import dev.lockstep.gateway.connection.BlockingWriter;
 import dev.lockstep.gateway.connection.ConnectionContext;
@@ -31,6 +32,7 @@ public final class HttpService implements PortProtocol {
 
     private static final Duration REFUSAL_TIMEOUT = Duration.ofSeconds(1);
 
+    private final Gateway gateway;
     private final HttpRouter router;
 
     public HttpService(
@@ -38,13 +40,15 @@ public final class HttpService implements PortProtocol {
             List<String> allowedOrigins,
             MetricsSource metricsSource,
             RequestTickets tickets) {
+        this.gateway = context.gateway();
         this.router = new HttpRouter(context, allowedOrigins, metricsSource, tickets);
     }
 
     @Override
     public void serveChannel(Channel channel) {
         HttpInbox inbox = initializePipeline(channel);
-        Thread.startVirtualThread(() -> serveConnection(channel, inbox));
+        ProducerConnection producers = new ProducerConnection(gateway::getSeenTimestamp);
+        Thread.startVirtualThread(() -> serveConnection(channel, inbox, producers));
     }
 
     @Override
@@ -52,7 +56,12 @@ public final class HttpService implements PortProtocol {
         HttpInbox inbox = initializePipeline(channel);
         Thread.startVirtualThread(() -> {
             if (inbox.takeItem(REFUSAL_TIMEOUT) instanceof HttpInbox.Head(HttpRequest request)) {
-                HttpExchange exchange = new HttpExchange(channel, request, inbox, new LongAccumulator(Math::max, 0));
+                HttpExchange exchange = new HttpExchange(
+                        channel,
+                        request,
+                        inbox,
+                        new LongAccumulator(Math::max, 0),
+                        new ProducerConnection(gateway::getSeenTimestamp));
                 exchange.setHeader(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
                 HttpRouter.sendFailure(exchange, request.uri().split("\\?", 2)[0], refusal);
             }
@@ -74,12 +83,12 @@ public final class HttpService implements PortProtocol {
         return inbox;
     }
 
-    private void serveConnection(Channel channel, HttpInbox inbox) {
+    private void serveConnection(Channel channel, HttpInbox inbox, ProducerConnection producers) {
         LongAccumulator seenTimestamp = new LongAccumulator(Math::max, 0);
         try {
             boolean isOpen = true;
             while (isOpen && inbox.takeItem(IDLE_TIMEOUT) instanceof HttpInbox.Head(HttpRequest request)) {
-                isOpen = serveRequest(new HttpExchange(channel, request, inbox, seenTimestamp));
+                isOpen = serveRequest(new HttpExchange(channel, request, inbox, seenTimestamp, producers));
             }
         } finally {
             inbox.discardInput();

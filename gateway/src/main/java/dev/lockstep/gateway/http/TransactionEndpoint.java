@@ -4,8 +4,10 @@ import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.gateway.Gateway;
 import dev.lockstep.gateway.access.Principal;
+import dev.lockstep.gateway.ingest.IngestService;
 import dev.lockstep.gateway.ingest.IngestStream;
 import dev.lockstep.gateway.ingest.ProducerIds;
+import dev.lockstep.gateway.ingest.RequestAttempt;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogUser;
 import dev.lockstep.sequencer.ProducerList;
@@ -37,22 +39,41 @@ record TransactionEndpoint(Gateway gateway) {
             throw new LockstepException(ErrorCode.INVALID_REQUEST, "producer and sequence must be given together");
         }
         String producerId = producerName == null ? null : ProducerIds.qualify(principal.user(), producerName);
-        TransactionReply reply = new TransactionReply(exchange, producerId != null);
         long firstSequence = sequence == null ? 0 : sequence;
+        if (producerId != null && exchange.producers.clearFailure(producerId, firstSequence)) {
+            throw describeSkippedLine(producerId, firstSequence);
+        }
+        TransactionReply reply = new TransactionReply(exchange, producerId, firstSequence);
         IngestStream stream = producerId == null
                 ? gateway.getIngest().openStream(reply)
                 : gateway.getIngest().openProducer(producerId, firstSequence, reply);
         try {
             stream.setLoginVersion(principal.loginVersion());
+            Catalog catalog = gateway.fetchCatalog().join();
             if (producerId != null) {
                 stream.setSubmissionGate(new ClientProbe(exchange, reply)::checkConnected);
+                stream.setAttempt(new RequestAttempt(exchange.producers.getIdleTimestamp(), catalog.getVersion()));
             }
-            new TransactionUpload(gateway, principal, producerId, firstSequence, exchange.body, stream, reply)
+            new TransactionUpload(gateway, principal, catalog, producerId, firstSequence, exchange.body, stream, reply)
                     .readLines();
             reply.awaitCompletion();
         } finally {
             stream.close();
         }
+    }
+
+    /**
+     * A request that skips a failed line may have been pipelined, or the line may have been corrected on another connection. The
+     * error is retryable, because a client that reads it has also read the line's.
+     */
+    private LockstepException describeSkippedLine(String producerId, long firstSequence) {
+        long lastSequence = gateway.getIngest().getLastSequence(producerId).join();
+        return firstSequence > lastSequence + 1
+                ? IngestService.createGapError(producerId, firstSequence, lastSequence)
+                : LockstepException.format(
+                        ErrorCode.UNAVAILABLE,
+                        "sequence=%d skips a line that has just failed on this connection; if that is intended, send it again",
+                        firstSequence);
     }
 
     void listProducers(HttpExchange exchange, Principal principal) {

@@ -51,6 +51,7 @@ final class TransactionUpload {
     TransactionUpload(
             Gateway gateway,
             Principal principal,
+            Catalog catalog,
             @Nullable String producerId,
             long firstSequence,
             RequestBody body,
@@ -61,7 +62,7 @@ final class TransactionUpload {
         this.producerId = producerId;
         this.firstSequence = firstSequence;
         this.reply = reply;
-        this.catalog = gateway.fetchCatalog().join();
+        this.catalog = catalog;
         principal.checkCredentials(catalog, gateway);
         this.body = body;
         this.input = new MeteredBody(body, gateway.getIngest().getMemory(), principal.userName(), builder, reply);

@@ -82,6 +82,15 @@ public final class IngestService {
         return new IngestStream(this, producerId, firstSequence, client, listener);
     }
 
+    public static LockstepException createGapError(String producerId, long sequence, long lastSequence) {
+        return LockstepException.format(
+                ErrorCode.SEQUENCE_GAP,
+                "producer=%s sent sequence=%d, but its next sequence is %d",
+                producerId,
+                sequence,
+                lastSequence + 1);
+    }
+
     /** Opens a stream whose transactions apply in order, but are not deduplicated. Thread-safe. */
     public IngestStream openStream(CommitListener listener) {
         return new IngestStream(this, null, 0, null, listener);

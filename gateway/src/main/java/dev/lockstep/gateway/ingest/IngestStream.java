@@ -71,6 +71,7 @@ public final class IngestStream {
     private @Nullable PendingEntry openEntry;
     private @Nullable Function<InputEntry, CompletableFuture<EntryOutcome>> externalCommitter;
     private volatile @Nullable Supplier<CompletableFuture<Void>> submissionGate;
+    private volatile @Nullable RequestAttempt attempt;
     private boolean isAwaitingGate;
     private long nextSequence;
     private long windowBytes;
@@ -134,6 +135,11 @@ public final class IngestStream {
     /** Makes each submission wait for a future of gate, whose failure ends the stream. It must precede all input. */
     public void setSubmissionGate(Supplier<CompletableFuture<Void>> gate) {
         submissionGate = gate;
+    }
+
+    /** Keeps this stream and the producer's other requests from contradicting each other's refusals. It must precede all input. */
+    public void setAttempt(RequestAttempt newAttempt) {
+        attempt = newAttempt;
     }
 
     /** Abandons the chunks of the unfinished transaction. */
@@ -383,7 +389,12 @@ public final class IngestStream {
     private void submitEntry(PendingEntry entry) {
         entry.isSubmitted = true;
         inFlightCount++;
-        InputEntry input = entry.toInputEntry(producerId, streamId, entry != entries.getFirst());
+        RequestAttempt request = attempt;
+        InputEntry input = entry.toInputEntry(
+                producerId,
+                streamId,
+                entry != entries.getFirst(),
+                request == null ? null : request.sentAfterTimestamp());
         service.environment.whenComplete(
                 externalCommitter == null ? service.submitEntry(input) : externalCommitter.apply(input),
                 outcome -> handleOutcome(entry, outcome),
@@ -429,7 +440,8 @@ public final class IngestStream {
             requiredCatalogVersion = 0;
         } else {
             resolution = completedFuture(storedEntries)
-                    .thenComposeAsync(resolver::resolveEntries, service.environment.getScheduler());
+                    .thenComposeAsync(
+                            stored -> resolver.resolveEntries(stored, attempt), service.environment.getScheduler());
         }
         service.environment.whenComplete(
                 resolution,

@@ -109,11 +109,19 @@ final class PendingEntry {
         refusal = refusal == null ? cause : refusal;
     }
 
-    InputEntry toInputEntry(@Nullable String producerId, long streamId, boolean isChained) {
+    InputEntry toInputEntry(
+            @Nullable String producerId, long streamId, boolean isChained, @Nullable Long sentAfterTimestamp) {
         List<BlobSlice> slices = chunks.stream()
                 .map(chunk -> ((SavedChunk) chunk.join()).slice())
                 .toList();
-        return new InputEntry(producerId, firstSequence, transactionCount, skipCount, slices)
-                .withStream(streamId, isChained);
+        return new InputEntry(
+                producerId,
+                firstSequence,
+                transactionCount,
+                skipCount,
+                slices,
+                streamId,
+                isChained,
+                sentAfterTimestamp);
     }
 }

@@ -75,7 +75,7 @@ final class RetryResolver {
      * Returns the verdicts on some leading transactions of entries, which are stored and consecutive. The result is empty
      * if the first entry may be submitted again.
      */
-    CompletableFuture<List<Verdict>> resolveEntries(List<PendingEntry> entries) {
+    CompletableFuture<List<Verdict>> resolveEntries(List<PendingEntry> entries, @Nullable RequestAttempt attempt) {
         long sequence = entries.getFirst().getNextSequence();
         if (sequence <= coveredSequence) {
             return resolveApplied(entries);
@@ -85,23 +85,26 @@ final class RetryResolver {
         return service.sequencer.getProducer(producerId, sequence, toSequence).thenCompose(fetched -> {
             history = fetched;
             coveredSequence = Math.min(toSequence, fetched.lastSequence());
-            return sequence <= coveredSequence ? resolveApplied(entries) : resolveUnapplied(entries.getFirst());
+            return sequence <= coveredSequence
+                    ? resolveApplied(entries)
+                    : resolveUnapplied(entries.getFirst(), attempt);
         });
     }
 
-    private CompletableFuture<List<Verdict>> resolveUnapplied(PendingEntry head) {
+    private CompletableFuture<List<Verdict>> resolveUnapplied(PendingEntry head, @Nullable RequestAttempt attempt) {
         long sequence = head.getNextSequence();
         if (sequence > history.lastSequence() + 1) {
-            head.refuse(LockstepException.format(
-                    ErrorCode.SEQUENCE_GAP,
-                    "producer=%s sent sequence=%d, but its next sequence is %d",
-                    producerId,
-                    sequence,
-                    history.lastSequence() + 1));
+            head.refuse(IngestService.createGapError(producerId, sequence, history.lastSequence()));
         }
         LockstepException refusal = head.refusal;
         if (refusal == null) {
             return completedFuture(List.of());
+        }
+        if (attempt != null && !refusal.getCode().isRetryable() && sequence == history.lastSequence() + 1) {
+            // Without a fence the number has just been applied, so the history is read again.
+            return service.sequencer
+                    .fenceRequests(producerId, sequence, attempt.catalogVersion())
+                    .thenApply(isFenced -> isFenced ? List.of(new Failed(refusal)) : List.of());
         }
         // No table id is used twice, so no copy can apply after its table was dropped.
         if (client == null || refusal.getCode().isRetryable() || refusal.getCode() == ErrorCode.UNDEFINED_TABLE) {

@@ -61,6 +61,10 @@ public sealed interface Command {
     @Tag(50)
     record FenceSequence(String producer, long streamId, long sequence) implements Command {}
 
+    /** See {@link ProducerTable#fenceRequests}. */
+    @Tag(51)
+    record FenceRequests(String producer, long sequence, long catalogVersion) implements Command {}
+
     /** Begins an epoch of the cluster's history, at an uptime of at least {@code minUptimeMillis}. */
     @Tag(22)
     record BeginEpoch(long epochId, long minUptimeMillis) implements Command {}

@@ -36,7 +36,7 @@ final class InputAdmission {
             EntryOutcome outcome = entry.isChained() && refusedStreamIds.contains(entry.streamId())
                     ? new EntryOutcome.Mismatch(
                             entry.producer() == null ? 0 : producers.getLastSequence(entry.producer()))
-                    : admitEntry(entry);
+                    : admitEntry(entry, submission.catalogVersion());
             if (!(outcome instanceof EntryOutcome.Accepted)) {
                 refusedStreamIds.add(entry.streamId());
             }
@@ -49,9 +49,9 @@ final class InputAdmission {
         return acceptedEntries;
     }
 
-    EntryOutcome admitEntry(InputEntry entry) {
+    EntryOutcome admitEntry(InputEntry entry, long catalogVersion) {
         String producer = entry.producer();
-        EntryOutcome refusal = producer == null ? null : producers.findRefusal(producer, entry);
+        EntryOutcome refusal = producer == null ? null : producers.findRefusal(producer, entry, catalogVersion);
         if (refusal != null) {
             return refusal;
         }

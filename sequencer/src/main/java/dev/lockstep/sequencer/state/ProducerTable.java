@@ -71,6 +71,7 @@ final class ProducerTable {
     private final NavigableSet<String> retiredPrefixes = new TreeSet<>();
     private final Multiset<String> idCountsByUser = HashMultiset.create();
     private final LongLinkedOpenHashSet fencedStreamIds = new LongLinkedOpenHashSet();
+    private final RequestFences requestFences = new RequestFences();
     private List<byte[]> encodedPages = List.of();
     private long spanCount;
 
@@ -79,9 +80,9 @@ final class ProducerTable {
         return producer == null ? 0 : producer.getLastSequence();
     }
 
-    /** Returns why entry cannot be the producer's next, or null. */
+    /** Returns why entry, which is valid under catalogVersion, cannot be the producer's next, or null. */
     @Nullable
-    EntryOutcome findRefusal(String name, InputEntry entry) {
+    EntryOutcome findRefusal(String name, InputEntry entry, long catalogVersion) {
         ProducerState producer = producersByName.get(name);
         // Entries without a stream were logged by release 0.1.0, which had no limit.
         LockstepException refusal = producer == null && entry.streamId() != 0 ? findCreationError(name) : null;
@@ -96,9 +97,15 @@ final class ProducerTable {
         }
         long lastSequence = producer == null ? 0 : producer.getLastSequence();
         boolean followsStream = producer != null && producer.getStreamId() == entry.streamId();
-        return entry.getFirstAppliedSequence() == lastSequence + 1 && (followsStream || !entry.isChained())
-                ? null
-                : new EntryOutcome.Mismatch(lastSequence);
+        if (entry.getFirstAppliedSequence() != lastSequence + 1 || (entry.isChained() && !followsStream)) {
+            return new EntryOutcome.Mismatch(lastSequence);
+        }
+        return requestFences.isFenced(name, entry.sentAfterTimestamp(), catalogVersion)
+                ? EntryOutcome.Refused.of(LockstepException.format(
+                        ErrorCode.OUTCOME_UNKNOWN,
+                        "the request may be a delayed copy of one that was refused at sequence=%d; if it is not, send it again",
+                        lastSequence + 1))
+                : null;
     }
 
     void advanceProducer(String name, InputEntry entry, long timestamp) {
@@ -107,6 +114,7 @@ final class ProducerTable {
             producer = addStoredProducer(
                     new StoredProducer(name, 0, new long[0], new long[0], new long[0], 0, 0, new long[0]));
         }
+        requestFences.removeFence(name);
         long maxSpanMillis = MIN_SPAN_MILLIS << Math.min(spanCount / SPAN_COUNT_PER_DOUBLING, MAX_DOUBLING_COUNT);
         spanCount += producer.addEntry(entry, timestamp, maxSpanMillis) ? 1 : 0;
     }
@@ -118,6 +126,15 @@ final class ProducerTable {
     boolean fenceSequence(String name, long streamId, long sequence) {
         ProducerState producer = producersByName.get(name);
         return producer != null && producer.getLastSequence() < sequence && producer.addFence(streamId);
+    }
+
+    /** Fences the producer's earlier requests; see {@link RequestFences}. Returns false instead if it has applied sequence. */
+    boolean fenceRequests(String name, long sequence, RequestFences.Fence fence) {
+        if (getLastSequence(name) >= sequence) {
+            return false;
+        }
+        requestFences.addFence(name, fence);
+        return true;
     }
 
     /** Replays the fence of an older log, which later ones may evict. Returns false if the producer has applied sequence. */
@@ -195,6 +212,10 @@ final class ProducerTable {
             parts.add(SnapshotPart.CODEC.encode(
                     new ProducerFences(List.copyOf(retiredPrefixes), fencedStreamIds.toLongArray())));
         }
+        SnapshotPart.RequestFencePage fencePage = requestFences.takeSnapshot();
+        if (fencePage != null) {
+            parts.add(SnapshotPart.CODEC.encode(fencePage));
+        }
         return parts;
     }
 
@@ -210,6 +231,10 @@ final class ProducerTable {
     void addFences(ProducerFences fences) {
         fences.retiredPrefixes().forEach(this::addRetiredPrefix);
         fencedStreamIds.addAll(LongArrayList.wrap(fences.streamIds()));
+    }
+
+    void addRequestFences(SnapshotPart.RequestFencePage page) {
+        requestFences.addPage(page);
     }
 
     private void addRetiredPrefix(String prefix) {
@@ -246,7 +271,7 @@ final class ProducerTable {
                         prefix);
     }
 
-    private static String getUser(String name) {
+    static String getUser(String name) {
         return name.substring(0, name.indexOf('/') + 1);
     }
 }

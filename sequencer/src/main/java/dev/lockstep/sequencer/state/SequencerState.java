@@ -203,6 +203,11 @@ public final class SequencerState implements ReplicatedStateMachine {
                 producers.fenceStream(fence.producer(), fence.streamId(), fence.sequence());
             case Command.FenceSequence fence ->
                 producers.fenceSequence(fence.producer(), fence.streamId(), fence.sequence());
+            case Command.FenceRequests fence ->
+                producers.fenceRequests(
+                        fence.producer(),
+                        fence.sequence(),
+                        new RequestFences.Fence(getLatestTimestamp(), fence.catalogVersion()));
             case Command.RetireProducers(String prefix) -> producers.retirePrefix(prefix);
             case Command.ReleaseBlobs(List<BlobId> blobs) -> releaseBlobs(blobs);
             case Command.BeginEpoch epoch -> beginEpoch(epoch);
@@ -246,6 +251,7 @@ public final class SequencerState implements ReplicatedStateMachine {
                 case RecordPage page -> records.addPage(page, chunk);
                 case ProducerPage page -> page.producers().forEach(producers::addStoredProducer);
                 case SnapshotPart.ProducerFences fences -> producers.addFences(fences);
+                case SnapshotPart.RequestFencePage page -> producers.addRequestFences(page);
                 case SnapshotPart.History part -> history = part.history();
             }
         }
@@ -323,7 +329,8 @@ public final class SequencerState implements ReplicatedStateMachine {
                 || (change.readTimestamp() != 0 && mayHaveInputAfter(change.readTimestamp()))
                 || (change.readsExpiringRows() && change.readTimestamp() != previousTimestamp)
                 || (change.writes() != null
-                        && !(admission.admitEntry(change.writes()) instanceof EntryOutcome.Accepted))) {
+                        && !(admission.admitEntry(change.writes(), change.expectedVersion())
+                                instanceof EntryOutcome.Accepted))) {
             return null;
         }
         long version = change.expectedVersion() + 1;

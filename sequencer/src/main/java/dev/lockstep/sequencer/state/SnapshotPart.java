@@ -49,6 +49,12 @@ sealed interface SnapshotPart {
     @Tag(20)
     record ProducerFences(List<String> retiredPrefixes, long[] streamIds) implements SnapshotPart {}
 
+    /** See {@link RequestFences}. The producers are in the order of their eviction. */
+    @Tag(50)
+    record RequestFencePage(
+            Map<String, RequestFences.Fence> fencesByProducer, Map<String, RequestFences.Fence> fencesByUser)
+            implements SnapshotPart {}
+
     @Tag(21)
     record History(ClusterHistory history) implements SnapshotPart {}
 }

@@ -19,7 +19,7 @@ class ProducerTableTest {
 
     private static InputEntry createEntry(String producer, long sequence, long streamId, boolean isChained) {
         BlobSlice slice = new BlobSlice(new BlobId(FENCE_MILLIS, 1), 0, 1);
-        return new InputEntry(producer, sequence, 1, 0, List.of(slice), streamId, isChained);
+        return new InputEntry(producer, sequence, 1, 0, List.of(slice), streamId, isChained, null);
     }
 
     private List<EntryOutcome> submitEntries(InputEntry... entries) {
@@ -42,9 +42,57 @@ class ProducerTableTest {
         for (byte[] part : parts) {
             switch (SnapshotPart.CODEC.decode(part)) {
                 case SnapshotPart.ProducerPage page -> page.producers().forEach(table::addStoredProducer);
+                case SnapshotPart.RequestFencePage page -> table.addRequestFences(page);
                 case SnapshotPart other -> table.addFences((SnapshotPart.ProducerFences) other);
             }
         }
+    }
+
+    private boolean submitRequest(String producer, long sequence, long sentAfterTimestamp, long catalogVersion) {
+        InputEntry entry = new InputEntry(
+                producer,
+                sequence,
+                1,
+                0,
+                createEntry(producer, sequence, 7, false).chunks(),
+                7,
+                false,
+                sentAfterTimestamp);
+        return new InputAdmission(table, ++timestamp, FENCE_MILLIS, 0).admitEntry(entry, catalogVersion)
+                instanceof EntryOutcome.Accepted;
+    }
+
+    @Test
+    void fencesTheRequestsBeforeARefusalUnderLaterCatalogs() {
+        for (String producer : List.of("user/a", "user/b")) {
+            assertThat(table.fenceRequests(producer, 1, new RequestFences.Fence(500, 3)))
+                    .isTrue();
+        }
+        restoreFromSnapshot();
+
+        assertThat(submitRequest("user/a", 1, 500, 4)).isFalse();
+        assertThat(submitRequest("user/a", 1, 501, 4)).isTrue();
+        assertThat(submitRequest("user/a", 2, 500, 4)).isTrue();
+        assertThat(submitRequest("user/b", 1, 500, 3)).isTrue();
+        assertThat(table.fenceRequests("user/b", 1, new RequestFences.Fence(500, 3)))
+                .isFalse();
+    }
+
+    @Test
+    void widensAnEvictedRequestFenceToItsUser() {
+        table.fenceRequests("user/a", 1, new RequestFences.Fence(500, 3));
+        IntStream.range(1, RequestFences.MAX_PRODUCER_COUNT)
+                .forEach(index -> table.fenceRequests("other/" + index, 1, new RequestFences.Fence(600, 3)));
+        restoreFromSnapshot();
+        assertThat(submitRequest("user/b", 1, 500, 4)).isTrue();
+
+        table.fenceRequests("other/0", 1, new RequestFences.Fence(600, 3));
+        restoreFromSnapshot();
+
+        assertThat(submitRequest("user/a", 1, 500, 4)).isFalse();
+        assertThat(submitRequest("user/b", 2, 500, 4)).isFalse();
+        assertThat(submitRequest("user/a", 1, 501, 4)).isTrue();
+        assertThat(submitRequest("other/new", 1, 500, 4)).isTrue();
     }
 
     @Test
@@ -61,7 +109,8 @@ class ProducerTableTest {
 
     @Test
     void refusesTheSuccessorOfAnExpiredEntryWithoutAProducer() {
-        InputEntry expired = new InputEntry(null, 0, 1, 0, List.of(new BlobSlice(new BlobId(0, 1), 0, 1)), 7, false);
+        InputEntry expired =
+                new InputEntry(null, 0, 1, 0, List.of(new BlobSlice(new BlobId(0, 1), 0, 1)), 7, false, null);
 
         assertThat(submitEntries(expired, createEntry(null, 0, 7, true), createEntry(null, 0, 8, false)))
                 .containsExactly(
