@@ -59,26 +59,60 @@ final class ZoneInference {
                 .distinct()
                 .map(binder)
                 .toList();
+        List<CatalogView> matches = candidates.stream()
+                .filter(bound -> stored.isKeptIn(Traces.of(bound.plan())))
+                .toList();
+        Set<List<Object>> storedUses = collectZoneUses(storedPlan);
         return candidates.stream()
                 .filter(bound -> bound.plan().equals(storedPlan))
                 .findFirst()
-                .or(() -> findOnlyMatch(candidates, stored::equals))
-                .or(() -> findOnlyMatch(candidates, stored::isKeptIn))
-                // The zone shows only in constants, so every zone that yields them gives the same plan.
-                .or(() -> streamAllZones()
-                        .map(binder)
-                        .filter(bound -> stored.isKeptIn(Traces.of(bound.plan()))
-                                && streamNamedZones(bound.plan()).noneMatch(zone -> zone.equals(bound.zone())))
-                        .findFirst())
+                .or(() -> findOnlyPlan(matches, _ -> true))
+                // The text names zones too, which only their uses tell from the session's.
+                .or(() -> findOnlyPlan(matches, plan -> collectZoneUses(plan).equals(storedUses)))
+                .or(() -> findOnlyPlan(matches, plan -> collectZoneUses(plan).containsAll(storedUses)))
+                .or(() -> matches.isEmpty() ? findByConstants(stored, binder) : Optional.empty())
                 .orElseThrow(() ->
                         new LockstepException(ErrorCode.FEATURE_NOT_SUPPORTED, "the view's time zone is unknown"));
     }
 
-    private static Optional<CatalogView> findOnlyMatch(List<CatalogView> candidates, Predicate<Traces> isMatch) {
-        List<CatalogView> matches = candidates.stream()
-                .filter(bound -> isMatch.test(Traces.of(bound.plan())))
-                .toList();
-        return matches.size() == 1 ? Optional.of(matches.getFirst()) : Optional.empty();
+    private static Optional<CatalogView> findOnlyPlan(List<CatalogView> candidates, Predicate<LogicalPlan> isMatch) {
+        List<CatalogView> matches =
+                candidates.stream().filter(bound -> isMatch.test(bound.plan())).toList();
+        return matches.stream()
+                .findFirst()
+                .filter(first -> matches.stream().skip(1).allMatch(bound -> bound.plan().equals(first.plan())));
+    }
+
+    /** If the zone shows only in constants, every zone that yields them gives the same plan. */
+    private static Optional<CatalogView> findByConstants(Traces stored, Function<SqlTimeZone, CatalogView> binder) {
+        return streamAllZones()
+                .map(binder)
+                .filter(bound -> stored.isKeptIn(Traces.of(bound.plan()))
+                        && streamNamedZones(bound.plan()).noneMatch(zone -> zone.equals(bound.zone())))
+                .findFirst();
+    }
+
+    /** Describes each node that names a zone or needs one, and each parent of such a node. Corrections move columns, so those are left out. */
+    private static Set<List<Object>> collectZoneUses(LogicalPlan plan) {
+        return streamNodes(plan)
+                .filter(node -> usesZone(node) || node.getChildren().stream().anyMatch(ZoneInference::usesZone))
+                .map(ZoneInference::describeUse)
+                .collect(Collectors.toSet());
+    }
+
+    private static boolean usesZone(Expression node) {
+        return SessionZones.needsZone(node) || streamZoneArguments(node).findAny().isPresent();
+    }
+
+    private static List<Object> describeUse(Expression node) {
+        return List.of(
+                node instanceof Call call ? call.function() : node.getClass(),
+                node.type().kind(),
+                streamZoneArguments(node).toList(),
+                node.getChildren().stream()
+                        .filter(ZoneInference::usesZone)
+                        .map(ZoneInference::describeUse)
+                        .toList());
     }
 
     /** Starts with the whole hours, which serve unless the constants lie on both sides of a transition. */
@@ -89,11 +123,12 @@ final class ZoneInference {
     }
 
     private static Stream<SqlTimeZone> streamNamedZones(LogicalPlan plan) {
-        return streamNodes(plan)
-                .filter(node -> node instanceof Call
-                        && (SessionZones.isInstant(node)
-                                || node.getChildren().stream().anyMatch(SessionZones::isInstant)))
-                .flatMap(call -> call.getChildren().stream())
+        return streamNodes(plan).flatMap(ZoneInference::streamZoneArguments);
+    }
+
+    private static Stream<SqlTimeZone> streamZoneArguments(Expression node) {
+        boolean hasInstant = SessionZones.isInstant(node) || node.getChildren().stream().anyMatch(SessionZones::isInstant);
+        return (node instanceof Call && hasInstant ? node.getChildren().stream() : Stream.<Expression>empty())
                 .flatMap(argument ->
                         argument instanceof Literal(String text, DataType _) ? parseZone(text) : Stream.empty());
     }

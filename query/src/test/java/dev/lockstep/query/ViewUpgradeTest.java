@@ -60,6 +60,32 @@ final class ViewUpgradeTest {
         assertThat(runScript(session, "TABLE v")).containsExactly(expectedRow);
     }
 
+    /** The text's {@code id + 1} stands for a correction that adds a constant. Only Rome has both rows on 2 March. */
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', quoteCharacter = '"', textBlock = """
+            Europe/Rome;      at::date = '2026-03-02';                  min(id);     1
+            Europe/Rome;      at::date = '2026-03-02';                  min(id + 1); 2
+            America/New_York; at::date = '2026-03-02';                  min(id + 1); 3
+            UTC;              at::date = '2026-03-02';                  min(id + 1); 3
+            Europe/Rome;      date_trunc('day', at) > '2026-03-01 12:00+00'; min(id + 1); 2
+            Europe/Rome;      at > '2026-03-02';                        min(id + 1); 2
+            Europe/Rome;      at::timestamp > '2026-03-02';             min(id + 1); 2
+            Europe/Rome;      at::timestamp IS NOT NULL;                min(id + 1); 0A000
+            """)
+    void tellsTheSessionZoneFromTheZonesThatTheTextNames(
+            String zoneName, String condition, String correctedOutput, String expectedOutcome) {
+        String query = "SELECT %s FROM t WHERE " + condition
+                + " AND at AT TIME ZONE 'Europe/Rome' IS NOT NULL AND at AT TIME ZONE 'America/New_York' IS NOT NULL";
+        runScript(
+                session,
+                "SET TIME ZONE '%s'; CREATE MATERIALIZED VIEW v (id) AS %s".formatted(zoneName, query.formatted("max(id)")));
+        storeOldView("v", query.formatted(correctedOutput));
+        upgradeViews();
+
+        String outcome = Scripts.findOutcome(session, "TABLE v");
+        assertThat(outcome.equals("ok") ? runScript(session, "TABLE v").getFirst() : outcome).isEqualTo(expectedOutcome);
+    }
+
     @Test
     void bindsTheReadersOfAnInputWhoseEncodingChanges() {
         runScript(session, """
