@@ -10,9 +10,12 @@ after the fix of R3. A subquery in the `ORDER BY` of a filtered `string_agg` was
 **Fix.** A row whose condition is an error counts as not reaching the subquery, and the `CASE` yields that error as a value. Sort
 keys guard their subqueries.
 
-Still open: a `CASE` within a subquery does not guard a further subquery that reads only the outermost query. That one has no
-binding at the level of the `CASE`, so there is no domain to restrict.
+A `CASE` within a subquery did not guard a further subquery that read only the outermost query, because that had no binding at the level
+of the `CASE`, and so no domain to restrict. It now reads the enclosing queries through aliases of that level.
+
+Still open: an uncorrelated subquery. Making it depend on its guard would join its tables with one row, so a view would store a copy of them on
+one shard for any `WHERE quantity * price > 0`. That can suspend a view that works today, which is worse than the error.
 
 **Cost.** None.
 
-**Tests.** `ScriptTest` with `guards.sql`; `NestedGuardTest` is an expected failure.
+**Tests.** `ScriptTest` with `guards.sql`; `NestedGuardTest`, where `guardsAnUncorrelatedSubquery` is an expected failure.

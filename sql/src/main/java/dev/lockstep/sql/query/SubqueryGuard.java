@@ -14,7 +14,11 @@ import dev.lockstep.sql.query.VariableDefinition.Alias;
 import dev.lockstep.sql.query.VariableDefinition.Existence;
 import dev.lockstep.sql.query.VariableDefinition.Guarded;
 import dev.lockstep.sql.query.VariableDefinition.SubqueryValue;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -56,8 +60,10 @@ final class SubqueryGuard {
             return reference;
         }
         return switch (scope.context().getDefinition(reference)) {
-            case SubqueryValue subquery when canFail(subquery.plan()) -> createGuarded(guard.get(), reference);
-            case Existence existence when canFail(existence.plan()) -> createGuarded(guard.get(), reference);
+            case SubqueryValue subquery when canFail(subquery.plan()) ->
+                guardSubquery(reference, subquery.plan(), plan -> new SubqueryValue(scope.level(), subquery.joinKind(), plan));
+            case Existence existence when canFail(existence.plan()) ->
+                guardSubquery(reference, existence.plan(), plan -> new Existence(scope.level(), plan));
             case Guarded inner ->
                 createGuarded(
                         Plans.restrict(guard.get(), Variables.replaceReferences(inner.guard(), this::guardVariable)),
@@ -66,14 +72,30 @@ final class SubqueryGuard {
         };
     }
 
+    /** The guard restricts only the bindings of this level, so the subquery reads the variables of enclosing ones through aliases. */
+    private Expression guardSubquery(
+            ColumnReference reference, LogicalPlan plan, Function<LogicalPlan, VariableDefinition> define) {
+        Map<ColumnReference, Expression> aliases = new HashMap<>();
+        for (ColumnReference variable : Variables.collect(plan)) {
+            if (!isOwnVariable(variable)) {
+                aliases.put(variable, scope.context().createVariable(new Alias(scope.level(), variable), variable.type()));
+            }
+        }
+        if (aliases.isEmpty()) {
+            return createGuarded(guard.get(), reference);
+        }
+        LogicalPlan aliased = LogicalPlans.transform(plan, node -> LogicalPlans.mapExpressions(
+                node, expression -> Variables.replaceReferences(expression, variable -> aliases.getOrDefault(variable, variable))));
+        return createGuarded(guard.get(), scope.context().createVariable(define.apply(aliased), reference.type()));
+    }
+
     private Expression createGuarded(Expression condition, ColumnReference subquery) {
         return scope.context().createVariable(new Guarded(scope.level(), condition, subquery), subquery.type());
     }
 
     /** Returns whether {@code plan} may raise an error for some values of the outer query. A final projection only yields one. */
     private boolean canFail(LogicalPlan plan) {
-        List<ColumnReference> variables =
-                Variables.collect(plan).stream().filter(this::isOwnVariable).toList();
+        Set<ColumnReference> variables = Variables.collect(plan);
         Stream<Expression> aliasedValues = variables.stream()
                 .map(scope.context()::getDefinition)
                 .flatMap(definition -> definition instanceof Alias alias ? Stream.of(alias.value()) : Stream.empty());
