@@ -15,10 +15,14 @@ and bytes before it evaluates them, and aborts beyond that. The count is a funct
 The gateway then meters and submits the transaction again, up to six times with a growing slack, so a cheap statement on a table that has just grown
 still commits without a conflict.
 
-A limit on work units in the vote was rejected again, since they depend on caches and on the release. The count does not see a cost that depends on a
-small value, such as the `n` of `repeat(body, n)` that another transaction raises in the same instant.
+A limit on work units in the vote was rejected again, since they depend on caches and on the release. At first the count missed a cost that depends on a small value,
+such as the `n` of `repeat(body, n)` that another transaction raises in the same instant. `ExpansionEstimator` now adds the size that such a number asks for,
+by evaluating only the number and the conditions of any `CASE` around it. Measuring the real results instead would have to stop within a batch, whose order
+differs between replicas.
+
+Still open: a pattern's cost is not a function of its length, and a count that is itself expensive to compute is not evaluated ahead.
 
 **Cost.** Batches with many scans of a large table get `54000`. A transaction with over 32 scans of one table makes one more round trip.
 
-**Test.** `WriteLimitsTest.refusesAnExpensiveStatementWhoseRowsArriveAfterItsCheck`, `commitsACheapStatementWhoseRowsArriveAfterItsCheck` and
+**Test.** `WriteLimitsTest.refusesAnExpensiveStatementWhoseRowsArriveAfterItsCheck`, `metersAgainAStatementThatAConcurrentNumberMakesExpensive`, `commitsACheapStatementWhoseRowsArriveAfterItsCheck` and
 `refusesManyScansOfALargeTableWhateverTheyMatch`.

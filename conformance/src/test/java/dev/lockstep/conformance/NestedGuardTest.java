@@ -10,14 +10,15 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class NestedGuardTest {
     @ParameterizedTest
-    @ValueSource(strings = {
-        "(SELECT count(*) FROM t c WHERE c.id / a.divisor > 0)",
-        "(SELECT c.id FROM t c ORDER BY c.id / a.divisor, c.id LIMIT 1)",
-        "(EXISTS (SELECT FROM t c WHERE c.id = 2 / a.divisor))::integer",
-        "(SELECT sum(x) FROM (SELECT c.id / a.divisor AS x FROM t c UNION ALL SELECT 4 / a.divisor) u)",
-        "(SELECT count(*) FROM t c LEFT JOIN t d ON d.id = c.id / a.divisor)",
-        "CASE WHEN b.id > 1 THEN (SELECT max(c.id / a.divisor) FROM t c) END"
-    })
+    @ValueSource(
+            strings = {
+                "(SELECT count(*) FROM t c WHERE c.id / a.divisor > 0)",
+                "(SELECT c.id FROM t c ORDER BY c.id / a.divisor, c.id LIMIT 1)",
+                "(EXISTS (SELECT FROM t c WHERE c.id = 2 / a.divisor))::integer",
+                "(SELECT sum(x) FROM (SELECT c.id / a.divisor AS x FROM t c UNION ALL SELECT 4 / a.divisor) u)",
+                "(SELECT count(*) FROM t c LEFT JOIN t d ON d.id = c.id / a.divisor)",
+                "CASE WHEN b.id > 1 THEN (SELECT max(c.id / a.divisor) FROM t c) END"
+            })
     void guardsASubqueryThatReadsOnlyAnEnclosingQuery(String subquery) {
         try (ViewComparison comparison = new ViewComparison(2)) {
             comparison.execute(

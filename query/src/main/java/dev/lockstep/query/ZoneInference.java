@@ -80,7 +80,8 @@ final class ZoneInference {
                 candidates.stream().filter(bound -> isMatch.test(bound.plan())).toList();
         return matches.stream()
                 .findFirst()
-                .filter(first -> matches.stream().skip(1).allMatch(bound -> bound.plan().equals(first.plan())));
+                .filter(first ->
+                        matches.stream().skip(1).allMatch(bound -> bound.plan().equals(first.plan())));
     }
 
     /** If the zone shows only in constants, every zone that yields them gives the same plan. */
@@ -101,7 +102,8 @@ final class ZoneInference {
     }
 
     private static boolean usesZone(Expression node) {
-        return SessionZones.needsZone(node) || streamZoneArguments(node).findAny().isPresent();
+        return SessionZones.needsZone(node)
+                || streamZoneArguments(node).findAny().isPresent();
     }
 
     private static List<Object> describeUse(Expression node) {
@@ -127,7 +129,8 @@ final class ZoneInference {
     }
 
     private static Stream<SqlTimeZone> streamZoneArguments(Expression node) {
-        boolean hasInstant = SessionZones.isInstant(node) || node.getChildren().stream().anyMatch(SessionZones::isInstant);
+        boolean hasInstant =
+                SessionZones.isInstant(node) || node.getChildren().stream().anyMatch(SessionZones::isInstant);
         return (node instanceof Call && hasInstant ? node.getChildren().stream() : Stream.<Expression>empty())
                 .flatMap(argument ->
                         argument instanceof Literal(String text, DataType _) ? parseZone(text) : Stream.empty());

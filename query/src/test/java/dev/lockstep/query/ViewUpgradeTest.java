@@ -78,12 +78,14 @@ final class ViewUpgradeTest {
                 + " AND at AT TIME ZONE 'Europe/Rome' IS NOT NULL AND at AT TIME ZONE 'America/New_York' IS NOT NULL";
         runScript(
                 session,
-                "SET TIME ZONE '%s'; CREATE MATERIALIZED VIEW v (id) AS %s".formatted(zoneName, query.formatted("max(id)")));
+                "SET TIME ZONE '%s'; CREATE MATERIALIZED VIEW v (id) AS %s"
+                        .formatted(zoneName, query.formatted("max(id)")));
         storeOldView("v", query.formatted(correctedOutput));
         upgradeViews();
 
         String outcome = Scripts.findOutcome(session, "TABLE v");
-        assertThat(outcome.equals("ok") ? runScript(session, "TABLE v").getFirst() : outcome).isEqualTo(expectedOutcome);
+        assertThat(outcome.equals("ok") ? runScript(session, "TABLE v").getFirst() : outcome)
+                .isEqualTo(expectedOutcome);
     }
 
     @Test

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The memory and the work of write statements. */
@@ -123,16 +124,38 @@ final class WriteLimitsTest {
                 .hasMessageContaining("max_write_work=");
     }
 
-    @Test
-    @KnownBug(id = "H18", failure = "(?s).*the outcome of the expensive update.*")
-    void refusesAStatementThatAConcurrentNumberMakesExpensive() {
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            repeat(body, repetitions);                                         100000;  54000
+            repeat(body, 100000 / (100001 - repetitions));                     100000;  54000
+            lpad(body, repetitions);                                           4000000; 54000
+            CASE WHEN repetitions > 1 THEN repeat(body, 100000) ELSE body END; 2;       54000
+            CASE WHEN repetitions < 9 THEN repeat(body, repetitions) END;      100000;  ok
+            repeat(body, repetitions);                                         50;      ok
+            """)
+    void metersAgainAStatementThatAConcurrentNumberMakesExpensive(
+            String value, int repetitions, String expectedOutcome) {
         runScript(backend.openSession(), """
                 CREATE TABLE jobs (body text, repetitions integer);
                 INSERT INTO jobs SELECT md5(id::text), 1 FROM generate_series(1, 100) id""");
         SqlSession session = InterceptedSessions.openSession(
-                backend, _ -> runScript(backend.openSession(), "UPDATE jobs SET repetitions = 100000"));
+                backend, _ -> runScript(backend.openSession(), "UPDATE jobs SET repetitions = " + repetitions));
 
-        assertThat(findOutcome(session, "UPDATE jobs SET body = md5(repeat(body, repetitions))"))
+        assertThat(findOutcome(session, "UPDATE jobs SET body = md5(%s)".formatted(value)))
+                .as("the outcome of the expensive update")
+                .isEqualTo(expectedOutcome);
+    }
+
+    @Test
+    @KnownBug(id = "H18", failure = "(?s).*the outcome of the expensive update.*")
+    void refusesAStatementThatAConcurrentComputedCountMakesExpensive() {
+        runScript(backend.openSession(), """
+                CREATE TABLE jobs (body text, repetitions text);
+                INSERT INTO jobs SELECT md5(id::text), '000001' FROM generate_series(1, 100) id""");
+        SqlSession session = InterceptedSessions.openSession(
+                backend, _ -> runScript(backend.openSession(), "UPDATE jobs SET repetitions = '100000'"));
+
+        assertThat(findOutcome(session, "UPDATE jobs SET body = md5(repeat(body, trim(repetitions)::integer))"))
                 .as("the outcome of the expensive update")
                 .isEqualTo("54000");
     }

@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +37,7 @@ final class ChangeEvaluator {
     private final ChangeKind kind;
     private final RowHasher hasher;
     private final @Nullable Evaluator predicate;
+    private final @Nullable ExpansionEstimator expansion;
     private final boolean updatesOnConflict;
     private final BitSet readColumns = new BitSet();
     private final List<Assignment> assignments = new ArrayList<>();
@@ -62,6 +64,7 @@ final class ChangeEvaluator {
         } else {
             addPlainAssignments(shape);
         }
+        expansion = kind.hasRule() ? ExpansionEstimator.create(listExpressions(shape.getRule()), pool) : null;
         updatesOnConflict = kind == ChangeKind.INSERT_ON_CONFLICT
                 && !(assignments.isEmpty() && shape.getRule().predicate().equals(Expressions.FALSE));
         results = new long[assignments.size()];
@@ -160,13 +163,21 @@ final class ChangeEvaluator {
         return true;
     }
 
-    /** Returns the size of the values that the rule reads, given the word of each column. */
+    /** Returns the size of the values that the rule reads, given the word of each column, plus that to which numbers expand them. */
     long measureInput(IntToLongFunction words, ValuePool wordPool) {
-        return readColumns.stream()
+        long inputBytes = readColumns.stream()
                 .mapToLong(words)
                 .filter(Words::isHandle)
                 .map(wordPool::getByteCount)
                 .sum();
+        if (expansion == null) {
+            return inputBytes;
+        }
+        long[] row = new long[ruleInput.length];
+        readColumns.stream()
+                .forEach(column ->
+                        row[column] = toRuleWord(pool.importWord(words.applyAsLong(column), wordPool), column));
+        return inputBytes + expansion.estimateBytes(row, inputBytes);
     }
 
     /** Counts {@link #ruleInput}, and returns whether to evaluate it. */
@@ -205,14 +216,17 @@ final class ChangeEvaluator {
         return true;
     }
 
-    /** Copies the columns that the rule reads. An exact sum that is out of range is an error to a rule. */
+    /** Copies the columns that the rule reads. */
     private void loadRuleInput(OverlayRow row) {
         for (int column = readColumns.nextSetBit(0); column >= 0; column = readColumns.nextSetBit(column + 1)) {
-            long word = row.words[column];
-            DataType type = table.columns().get(column % row.width).type();
-            ruleInput[column] =
-                    type.isFixedPoint() && !Words.isNullOrError(word) ? FixedPoint.checkRange(word, type, pool) : word;
+            ruleInput[column] = toRuleWord(row.words[column], column);
         }
+    }
+
+    /** An exact sum that is out of range is an error to a rule. */
+    private long toRuleWord(long word, int column) {
+        DataType type = table.columns().get(column % table.columns().size()).type();
+        return type.isFixedPoint() && !Words.isNullOrError(word) ? FixedPoint.checkRange(word, type, pool) : word;
     }
 
     /** Names the row only if the statement reads columns, because its user may otherwise lack the privilege to see keys. */
@@ -240,6 +254,12 @@ final class ChangeEvaluator {
             }
         }
         return hash;
+    }
+
+    private static List<Expression> listExpressions(RowRule rule) {
+        return Stream.concat(
+                        Stream.of(rule.predicate()), rule.assignments().stream().map(RowRule.Assignment::value))
+                .toList();
     }
 
     private Evaluator createEvaluator(Expression expression) {

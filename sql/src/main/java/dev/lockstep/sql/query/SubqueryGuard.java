@@ -60,9 +60,14 @@ final class SubqueryGuard {
             return reference;
         }
         return switch (scope.context().getDefinition(reference)) {
-            case SubqueryValue subquery when canFail(subquery.plan()) ->
-                guardSubquery(reference, subquery.plan(), plan -> new SubqueryValue(scope.level(), subquery.joinKind(), plan));
-            case Existence existence when canFail(existence.plan()) ->
+            case SubqueryValue subquery
+            when canFail(subquery.plan()) ->
+                guardSubquery(
+                        reference,
+                        subquery.plan(),
+                        plan -> new SubqueryValue(scope.level(), subquery.joinKind(), plan));
+            case Existence existence
+            when canFail(existence.plan()) ->
                 guardSubquery(reference, existence.plan(), plan -> new Existence(scope.level(), plan));
             case Guarded inner ->
                 createGuarded(
@@ -78,14 +83,19 @@ final class SubqueryGuard {
         Map<ColumnReference, Expression> aliases = new HashMap<>();
         for (ColumnReference variable : Variables.collect(plan)) {
             if (!isOwnVariable(variable)) {
-                aliases.put(variable, scope.context().createVariable(new Alias(scope.level(), variable), variable.type()));
+                aliases.put(
+                        variable, scope.context().createVariable(new Alias(scope.level(), variable), variable.type()));
             }
         }
         if (aliases.isEmpty()) {
             return createGuarded(guard.get(), reference);
         }
-        LogicalPlan aliased = LogicalPlans.transform(plan, node -> LogicalPlans.mapExpressions(
-                node, expression -> Variables.replaceReferences(expression, variable -> aliases.getOrDefault(variable, variable))));
+        LogicalPlan aliased = LogicalPlans.transform(
+                plan,
+                node -> LogicalPlans.mapExpressions(
+                        node,
+                        expression -> Variables.replaceReferences(
+                                expression, variable -> aliases.getOrDefault(variable, variable))));
         return createGuarded(guard.get(), scope.context().createVariable(define.apply(aliased), reference.type()));
     }
 
