@@ -29,8 +29,26 @@ helps with neither H9 nor W15.
 ## Cost
 
 The source uses classes outside the client's public API, so an upgrade of the client may need changes. A partition whose last applied
-record expires during a disconnection needs `ACCEPT GAP`. After a recorded deletion, a restore that reuses the epoch and is then
+record expires during a disconnection needs `ACCEPT GAP`. After a recorded deletion, a restore that is refilled and then
 trimmed exactly to the position is still indistinguishable: Kafka keeps nothing to compare.
+
+## The open case
+
+A second review checked that argument by reasoning about the protocol, without a restored broker. An idle partition whose records have all
+expired begins exactly at the position too, so any rule that reports the restore also reports that partition.
+
+| Evidence | Why it does not separate them |
+|---|---|
+| The leader epoch | A restore may reuse it, and an ordinary restart raises it. Trimming also removes the epochs' earlier start offsets. |
+| Producer states (`DescribeProducers`) | They expire, and producers without idempotence leave none. |
+| A fetch session that has survived | It proves only that the broker has not restarted. |
+| Time since the last fetch | `DeleteRecords` and a size limit trim at any time. |
+
+Dropping the recorded deletion would report the case. But every gateway failover, `ALTER SOURCE` and broker restart would then make the
+tables of a topic with one idle partition unavailable until an operator accepts a gap, although connectors promise to continue through
+those. The undetected records are gone from Kafka either way, so the recorded deletion stays.
+
+The opposite error is accepted: a follower may expire the last record before its leader does, and a leader change in that interval is a gap.
 
 ## Tests
 

@@ -13,7 +13,9 @@ The source took the end of whichever log it reached, as far as that was flushed,
 ## Fix
 
 - A Kafka source claims a watermark only after the other replicas have confirmed the leaders' epochs.
-- On a standby, the age of the last replayed commit is subtracted from the claim.
+- On a standby, the age of the last replayed commit is subtracted from the claim. The claim is also at most that commit's time, so a
+  standby's slow clock does not raise it (`ProbeTest`). A primary whose clock is ahead of both others remains open: a standby then shows the
+  same values as one that is less far behind, and the source has no connection to the primary.
 - The stream must reach the insert position of the first probe that saw a commit. Nothing flushes an open transaction's records, so the
   flush position counts instead once three times `wal_writer_delay` has passed, which is PostgreSQL's documented bound for a commit.
 
@@ -24,7 +26,8 @@ The source took the end of whichever log it reached, as far as that was flushed,
 ## Cost
 
 One metadata request to each follower every 100 ms, and no claim while one of them does not answer. A source on a standby of an idle
-primary is `lagging`, and its claim depends on the two servers' clocks.
+primary is `lagging`, and its claim depends on the primary's clock. At first each check waited 500 ms for a silent follower, which left about
+one fetch for each wait; now it waits once for each request (`LeaderVerifierTest`).
 
 ## Tests
 

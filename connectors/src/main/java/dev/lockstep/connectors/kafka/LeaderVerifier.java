@@ -26,22 +26,21 @@ record LeaderVerifier(BrokerClient client, String topicName) {
      * @throws LeaderChangeException if a replica knows a later leader or a new partition
      */
     boolean confirmEpochs(TopicMetadata.Description topic, Map<TopicPartition, Integer> epochs) {
-        Set<Node> unrequested = new HashSet<>(topic.followers());
-        Set<Node> unanswered = new HashSet<>(topic.followers());
-        boolean isConfirmed = true;
+        // A response to an earlier call's request confirms nothing, and waiting for it again would delay every fetch.
+        client.pollResponses(Duration.ZERO).forEach(response -> compareEpochs(response, topic, epochs));
+        Set<Node> unanswered = new HashSet<>();
+        for (Node broker : topic.followers()) {
+            if (!client.isPending(broker)) {
+                client.addRequest(broker, new MetadataRequest.Builder(List.of(topicName), false));
+                unanswered.add(broker);
+            }
+        }
+        boolean isConfirmed = unanswered.size() == topic.followers().size();
         IntervalTimer timer = new IntervalTimer(TIMEOUT);
         while (!unanswered.isEmpty() && !timer.restartIfElapsed()) {
-            for (Node broker : List.copyOf(unrequested)) {
-                if (!client.isPending(broker)) {
-                    client.addRequest(broker, new MetadataRequest.Builder(List.of(topicName), false));
-                    unrequested.remove(broker);
-                }
-            }
             for (BrokerClient.Response response : client.pollResponses(POLL_TIMEOUT)) {
-                boolean agrees = response.body() instanceof MetadataResponse metadata
-                        && compareEpochs(response.broker(), metadata, topic, epochs);
-                // The response to an earlier call's request confirms nothing.
-                if (!unrequested.contains(response.broker()) && unanswered.remove(response.broker())) {
+                boolean agrees = compareEpochs(response, topic, epochs);
+                if (unanswered.remove(response.broker())) {
                     isConfirmed &= agrees;
                 }
             }
@@ -49,18 +48,18 @@ record LeaderVerifier(BrokerClient client, String topicName) {
         return isConfirmed && unanswered.isEmpty();
     }
 
-    /** Returns false if broker does not know the topic. */
+    /** Returns false if the request has failed, or the broker does not know the topic. */
     private static boolean compareEpochs(
-            Node broker,
-            MetadataResponse response,
-            TopicMetadata.Description topic,
-            Map<TopicPartition, Integer> epochs) {
-        for (MetadataResponse.TopicMetadata metadata : response.topicMetadata()) {
+            BrokerClient.Response response, TopicMetadata.Description topic, Map<TopicPartition, Integer> epochs) {
+        if (!(response.body() instanceof MetadataResponse body)) {
+            return false;
+        }
+        for (MetadataResponse.TopicMetadata metadata : body.topicMetadata()) {
             if (metadata.topicId().equals(topic.id())) {
                 for (MetadataResponse.PartitionMetadata partition : metadata.partitionMetadata()) {
                     Integer epoch = epochs.get(partition.topicPartition);
                     if (epoch == null || (epoch >= 0 && partition.leaderEpoch.orElse(epoch) > epoch)) {
-                        throw new LeaderChangeException(broker);
+                        throw new LeaderChangeException(response.broker());
                     }
                 }
                 return true;

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param insertedLsn the end of its log, which also covers the commits made with {@code synchronous_commit = off}
  * @param flushDelayMillis the longest time for which such a commit stays unflushed
  * @param replayLagMillis how far a standby may be behind its primary: the age of its last replayed commit
+ * @param replayedCommitMillis the time of that commit by the primary's clock, or 0 if there is none
  * @param fetchNanos when the probe was taken
  * @param snapshot its visible transactions, as {@code xmin:xmax:running,...}
  */
@@ -25,6 +26,7 @@ record Probe(
         long insertedLsn,
         long flushDelayMillis,
         long replayLagMillis,
+        long replayedCommitMillis,
         long fetchNanos,
         String snapshot,
         boolean isStandby) {
@@ -36,7 +38,8 @@ record Probe(
                 ceil(3000 * extract(epoch FROM current_setting('wal_writer_delay')::interval))::bigint,
                 CASE WHEN is_standby THEN greatest(0, ceil(1000 * extract(
                     epoch FROM now() - coalesce(pg_last_xact_replay_timestamp(), '1900-01-01'))))::bigint ELSE 0 END,
-                txid_current_snapshot(), is_standby
+                txid_current_snapshot(), is_standby,
+                coalesce(floor(1000 * extract(epoch FROM pg_last_xact_replay_timestamp())), 0)::bigint
             FROM pg_is_in_recovery() AS is_standby""";
 
     static Probe fetchProbe(Connection connection) throws SQLException {
@@ -48,6 +51,7 @@ record Probe(
                                 row.getLong(2),
                                 row.getLong(3),
                                 row.getLong(4),
+                                row.getLong(7),
                                 System.nanoTime(),
                                 row.getString(5),
                                 row.getBoolean(6)))
@@ -64,9 +68,12 @@ record Probe(
                 : insertedLsn;
     }
 
-    /** Returns the timestamp as of which the server has its primary's commits, if timestamp was published before the probe. */
+    /**
+     * Returns the timestamp as of which the server has its primary's commits, if timestamp was published before the probe. A standby
+     * whose clock is behind understates its lag, so the primary's clock bounds the result too.
+     */
     long subtractReplayLag(long timestamp) {
-        return Math.max(0, timestamp - replayLagMillis);
+        return isStandby ? Math.max(0, Math.min(timestamp - replayLagMillis, replayedCommitMillis)) : timestamp;
     }
 
     /**

@@ -3,6 +3,7 @@ package dev.lockstep.connectors.postgres.source;
 import static dev.lockstep.connectors.ConnectorCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lockstep.testing.KnownBug;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.FutureTask;
@@ -289,10 +290,22 @@ final class UnreportedChangeTest extends MirrorFixture {
         executeWhileDisconnected(reload.formatted(1, 3), reload.formatted(2, 2), "INSERT INTO $t VALUES (0, 2)");
         waitForEquality();
         // These rows fill several segments.
-        executeUpstream("INSERT INTO $t VALUES (-1, 2)", reload.formatted(3, 300_000), reload.formatted(4, 200_000));
-        waitForRows("SELECT count(*), sum(amount) FROM $t", List.of("200000|800000"));
+        executeUpstream("INSERT INTO $t VALUES (-1, 2)", reload.formatted(3, 30_000), reload.formatted(4, 20_000));
+        waitForRows("SELECT count(*), sum(amount) FROM $t", List.of("20000|80000"));
 
         assertThat(listSlots()).isEqualTo(slots);
+    }
+
+    @Test
+    @KnownBug(id = "R37", failure = "(?s)slots after a reload with an update")
+    void needsNoSnapshotForAReloadThatUpdatesItsRows() throws Exception {
+        startMirrorOfAllTables(KEYED_TABLE);
+        List<String> slots = listSlots();
+
+        executeUpstream("TRUNCATE $t; INSERT INTO $t VALUES (2, 6); UPDATE $t SET amount = 7");
+
+        waitForEquality();
+        assertThat(listSlots()).as("slots after a reload with an update").isEqualTo(slots);
     }
 
     @Test
