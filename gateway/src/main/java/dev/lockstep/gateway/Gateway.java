@@ -11,6 +11,7 @@ import dev.lockstep.gateway.feed.FeedHub;
 import dev.lockstep.gateway.ingest.IngestService;
 import dev.lockstep.gateway.ingest.SqlTransactionWriter;
 import dev.lockstep.gateway.read.CatalogCache;
+import dev.lockstep.gateway.read.CatalogLease;
 import dev.lockstep.gateway.read.ClusterScan;
 import dev.lockstep.gateway.read.CursorValidator;
 import dev.lockstep.gateway.read.ErrorHistoryHold;
@@ -186,6 +187,13 @@ public final class Gateway implements Backend {
     @Override
     public CompletableFuture<Catalog> fetchWriteCatalog() {
         return catalogs.getLease().acquireLease().thenApply(_ -> catalogs.getCatalog());
+    }
+
+    /** Returns the catalog for a write that arrived inputAgeMillis ago, so that one quorum read serves all queued input. */
+    public CompletableFuture<Catalog> fetchWriteCatalog(long inputAgeMillis) {
+        return CatalogLease.isWithinDuration(catalogs.getAgeMillis() - inputAgeMillis)
+                ? CompletableFuture.completedFuture(catalogs.getCatalog())
+                : fetchWriteCatalog();
     }
 
     @Override

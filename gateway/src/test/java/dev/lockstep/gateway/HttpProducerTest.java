@@ -2,12 +2,16 @@ package dev.lockstep.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.MemoryAccount;
+import dev.lockstep.gateway.ingest.CommitListener;
 import dev.lockstep.gateway.ingest.IngestMemory;
 import dev.lockstep.query.SqlSession;
 import dev.lockstep.testing.KnownBug;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -62,6 +66,48 @@ class HttpProducerTest {
                     "DROP TABLE %1$s CASCADE; CREATE TABLE %1$s (id bigint, balance int)".formatted(table));
 
             upload.sendText(createLine(2));
+
+            assertThat(upload.readRemaining()).contains("timestamp");
+        }
+        assertThat(readIds()).containsExactly(2L);
+    }
+
+    /** Blocks the gateway's event loop until the result is completed. */
+    private static CompletableFuture<Void> pauseEventLoop(Gateway gateway) {
+        CompletableFuture<Void> pause = new CompletableFuture<>();
+        CompletableFuture<Void> resumption = new CompletableFuture<>();
+        gateway.getIngest()
+                .openStream(new CommitListener() {
+                    @Override
+                    public void handleCommit(int transactionCount, long timestamp, int firstIndex) {}
+
+                    @Override
+                    public void handleFailure(LockstepException failure) {
+                        pause.complete(null);
+                        resumption.join();
+                    }
+                })
+                .refuseNext(new LockstepException(ErrorCode.UNAVAILABLE, "the test pauses the event loop"));
+        pause.join();
+        return resumption;
+    }
+
+    @Test
+    void writesATableThatIsRecreatedWhileTheUploadsGatewayIsPaused() throws IOException, InterruptedException {
+        try (HttpSocket upload = new HttpSocket(cluster.createHttpClient(1))) {
+            upload.sendHead("/v1/transactions", 2 * createLine(1).length(), CLOSE_HEADER);
+            upload.sendText(createLine(1));
+            upload.readUntil("timestamp");
+            CompletableFuture<Void> resumption = pauseEventLoop(cluster.gateways.get(1));
+            try {
+                cluster.administrator.execute(
+                        "DROP TABLE %1$s CASCADE; CREATE TABLE %1$s (id bigint, balance int)".formatted(table));
+                upload.sendText(createLine(2));
+                // The outcome must not depend on whether the line is read before the resumption.
+                Thread.sleep(200);
+            } finally {
+                resumption.complete(null);
+            }
 
             assertThat(upload.readRemaining()).contains("timestamp");
         }

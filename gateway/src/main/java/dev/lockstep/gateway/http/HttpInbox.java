@@ -40,7 +40,8 @@ final class HttpInbox extends SimpleChannelInboundHandler<HttpObject> {
 
     record Head(HttpRequest request) implements Item {}
 
-    record Content(byte[] bytes, boolean isLast) implements Item {}
+    /** arrivalNanos is a value of {@link System#nanoTime}. */
+    record Content(byte[] bytes, boolean isLast, long arrivalNanos) implements Item {}
 
     /** The connection has closed, timed out or sent a malformed body. */
     record End() implements Item {}
@@ -101,7 +102,9 @@ final class HttpInbox extends SimpleChannelInboundHandler<HttpObject> {
     }
 
     static boolean hasLineEnd(Item item) {
-        return !(item instanceof Content(byte[] bytes, boolean isLast)) || isLast || Bytes.contains(bytes, (byte) '\n');
+        return !(item instanceof Content(byte[] bytes, boolean isLast, long _))
+                || isLast
+                || Bytes.contains(bytes, (byte) '\n');
     }
 
     /** Returns the next item. A timeout ends the input. */
@@ -138,7 +141,8 @@ final class HttpInbox extends SimpleChannelInboundHandler<HttpObject> {
         } else if (message.decoderResult().isFailure()) {
             addItem(new End());
         } else if (message instanceof HttpContent content) {
-            addItem(new Content(ByteBufUtil.getBytes(content.content()), content instanceof LastHttpContent));
+            addItem(new Content(
+                    ByteBufUtil.getBytes(content.content()), content instanceof LastHttpContent, System.nanoTime()));
         }
     }
 

@@ -8,6 +8,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** A request's body as a blocking stream, which can also be read as one stream for each line. */
@@ -18,6 +19,7 @@ final class RequestBody extends InputStream {
     private final Runnable firstReadHandler;
     private byte[] bytes = new byte[0];
     private HttpInbox.@Nullable Item nextItem;
+    private long arrivalNanos;
     private int position;
     private boolean isStarted;
     private boolean isLast;
@@ -42,6 +44,11 @@ final class RequestBody extends InputStream {
         isLineMode = true;
         isAtLineEnd = false;
         return fillBuffer();
+    }
+
+    /** Returns the time since the gateway received the first byte of the line that has just been started. */
+    long getLineAgeMillis() {
+        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - arrivalNanos);
     }
 
     /** Returns whether the next line can be read without waiting for the client. */
@@ -122,6 +129,7 @@ final class RequestBody extends InputStream {
                 throw new EOFException("the request body is incomplete");
             }
             bytes = content.bytes();
+            arrivalNanos = content.arrivalNanos();
             position = 0;
             isLast = content.isLast();
         }

@@ -76,8 +76,10 @@ final class TransactionUpload {
         try {
             for (; !reply.hasEnded() && body.startLine(); lineNumber++) {
                 input.startLine();
-                if (gateway.getCachedCatalog().getVersion() > readerVersion) {
-                    catalog = gateway.getCachedCatalog();
+                Catalog newest =
+                        gateway.fetchWriteCatalog(body.getLineAgeMillis()).join();
+                if (newest.getVersion() > readerVersion) {
+                    catalog = newest;
                     reader = createReader();
                 }
                 if (reader.readTransaction(input)) {

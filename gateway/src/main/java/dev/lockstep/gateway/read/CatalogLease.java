@@ -27,6 +27,11 @@ public final class CatalogLease {
         expiryNanos = environment.getClock().getNanos();
     }
 
+    /** Returns whether a quorum read covers a write that arrived elapsedMillis, rounded either way, after its start. */
+    public static boolean isWithinDuration(long elapsedMillis) {
+        return elapsedMillis + 1 < DURATION.toMillis();
+    }
+
     /** Completes at once if the lease is valid, and renews it in the background during its second half. Thread-safe. */
     public CompletableFuture<Void> acquireLease() {
         long nowNanos = environment.getClock().getNanos();
