@@ -1,5 +1,6 @@
 package dev.lockstep.dataflow;
 
+import dev.lockstep.plan.catalog.CatalogCodec;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.change.StatementHeader;
@@ -87,10 +88,11 @@ public final class TableReplay implements AutoCloseable {
         applyCatalog(latestCatalog);
     }
 
-    /** Starts the next timestamp, at which {@code catalog} is set unless it is null. */
-    public void beginTimestamp(long timestamp, @Nullable Catalog catalog) {
+    /** Starts the next timestamp, at which the encoded {@code catalogDifference} applies unless it is null. */
+    public void beginTimestamp(long timestamp, byte @Nullable [] catalogDifference) {
         store.beginStep(timestamp);
-        if (catalog != null) {
+        if (catalogDifference != null) {
+            Catalog catalog = CatalogCodec.applyDifference(latestCatalog, catalogDifference);
             applyCatalog(catalog);
             addSegments(
                     UnavailableTables.addNewMirrors(new StepInput(timestamp, List.of(), catalog), latestCatalog),

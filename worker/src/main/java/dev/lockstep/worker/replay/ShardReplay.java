@@ -14,7 +14,6 @@ import dev.lockstep.dataflow.read.ReadPage;
 import dev.lockstep.dataflow.read.ReadRequest;
 import dev.lockstep.dataflow.write.WriteOutcome;
 import dev.lockstep.log.BlobSlice;
-import dev.lockstep.plan.catalog.CatalogCodec;
 import dev.lockstep.sequencer.InputEntry;
 import dev.lockstep.sequencer.SequencerClient;
 import dev.lockstep.sequencer.StoredCatalog;
@@ -68,6 +67,9 @@ final class ShardReplay {
     private boolean isApplying;
     private volatile boolean isClosed;
 
+    /** Why the replay has stopped. Reads get it until the replay is closed for being idle. */
+    private volatile @Nullable LockstepException failure;
+
     /** Confined to {@link #executor}. */
     private @Nullable TableReplay table;
 
@@ -102,6 +104,9 @@ final class ShardReplay {
 
     /** Returns a page, or throws UNAVAILABLE while the replay is on its way to the request's timestamp. */
     CompletableFuture<ReadPage> readPage(ReadRequest request) {
+        if (failure != null) {
+            throw failure;
+        }
         lastReadMillis = environment.getClock().getMonotonicMillis();
         targetTimestamp = Math.max(targetTimestamp, request.timestamp());
         fetchRecords();
@@ -212,7 +217,7 @@ final class ShardReplay {
         tasks.add(new Task(
                 null,
                 (replay, _) -> replay.beginTimestamp(
-                        record.timestamp(), catalog == null ? null : CatalogCodec.decode(catalog.bytes()))));
+                        record.timestamp(), catalog == null ? null : catalog.bytes())));
         int segmentCount = 0;
         for (InputEntry entry : record.entries()) {
             for (BlobSlice slice : entry.chunks()) {
@@ -261,16 +266,22 @@ final class ShardReplay {
         }
     }
 
-    /** Corrupt state closes the replay. The reads in progress time out, and their retries start a new one. */
+    /**
+     * Corrupt state closes the replay. The reads in progress time out, and their retries start a new one. Any other exception would
+     * recur, so it fails the retries. It must not end the worker, because the read would go on to the other replicas.
+     */
     private void runTask(Supplier<Runnable> task) {
         try {
-            if (!isClosed) {
+            if (!isClosed && failure == null) {
                 environment.getScheduler().execute(task.get());
             }
         } catch (CorruptStateException corruption) {
             LOGGER.error("Discarding the state of a replay: {}", corruption.getMessage());
             isClosed = true;
             environment.getScheduler().execute(this::close);
+        } catch (RuntimeException cause) {
+            LOGGER.error("A replay has failed", cause);
+            failure = new LockstepException(ErrorCode.INTERNAL_ERROR, "rebuilding the table threw " + cause, cause);
         }
     }
 
