@@ -12,6 +12,10 @@
 | The decoded changes of the last step | Their shapes and width | Dropped above 8 MB, and no table refers to them |
 | Keys deleted since the last checkpoint | A mass delete | In native memory |
 | Free row ids | A mass delete | `FreeRows` lists 4,096, and finds the others in the bitmap of live rows |
+| Six bitmaps of each table | Its rows | In native memory under the budget |
+| The addresses of a keyless table's chunks | Its small inserts | In native memory under the budget |
+| The index of the cache of spilled rows | `--memory-budget`: for narrow rows it was as large as the cache | The cache is also bounded by 8% of the heap |
+| Buckets that lookups split, down to 32 rows | Up to 10 bytes for each row of a join | No such split beyond a fifth of the heap |
 
 Nothing stored changes, so a cluster that exited at each start now restores and replays. One that 5d6bf181 had left so, with 950,000 rows under 8 windows, started with all rows and right sums.
 
@@ -21,8 +25,11 @@ replica writes the next incremental checkpoint. For the same reason the 8 MB rul
 **Cost.** Windows over other inputs that are not hashed, such as a keyed table without its key, are indexed row by row, which is slower and is written whole at each checkpoint. A workload that alternates
 between more than about 80 narrow tables allocates their buffers again.
 
-**Not fixed.** Six bitmaps of one bit for each row, and the buckets of delta tables, stay on the heap uncounted. State of several times the memory was not run again.
+With a heap that is small for the budget, lookups read more from the disk and scan longer buckets. Neither that nor the native bitmaps were timed.
+
+**Not fixed.** A delta table needs a bucket of about 350 bytes for every 1,000 to 12,000 rows, which is counted but has no limit (`StateHeapTest.keepsTheBucketsOfAGrowingJoinWithinTheHeapLimit`). Charging it
+to the operators' heap would suspend other views for it. Spilled pages keep 0.2% of their size on the heap. State of several times the memory was not run again; its lag is R17.
 
 **A sibling.** `KeyedTable.drop` left the table `overflows/ID` in memory and in every checkpoint. Those that earlier builds left behind stay.
 
-**Tests.** `RetainedHeapTest`, `DroppedTableTest`.
+**Tests.** `RetainedHeapTest`, `DroppedTableTest`, `StateHeapTest`.

@@ -23,7 +23,7 @@ final class ChangeTracker {
     private RowChanges recent;
 
     /** The rows that the capture has yet to copy, all of them unchanged since the mark. */
-    private final RowBits pendingRows = new RowBits();
+    private final RowBits pendingRows;
 
     private boolean isTracking;
     private boolean isMarkConfirmed = true;
@@ -32,6 +32,7 @@ final class ChangeTracker {
 
     ChangeTracker(RowStorage storage, StateStore store, int keyWidth) {
         this.storage = storage;
+        this.pendingRows = new RowBits(store.getAllocator());
         this.pool = store.getPool();
         this.unconfirmed = new RowChanges(store);
         this.recent = new RowChanges(store);
@@ -133,9 +134,11 @@ final class ChangeTracker {
         }
     }
 
-    /** Forgets the rows that an abandoned capture has left, before the storage forgets their ids. */
-    void clearPendingRows() {
-        pendingRows.clear();
+    /** Forgets all row ids, when the storage does. No capture may be open. */
+    void freeRowBits() {
+        pendingRows.free();
+        recent.freeRowBits();
+        unconfirmed.freeRowBits();
     }
 
     void releaseRemovedKeys() {

@@ -1,5 +1,6 @@
 package dev.lockstep.state;
 
+import dev.lockstep.state.memory.Allocator;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.state.index.KeyIndex;
 import dev.lockstep.state.index.ProbeBuffers;
@@ -31,6 +32,10 @@ public final class DeltaTable {
     private static final int PREFETCHED_GROUP_COUNT = 32;
     private static final int FREE_SLICE_ROW_COUNT = 1 << 15;
 
+    /** The heap of a leaf with few pages, its parent, and its entries in the directory and the marks. */
+    private static final int BUCKET_BYTES = 350;
+
+    private final Allocator allocator;
     private final String name;
     private final TableLayout layout;
     private final int width;
@@ -47,6 +52,7 @@ public final class DeltaTable {
     private final RowStorage foundRows;
 
     private @Nullable DeltaCapture capture;
+    private int chargedBucketCount;
 
     /** Adds up rows with equal keys. The owner supplies it, because only the owner knows how values add. */
     public interface Consolidator {
@@ -58,6 +64,7 @@ public final class DeltaTable {
     }
 
     DeltaTable(StateStore store, String name, TableLayout layout) {
+        this.allocator = store.getAllocator();
         this.name = name;
         this.layout = layout;
         this.width = layout.getWidth();
@@ -108,6 +115,7 @@ public final class DeltaTable {
             }
             fullBuckets.clear();
         }
+        chargeBuckets(trie.getLeaves().size());
     }
 
     /** Invalidates the ids that {@link #findRows} has listed, and reuses the memory of their rows. */
@@ -140,12 +148,13 @@ public final class DeltaTable {
         return from + count;
     }
 
-    /** Returns whether the group's bucket has been scanned often enough to repay {@link #splitBucket}. */
+    /** Returns whether the group's bucket has been scanned often enough to repay {@link #splitBucket}, and the heap has room. */
     public boolean isSplitDue(long[] groupKey) {
         Bucket bucket = findFirstLeaf(groupKey);
-        return bucket.packedRowCount > 0
+        boolean isRepaid = bucket.packedRowCount > 0
                 ? bucket.lookupCount > PACKED_LOOKUPS_PER_SPLIT
                 : bucket.lookupCount > LOOKUPS_PER_SPLIT && pages.getRowCount(bucket) > BucketRewriter.MIN_BUCKET_ROWS;
+        return isRepaid && allocator.getBudget().getHeap().hasBucketRoom();
     }
 
     /** Makes later lookups of this group, and of those that share its bucket, scan fewer rows. */
@@ -153,6 +162,14 @@ public final class DeltaTable {
         Bucket bucket = findFirstLeaf(groupKey);
         captureBucket(bucket);
         rewriter.splitBucket(bucket);
+        chargeBuckets(trie.getLeaves().size());
+    }
+
+    private void chargeBuckets(int bucketCount) {
+        if (bucketCount != chargedBucketCount) {
+            allocator.addBucketBytes((long) (bucketCount - chargedBucketCount) * BUCKET_BYTES);
+            chargedBucketCount = bucketCount;
+        }
     }
 
     private Bucket findFirstLeaf(long[] groupKey) {
@@ -314,7 +331,7 @@ public final class DeltaTable {
     }
 
     void freeMemory() {
-
+        chargeBuckets(0);
         foundRows.free();
         pages.free();
     }

@@ -7,9 +7,9 @@ import dev.lockstep.state.index.RowBits;
 /** What happened to a {@link RowTable} between two checkpoint marks. It may name rows that no longer exist. */
 final class RowChanges {
     /** The rows that were inserted or updated. */
-    final RowBits dirtyRows = new RowBits();
+    final RowBits dirtyRows;
 
-    final RowBits insertedRows = new RowBits();
+    final RowBits insertedRows;
 
     /** The keys, back to back, of the removed rows that existed at a mark. Their handles are retained. */
     final WordArray removedKeys;
@@ -23,6 +23,8 @@ final class RowChanges {
     boolean needsFullCapture;
 
     RowChanges(StateStore store) {
+        dirtyRows = new RowBits(store.getAllocator());
+        insertedRows = new RowBits(store.getAllocator());
         removedKeys = store.createWordArray();
     }
 
@@ -55,6 +57,11 @@ final class RowChanges {
         releaseRemovedKeys(pool);
         columnMask = 0;
         needsFullCapture = false;
+    }
+
+    void freeRowBits() {
+        dirtyRows.free();
+        insertedRows.free();
     }
 
     void releaseRemovedKeys(ValuePool pool) {

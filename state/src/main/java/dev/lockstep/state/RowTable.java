@@ -381,7 +381,7 @@ public final class RowTable {
                 && storage.isLarge()
                 && (undoLog == null || undoLog.isEmpty())
                 && !tracker.isCapturing()) {
-            tracker.clearPendingRows();
+            tracker.freeRowBits();
             storage.reset();
             index.getSlots().reserveEntries(0);
             if (groups != null) {
@@ -415,6 +415,7 @@ public final class RowTable {
             groups.getHeads().getSlots().free();
         }
         index.getSlots().free();
+        tracker.freeRowBits();
         storage.free();
     }
 

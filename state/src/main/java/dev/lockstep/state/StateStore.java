@@ -235,7 +235,7 @@ public final class StateStore implements AutoCloseable {
 
     /** Returns the chunk log with this name, creating it if needed. The name of a dropped log is not reused. */
     public ChunkLog openLog(String name) {
-        return logs.computeIfAbsent(name, _ -> new ChunkLog(allocator, name, timestamp));
+        return logs.computeIfAbsent(name, _ -> new ChunkLog(allocator, createWordArray(), name, timestamp));
     }
 
     /** Removes a chunk log if it exists, and frees it once no checkpoint can still be reading it. */
@@ -322,7 +322,7 @@ public final class StateStore implements AutoCloseable {
         deltaTables.values().forEach(DeltaTable::freeMemory);
         deltaTables.clear();
         versionedTables.clear();
-        logs.values().forEach(ChunkLog::free);
+        logs.values().forEach(ChunkLog::freeChunks);
         logs.clear();
         deferredFrees.clear();
         if (ownsPool) {

@@ -1,5 +1,7 @@
 package dev.lockstep.state.chunk;
 
+import java.util.Objects;
+import dev.lockstep.core.WordArray;
 import static com.google.common.base.Preconditions.checkState;
 
 import dev.lockstep.state.memory.Allocator;
@@ -8,7 +10,6 @@ import dev.lockstep.state.memory.MemoryUse;
 import dev.lockstep.state.memory.RangeAllocator;
 import dev.lockstep.state.memory.RegionSet;
 import dev.lockstep.state.memory.Residency;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -38,7 +39,7 @@ public final class ChunkLog {
     private final long[] wordBuffer = new long[1];
 
     /** The newest version of each chunk from {@link #firstSequence} on, or 0 if it has always been empty. */
-    private final LongArrayList addresses = new LongArrayList();
+    private final WordArray addresses;
 
     private final Queue<Replacement> replacements = new ArrayDeque<>();
 
@@ -49,6 +50,7 @@ public final class ChunkLog {
     private final NavigableSet<Long> replacedBeforeMark = new TreeSet<>();
     private MissingChunks missingChunks = MissingChunks.NONE;
     private long firstSequence;
+    private int chunkCount;
     private int emptyPrefixLength;
     private long rowCount;
     private long sizeBytes;
@@ -57,7 +59,8 @@ public final class ChunkLog {
 
     private record Replacement(long timestamp, long sequence, long newAddress) {}
 
-    public ChunkLog(Allocator allocator, String name, long timestamp) {
+    public ChunkLog(Allocator allocator, WordArray addresses, String name, long timestamp) {
+        this.addresses = addresses;
         this.stepTimestamp = timestamp;
         this.name = name;
         this.regions = allocator.createRegionSet(Residency.COLD);
@@ -75,7 +78,7 @@ public final class ChunkLog {
 
     /** Returns the sequence number of the next appended chunk. */
     public long getSequenceLimit() {
-        return firstSequence + addresses.size();
+        return firstSequence + chunkCount;
     }
 
     public long getRowCount() {
@@ -102,7 +105,8 @@ public final class ChunkLog {
     public long append(Chunk chunk) {
         sequenceLimitByTimestamp.putIfAbsent(stepTimestamp, getSequenceLimit());
         rowCount += chunk.rowCount();
-        addresses.add(storeVersion(chunk, 0));
+        addresses.ensureCapacity(chunkCount + 1L);
+        addresses.setWord(chunkCount++, storeVersion(chunk, 0));
         return getSequenceLimit() - 1;
     }
 
@@ -115,7 +119,8 @@ public final class ChunkLog {
     public void beginRestore(MissingChunks chunks, long restoredRowCount) {
         rowCount = restoredRowCount;
         firstSequence = chunks.fromSequence();
-        addresses.size(Math.toIntExact(chunks.toSequence() - firstSequence));
+        chunkCount = Math.toIntExact(chunks.toSequence() - firstSequence);
+        addresses.ensureCapacity(chunkCount);
         setMissingChunks(chunks);
     }
 
@@ -123,7 +128,7 @@ public final class ChunkLog {
     public void restoreChunk(long sequence, Chunk chunk) {
         long address = storeVersion(chunk, 0);
         writeHeaderWord(address, TIMESTAMP_WORD, 0);
-        addresses.set((int) (sequence - firstSequence), address);
+        addresses.setWord(getIndex(sequence), address);
     }
 
     public void setMissingChunks(MissingChunks chunks) {
@@ -135,7 +140,7 @@ public final class ChunkLog {
         long oldAddress = getAddress(sequence);
         rowCount += chunk.rowCount() - readRowCount(oldAddress);
         long newAddress = storeVersion(chunk, oldAddress);
-        addresses.set((int) (sequence - firstSequence), newAddress);
+        addresses.setWord(getIndex(sequence), newAddress);
         replacements.add(new Replacement(stepTimestamp, sequence, newAddress));
         if (isMarked) {
             replacedSinceMark.add(sequence);
@@ -187,27 +192,40 @@ public final class ChunkLog {
             writeHeaderWord(address, PREVIOUS_WORD, 0);
             if (readRowCount(address) == 0) {
                 freeVersion(address);
-                addresses.set((int) (replacement.sequence() - firstSequence), 0);
+                addresses.setWord(getIndex(replacement.sequence()), 0);
             }
         }
         while (getFirstSequence() < Math.min(getSequenceLimit(), missingChunks.fromSequence())
-                && addresses.getLong(emptyPrefixLength) == 0) {
+                && addresses.getWord(emptyPrefixLength) == 0) {
             emptyPrefixLength++;
         }
-        if (emptyPrefixLength > addresses.size() / 2) {
-            addresses.removeElements(0, emptyPrefixLength);
+        if (emptyPrefixLength > chunkCount / 2) {
+            chunkCount -= emptyPrefixLength;
+            for (int index = 0; index < chunkCount; index++) {
+                addresses.setWord(index, addresses.getWord(emptyPrefixLength + index));
+            }
             firstSequence += emptyPrefixLength;
             emptyPrefixLength = 0;
         }
     }
 
     public void free() {
-        addresses.clear();
+        addresses.free();
+        freeChunks();
+    }
+
+    /** Frees the chunks without accessing any memory, for an owner that frees that of the addresses itself. */
+    public void freeChunks() {
+        chunkCount = 0;
         ranges.freeAll();
     }
 
     private long getAddress(long sequence) {
-        return sequence < firstSequence ? 0 : addresses.getLong((int) (sequence - firstSequence));
+        return sequence < firstSequence ? 0 : addresses.getWord(getIndex(sequence));
+    }
+
+    private long getIndex(long sequence) {
+        return Objects.checkIndex(sequence - firstSequence, chunkCount);
     }
 
     private long storeVersion(Chunk chunk, long previousAddress) {

@@ -36,6 +36,10 @@ final class RowCache {
             frameByRow.defaultReturnValue(-1);
         }
 
+        void freeBlocks() {
+            blocks.forEach(address -> allocator.freeCacheBlock(address, 1 << blockShift));
+        }
+
         long getFrameAddress(int frame) {
             return blocks.getLong(frame >>> blockShift) + (frame & ((1 << blockShift) - 1)) * rowBytes;
         }
@@ -69,7 +73,7 @@ final class RowCache {
             return;
         }
         if (frame >>> blockShift == segment.blocks.size()) {
-            segment.blocks.add(allocator.allocateCacheBlock(rowBytes << blockShift));
+            segment.blocks.add(allocator.allocateCacheBlock(rowBytes << blockShift, 1 << blockShift));
         }
         Memory.copy(sourceAddress, segment.getFrameAddress(frame), rowBytes);
     }
@@ -78,7 +82,7 @@ final class RowCache {
     void free() {
         for (Segment segment : segments) {
             if (segment != null) {
-                segment.blocks.forEach(allocator::freeCacheBlock);
+                segment.freeBlocks();
             }
         }
         segments = new Segment[0];
@@ -110,7 +114,7 @@ final class RowCache {
         for (int position = 0; position < rows.length; position++) {
             writeChangedWords(segment.getFrameAddress(segment.frameByRow.get(rows[position])), addresses[position]);
         }
-        segment.blocks.forEach(allocator::freeCacheBlock);
+        segment.freeBlocks();
     }
 
     /** Callers write through addresses, so only a comparison tells a dirty frame; a clean one leaves its page clean. */

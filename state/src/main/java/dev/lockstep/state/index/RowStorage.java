@@ -28,8 +28,8 @@ public final class RowStorage {
     private final int wordCount;
     private final long rowBytes;
     private final List<Region> regions = new ArrayList<>(0);
-    private final RowBits liveRows = new RowBits();
-    private final FreeRows freeRows = new FreeRows(liveRows);
+    private final RowBits liveRows;
+    private final FreeRows freeRows;
     private final RegionSet regionSet;
     private @Nullable RowCache cache;
     private long scanWindowAddress;
@@ -42,6 +42,8 @@ public final class RowStorage {
 
     public RowStorage(Allocator allocator, int wordCount) {
         this.allocator = allocator;
+        this.liveRows = new RowBits(allocator);
+        this.freeRows = new FreeRows(liveRows);
         this.regionSet = allocator.createRegionSet(Residency.WARM);
         this.wordCount = Math.max(1, wordCount);
         this.rowBytes = (long) this.wordCount * Long.BYTES;
@@ -210,6 +212,7 @@ public final class RowStorage {
             cache.free();
         }
         regions.forEach(regionSet::freeRegion);
+        liveRows.free();
         baseAddresses = new long[0];
     }
 

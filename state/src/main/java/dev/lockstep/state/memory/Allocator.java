@@ -16,6 +16,8 @@ public final class Allocator implements AutoCloseable {
     private final long[] bytesByUse = new long[MemoryUse.values().length];
 
     private long cacheBytes;
+    private long cacheRowCount;
+    private long bucketBytes;
     private long heapBytes;
     private long reusableBytes;
 
@@ -56,6 +58,12 @@ public final class Allocator implements AutoCloseable {
         heapBytes = sizeBytes;
     }
 
+    /** Changes the shard's part of {@link HeapBudget#getBucketBytes}. */
+    public void addBucketBytes(long deltaBytes) {
+        bucketBytes += deltaBytes;
+        budget.getHeap().addBucketBytes(deltaBytes);
+    }
+
     /** Records the shard's part of {@link MemoryBudget#getReusableBytes}. */
     public void setReusableBytes(long sizeBytes) {
         budget.addReusableBytes(sizeBytes - reusableBytes);
@@ -89,15 +97,15 @@ public final class Allocator implements AutoCloseable {
         return budget.hasCacheRoom();
     }
 
-    /** Returns memory for cached rows. */
-    public long allocateCacheBlock(long sizeBytes) {
+    /** Returns memory for {@code rowCount} cached rows. */
+    public long allocateCacheBlock(long sizeBytes, int rowCount) {
         placement.spillIfExhausted();
-        addCacheBytes(sizeBytes);
+        addCacheUsage(sizeBytes, rowCount);
         return allocate(sizeBytes);
     }
 
-    public void freeCacheBlock(long address) {
-        addCacheBytes(-sizeByAddress.get(address));
+    public void freeCacheBlock(long address, int rowCount) {
+        addCacheUsage(-sizeByAddress.get(address), -rowCount);
         free(address);
     }
 
@@ -119,7 +127,8 @@ public final class Allocator implements AutoCloseable {
         sizeByAddress.long2LongEntrySet().forEach(entry -> release(entry.getLongKey(), entry.getLongValue()));
         sizeByAddress.clear();
         placement.freeAll();
-        addCacheBytes(-cacheBytes);
+        addCacheUsage(-cacheBytes, -cacheRowCount);
+        addBucketBytes(-bucketBytes);
         setHeapBytes(0);
         setReusableBytes(0);
         for (MemoryUse use : MemoryUse.values()) {
@@ -127,9 +136,10 @@ public final class Allocator implements AutoCloseable {
         }
     }
 
-    private void addCacheBytes(long deltaBytes) {
+    private void addCacheUsage(long deltaBytes, long deltaRowCount) {
         cacheBytes += deltaBytes;
-        budget.addCacheBytes(deltaBytes);
+        cacheRowCount += deltaRowCount;
+        budget.addCacheUsage(deltaBytes, deltaRowCount);
     }
 
     private void release(long address, long sizeBytes) {

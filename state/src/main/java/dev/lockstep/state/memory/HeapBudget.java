@@ -12,6 +12,7 @@ public final class HeapBudget {
 
     private final long limitBytes;
     private final AtomicLong usedBytes = new AtomicLong();
+    private final AtomicLong bucketBytes = new AtomicLong();
     private final AtomicInteger shardCount = new AtomicInteger();
 
     HeapBudget(long limitBytes) {
@@ -29,6 +30,20 @@ public final class HeapBudget {
     /** Returns whether an optional cache of {@code sizeBytes} would leave half of the limit free. */
     public boolean hasCacheRoom(long sizeBytes) {
         return usedBytes.get() + sizeBytes < limitBytes / 2;
+    }
+
+    /** Returns the estimated size of the delta tables' buckets, which is not part of {@link #getUsedBytes}. */
+    public long getBucketBytes() {
+        return bucketBytes.get();
+    }
+
+    /** Returns whether buckets may be split only to make lookups faster. */
+    public boolean hasBucketRoom() {
+        return bucketBytes.get() < limitBytes / 2;
+    }
+
+    void addBucketBytes(long deltaBytes) {
+        bucketBytes.addAndGet(deltaBytes);
     }
 
     /**

@@ -26,6 +26,9 @@ public final class MemoryBudget implements AutoCloseable {
     /** Within a step, cached rows may grow to one part in this many. */
     private static final int CACHE_LIMIT_DIVISOR = 5;
 
+    /** The index of a cached row on the heap, which is about as large as a narrow row. */
+    private static final int CACHE_INDEX_BYTES = 16;
+
     /** The frames of spilled pages may take one part in this many. */
     private static final int FRAME_DIVISOR = 8;
 
@@ -48,6 +51,7 @@ public final class MemoryBudget implements AutoCloseable {
     private final AtomicLongArray bytesByUse = new AtomicLongArray(MemoryUse.values().length);
     private final AtomicLong frameBytes = new AtomicLong();
     private final AtomicLong cacheBytes = new AtomicLong();
+    private final AtomicLong cacheRowCount = new AtomicLong();
     private final AtomicLong spilledBytes = new AtomicLong();
     private final AtomicLong reusableBytes = new AtomicLong();
 
@@ -171,16 +175,23 @@ public final class MemoryBudget implements AutoCloseable {
         return spillFiles.get(Math.floorMod(assignedFileCount.getAndIncrement(), spillFiles.size()));
     }
 
-    void addCacheBytes(long deltaBytes) {
+    void addCacheUsage(long deltaBytes, long deltaRowCount) {
         cacheBytes.addAndGet(deltaBytes);
+        cacheRowCount.addAndGet(deltaRowCount);
     }
 
     boolean hasCacheRoom() {
-        return cacheBytes.get() < limitBytes / CACHE_LIMIT_DIVISOR;
+        return !exceedsCacheShare(CACHE_LIMIT_DIVISOR);
     }
 
     boolean needsCacheEviction() {
-        return cacheBytes.get() > limitBytes / CACHE_TARGET_DIVISOR;
+        return exceedsCacheShare(CACHE_TARGET_DIVISOR);
+    }
+
+    /** Returns whether the cached rows take more than one part in {@code divisor} of the limit, or their indexes of the heap's. */
+    private boolean exceedsCacheShare(int divisor) {
+        return cacheBytes.get() > limitBytes / divisor
+                || cacheRowCount.get() * CACHE_INDEX_BYTES > heap.getLimitBytes() / divisor;
     }
 
     void addResidentBytes(long deltaBytes) {

@@ -22,15 +22,16 @@ public final class Prefetcher {
         loadWords(addresses, count, lastOffset);
     }
 
-    /** Prefetches the elements of {@code array} at the first {@code count} indexes. */
-    public void prefetchElements(long[] array, int[] indexes, int count) {
+    /** Prefetches the words of the native array at {@code address} at the first {@code count} indexes. */
+    public void prefetchWords(long address, int[] indexes, int count) {
         long sum = 0;
         for (int index = 0; index < count; index++) {
-            sum += array[indexes[index]];
+            sum += Memory.getWord(address, indexes[index]);
         }
         checksum += sum;
     }
 
+    /** Prefetches the elements of {@code array} at the first {@code count} indexes. */
     public void prefetchElements(int[] array, int[] indexes, int count) {
         long sum = 0;
         for (int index = 0; index < count; index++) {

@@ -1,0 +1,135 @@
+package dev.lockstep.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lockstep.state.chunk.Chunk;
+import dev.lockstep.state.chunk.ChunkLog;
+import dev.lockstep.state.memory.MemoryBudget;
+import dev.lockstep.testing.KnownBug;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.nio.file.Path;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What the state keeps on the Java heap is bounded by the heap, whatever the number of rows. */
+final class StateHeapTest {
+    private static final int BLOCK_ROW_COUNT = 10_000;
+    private static final long HEAP_LIMIT_BYTES = 1 << 20;
+
+    @TempDir
+    private Path directory;
+
+    private MemoryBudget budget;
+    private StateStore store;
+
+    @AfterEach
+    void closeStore() {
+        store.close();
+        assertThat(budget.getResidentBytes()).isZero();
+        budget.close();
+    }
+
+    @Test
+    void keepsTheBitmapsOfRowsOutsideTheHeap() {
+        openStore(Long.MAX_VALUE, Long.MAX_VALUE);
+        RowTable table = store.openTable("t", TableLayout.of(1, 0));
+        store.markCheckpoint();
+        insertRows(table, 0, 500_000);
+        long initialBytes = measureLiveBytes();
+
+        insertRows(table, 500_000, 4_500_000);
+        store.markCheckpoint();
+
+        assertThat(measureLiveBytes() - initialBytes).isLessThan(3 << 19);
+    }
+
+    @Test
+    void keepsTheAddressesOfChunksOutsideTheHeap() {
+        openStore(Long.MAX_VALUE, Long.MAX_VALUE);
+        ChunkLog log = store.openLog("log");
+        long initialBytes = measureLiveBytes();
+
+        for (int index = 0; index < 1_000_000; index++) {
+            log.append(new Chunk(1, index, new byte[1]));
+        }
+
+        assertThat(measureLiveBytes() - initialBytes).isLessThan(4 << 20);
+        assertThat(log.getSortKey(999_999)).isEqualTo(999_999);
+    }
+
+    @Test
+    void cachesOnlyAsManyRowsAsTheHeapCanIndex() {
+        openStore(24 << 20, HEAP_LIMIT_BYTES);
+        RowTable table = store.openTable("t", TableLayout.of(1, 3));
+        insertRows(table, 0, 1_000_000);
+        Random random = new Random(1);
+        long maxCacheBytes = 0;
+
+        for (int step = 1; step <= 20; step++) {
+            store.beginStep(step);
+            long[][] keys = {random.longs(BLOCK_ROW_COUNT, 0, 1_000_000).toArray()};
+            table.findAll(keys, BLOCK_ROW_COUNT, new int[BLOCK_ROW_COUNT]);
+            maxCacheBytes = Math.max(maxCacheBytes, budget.getCacheBytes());
+        }
+
+        assertThat(maxCacheBytes).isBetween(1L, 2 * HEAP_LIMIT_BYTES);
+    }
+
+    @Test
+    void splitsBucketsForLookupsOnlyWhileTheHeapHasRoom() {
+        openStore(Long.MAX_VALUE, HEAP_LIMIT_BYTES);
+        DeltaTable table = createDeltaTable(400_000);
+        int splitCount = 0;
+
+        for (long group = 0; group < 400_000; group++) {
+            long[] key = {group};
+            if (table.isSplitDue(key)) {
+                table.splitBucket(key);
+                splitCount++;
+            }
+            IntArrayList rows = new IntArrayList();
+            table.findRows(key, rows);
+            assertThat(rows.size()).isOne();
+        }
+
+        assertThat(splitCount).isBetween(100, 2_000);
+    }
+
+    @Test
+    @KnownBug(id = "H3", failure = "the heap of the buckets")
+    void keepsTheBucketsOfAGrowingJoinWithinTheHeapLimit() {
+        openStore(Long.MAX_VALUE, 32 << 10);
+
+        createDeltaTable(400_000);
+
+        assertThat(budget.getHeap().getBucketBytes()).as("the heap of the buckets").isLessThan(32 << 10);
+    }
+
+    private void openStore(long limitBytes, long heapLimitBytes) {
+        budget = MemoryBudget.create(limitBytes, heapLimitBytes, Long.MAX_VALUE, directory);
+        store = new StateStore(budget);
+    }
+
+    private DeltaTable createDeltaTable(int groupCount) {
+        DeltaTable table = store.openDeltaTable("t", TableLayout.of(1, 1).withGroupWidth(1));
+        long[] keys = LongStream.range(0, groupCount).toArray();
+        table.appendRows(new long[][] {keys, keys}, groupCount);
+        return table;
+    }
+
+    private static void insertRows(RowTable table, long fromKey, long toKey) {
+        int[] rows = new int[BLOCK_ROW_COUNT];
+        for (long key = fromKey; key < toKey; key += BLOCK_ROW_COUNT) {
+            long[][] keys = {LongStream.range(key, key + BLOCK_ROW_COUNT).toArray()};
+            table.findOrInsertAll(keys, BLOCK_ROW_COUNT, rows);
+        }
+    }
+
+    private static long measureLiveBytes() {
+        System.gc();
+        return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
+    }
+}
