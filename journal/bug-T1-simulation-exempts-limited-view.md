@@ -4,6 +4,8 @@
 
 **Cause.** The view that exceeds some workers' limits was dropped before the checks that drains end and groups settle, because the product failed them with it.
 
-**Fix, in part.** CI runs seed 293, and drains must end while that view exists; see [H22](bug-H22-rescaling-restarts-without-bound.md). The check that every worker serves, and the `AS OF` check, still exempt the view.
+**Fix.** CI runs seed 293. While that view exists, every drain and rescaling must end, and every worker must serve unless its limits are lower than its peer's, which is the open part of
+[H22](bug-H22-rescaling-restarts-without-bound.md). The check without that exception follows the view's drop, as before. A read within the window may be refused only before the view's activation, or once
+it has been dropped or rebuilt; any refusal of the two transient views was accepted before.
 
-**Tests.** `RescalingSimulationTest.finishesADrainUnderLowLimits`. `UndersizedWorkerTest.keepsTwoReplicasWithoutASpare` is expected to fail for the remaining cause.
+**Tests.** `RescalingSimulationTest`, `EngineSimulationTest`.

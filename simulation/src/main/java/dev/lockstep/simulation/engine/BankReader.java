@@ -1,5 +1,6 @@
 package dev.lockstep.simulation.engine;
 
+import java.util.concurrent.CompletableFuture;
 import dev.lockstep.core.Column;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
@@ -118,6 +119,9 @@ final class BankReader extends BankClient {
     }
 
     private final class Scan {
+        final Gateway gateway;
+        final int relationId;
+        final long creationVersion;
         final RowScan scan;
         final Selection selection;
         final List<Column> columns;
@@ -128,6 +132,9 @@ final class BankReader extends BankClient {
         Scan(Gateway gateway, Snapshot snapshot, Selection selection, Consumer<BankRelation> listener) {
             CatalogRelation stored =
                     snapshot.catalog().getRelation(selection.relation().getSqlName());
+            this.gateway = gateway;
+            this.relationId = stored.id();
+            this.creationVersion = snapshot.catalog().getCreationVersion(stored.id());
             this.selection = selection;
             this.columns = stored.columns();
             this.timestamp = snapshot.timestamp();
@@ -150,6 +157,9 @@ final class BankReader extends BankClient {
                 recordProgress(timestamp);
             } else if (selection.relation().isTransient()) {
                 checkFailure(failure, List.of(ErrorCode.TIMESTAMP_COMPACTED, ErrorCode.UNDEFINED_TABLE));
+                if (!code.isRetryable() && simulation.getWallMillis() - timestamp <= WINDOW_MILLIS) {
+                    checkViewWasReplaced(failure);
+                }
             } else if (code == ErrorCode.TIMESTAMP_COMPACTED) {
                 long ageMillis = simulation.getWallMillis() - timestamp;
                 Invariant.AS_OF_WINDOW.check(
@@ -157,6 +167,19 @@ final class BankReader extends BankClient {
             } else {
                 checkFailure(failure, List.of());
             }
+        }
+
+        /** A view may be refused only before its activation, or once it has been dropped or rebuilt. */
+        void checkViewWasReplaced(Throwable refusal) {
+            CompletableFuture<Boolean> isReadable = gateway.isCatalogActive(creationVersion, timestamp)
+                    .thenCombine(
+                            gateway.fetchCatalog(),
+                            (isActive, newest) -> isActive && newest.getCreationVersion(relationId) == creationVersion);
+            handleOutcome(
+                    isReadable,
+                    failure -> checkFailure(failure, List.of(ErrorCode.TIMESTAMP_COMPACTED)),
+                    wasReadable -> Invariant.AS_OF_WINDOW.check(
+                            !wasReadable, "%s was refused at timestamp=%d: %s", selection, timestamp, refusal));
         }
 
         void observeRows(RowMultiset observed) {

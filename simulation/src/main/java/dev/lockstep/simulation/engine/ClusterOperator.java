@@ -1,5 +1,6 @@
 package dev.lockstep.simulation.engine;
 
+import java.util.function.BiPredicate;
 import dev.lockstep.sequencer.ClusterStatus;
 import dev.lockstep.sequencer.NodeRole;
 import dev.lockstep.sequencer.NodeStatus;
@@ -99,6 +100,18 @@ final class ClusterOperator {
         waitForWorkers(
                 "every worker to be used",
                 () -> areAllWorkers(ClusterOperator::isSettled) && isFullyUsed(configuration.replicaCount()));
+    }
+
+    /** Waits until no rescaling is left, and only workers with lower limits than a peer in their group may not serve. */
+    void waitUntilAdequateWorkersSettled(BiPredicate<Address, Address> hasLowerLimits) {
+        Predicate<WorkerClusterStatus.Worker> isUndersized = worker -> worker.replicaGroup() != null
+                && countWorkers(peer -> worker.replicaGroup().equals(peer.replicaGroup())
+                                && hasLowerLimits.test(worker.address(), peer.address()))
+                        > 0;
+        waitForWorkers(
+                "every worker with the limits of its peers to settle",
+                () -> areAllWorkers(
+                        worker -> isSettled(worker) || isQuarantined(worker) || isUndersized.test(worker)));
     }
 
     void waitUntilLogNodesDrained() {

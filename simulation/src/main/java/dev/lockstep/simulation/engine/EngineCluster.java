@@ -36,6 +36,7 @@ public final class EngineCluster {
     private final int backfillRowsPerStep;
     private final SimulatedCluster cluster;
     private final Map<Address, Gateway> gateways = new HashMap<>();
+    private final Map<Address, Long> workerLimits = new HashMap<>();
 
     public EngineCluster(Simulation simulation, EnvironmentDecorator decorator, EngineShape shape) {
         this.simulation = simulation;
@@ -66,19 +67,27 @@ public final class EngineCluster {
         return getGateway(nodes.get(simulation.getRandom().nextInt(nodes.size())));
     }
 
+    /** Returns whether {@code worker} has lower limits than {@code other}. */
+    boolean hasLowerLimits(Address worker, Address other) {
+        return workerLimits.getOrDefault(worker, 0L) < workerLimits.getOrDefault(other, 0L);
+    }
+
     private void startWorker(NodeProcess process) {
+        long limit = chooseLimit();
+        workerLimits.put(process.messenger().getLocalAddress(), limit);
+        ResourceLimits limits = new ResourceLimits(Long.MAX_VALUE, limit, Long.MAX_VALUE);
         WorkerConfiguration configuration = WorkerConfiguration.createDefault(
                         shape.threadCount(), MemoryBudget.createUnlimited())
                 .withBufferBytes(shape.bufferBytes(), shape.bufferBytes())
-                .withDataflow(new DataflowOptions(chooseLimits(), backfillRowsPerStep, SemanticsVersion.CURRENT));
+                .withDataflow(new DataflowOptions(limits, backfillRowsPerStep, SemanticsVersion.CURRENT));
         WorkerNode worker =
                 new WorkerNode(process.messenger(), process.sequencers(), process.descriptor(), configuration);
         process.machine().addTerminationListener(worker::freeState);
     }
 
-    /** Returns other limits at each start of a worker. Only {@link BankRelation#PAIRS} can exceed them. */
-    private ResourceLimits chooseLimits() {
-        return new ResourceLimits(Long.MAX_VALUE, 32L << simulation.getRandom().nextInt(5), Long.MAX_VALUE);
+    /** Returns another limit at each start of a worker. Only {@link BankRelation#PAIRS} can exceed it. */
+    private long chooseLimit() {
+        return 32L << simulation.getRandom().nextInt(5);
     }
 
     private void startGateway(NodeProcess process) {

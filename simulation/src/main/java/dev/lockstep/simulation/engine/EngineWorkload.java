@@ -97,6 +97,7 @@ public final class EngineWorkload implements Workload {
                 "a checkpoint",
                 () -> operator.getWorkerStatus().checkpointTimestamp() >= lastTimestamp);
         operator.waitUntilWorkersDrained();
+        operator.waitUntilAdequateWorkersSettled(engine::hasLowerLimits);
         // The last check needs every worker to serve, which one cannot while its limits are too low for a view that its
         // peer computes.
         schemaChanger.setHasLimitedView(false);
