@@ -13,7 +13,8 @@ accumulators hold handles without references.
 
 **Cost.** Only their own table reuses free rows, so other tables can take the spill file beyond the limit by that much. An upsert counts as a new row. A source decodes its own segments once more.
 
-**Not fixed.** Long values that one operator passes to the next are still freed only at the end of the timestamp. The excess of the cost above is the expected failure
+**Not fixed.** Long values that one operator passes to the next are still freed only at the end of the timestamp (`ShardTest.freesTheTextThatOneOperatorPassesToTheNext`).
+Freeing them sooner needs a reference from every accumulator and buffer that may hold one. The excess of the cost above is the expected failure
 `ShardTest.freesTheMemoryOfDeletedRowsForOtherTables`.
 
 **Tests.** `RemovedRowsTest`, `TemporaryValuesTest`, `SpillLimitIT`.

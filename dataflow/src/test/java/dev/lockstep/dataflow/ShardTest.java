@@ -1,5 +1,7 @@
 package dev.lockstep.dataflow;
 
+import dev.lockstep.expression.binding.CoercionContext;
+import dev.lockstep.expression.binding.Coercions;
 import static dev.lockstep.dataflow.PlanFixtures.call;
 import static dev.lockstep.dataflow.PlanFixtures.createSink;
 import static dev.lockstep.dataflow.PlanFixtures.literal;
@@ -287,6 +289,34 @@ final class ShardTest {
             assertThat(budget.getResidentBytes() + budget.getSpilledBytes())
                     .as("the memory that the rows take")
                     .isLessThan(16 << 20);
+        }
+    }
+
+    /** The same expression within one operator is freed after each chunk. */
+    @Test
+    @KnownBug(id = "H21", failure = "the errors of a view that keeps no text.*spill-limit")
+    void freesTheTextThatOneOperatorPassesToTheNext(@TempDir Path directory) {
+        Expression id = Coercions.coerce(number(0), DataType.TEXT, CoercionContext.EXPLICIT);
+        Expression count = Coercions.coerce(literal(1000), DataType.INTEGER, CoercionContext.EXPLICIT);
+        Expression length = toBigint(Calls.bindFunction("length", List.of(PlanFixtures.text(0))));
+        PhysicalPlan plan = createPlan(builder -> {
+            PhysicalNode texts = builder.add(
+                    new Operator.Project(List.of(Calls.bindFunction("repeat", List.of(id, count)))),
+                    builder.addScan(FACTS, List.of(0)));
+            PhysicalNode lengths = builder.add(new Operator.Project(List.of(length)), texts);
+            builder.add(
+                    createSink(SUM_VIEW, List.of(number(0)), List.of(), false),
+                    builder.add(new Operator.Exchange(List.of(0)), lengths));
+        });
+        try (MemoryBudget budget = MemoryBudget.create(16 << 20, Long.MAX_VALUE, 0, directory);
+                LocalEngine engine = new LocalEngine(ShardConfiguration.of(0, 1, budget), false)) {
+            engine.step(1, List.of(), TestTables.createCatalog(catalog, plan));
+            insertRows(FACTS, 0, 20_000, _ -> 0);
+
+            assertThat(engine.step(2, segments, null).getFirst().errors())
+                    .as("the errors of a view that keeps no text")
+                    .extracting(ViewError::getMessage)
+                    .isEmpty();
         }
     }
 
