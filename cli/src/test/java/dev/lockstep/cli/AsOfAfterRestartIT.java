@@ -77,13 +77,11 @@ final class AsOfAfterRestartIT {
     }
 
     @Test
-    @KnownBug(id = "R6", failure = "the rows that have changed since timestamp=\\d+ exceed")
     void readsAViewWhoseRowsHaveAllChanged() throws Exception {
         assertThat(readAsOf("SELECT sum(balance) FROM balances")).isEqualTo(200_000);
     }
 
     @Test
-    @KnownBug(id = "R6", failure = "is older than the oldest readable timestamp")
     void readsTheMissedUpdatesOfADroppedTable() throws Exception {
         assertThat(readAsOf("SELECT count(*) FROM lockstep.missed_updates")).isEqualTo(1);
     }

@@ -120,7 +120,7 @@ public final class Shard implements AutoCloseable {
     /** Returns whether {@link #beginStep} must wait for {@link ShardRestorer#getDeferredParts}, because it may need all rows. */
     public boolean needsDeferredParts(StepInput input) {
         if (MissedUpdates.isCheckDue(getTimestamp(), input.timestamp())
-                && !tables.getMissedUpdates().getTable().isLoaded()) {
+                && !tables.getMissedUpdates().isLoaded()) {
             return true;
         }
         return (input.partCount() > 1

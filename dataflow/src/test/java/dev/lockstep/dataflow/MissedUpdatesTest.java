@@ -1,5 +1,9 @@
 package dev.lockstep.dataflow;
 
+import dev.lockstep.expression.Expressions;
+import dev.lockstep.dataflow.read.ReadRequest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -57,7 +61,7 @@ final class MissedUpdatesTest {
     }
 
     @Test
-    void readsTimestampsBeforeARestoreUnlessRowsWereDeletedSince() {
+    void readsTimestampsBeforeARestore() {
         updateAbsentKeys(FACTS, 20, "a");
         updateAbsentKeys(OTHERS, 2, "b");
         step(1);
@@ -69,7 +73,48 @@ final class MissedUpdatesTest {
 
         assertThat(readRows(3)).hasSize(5);
         assertThat(readRows(2)).hasSize(2);
-        assertThatThrownBy(() -> readRows(1)).hasMessageContaining("older than the oldest readable timestamp");
+        assertThat(readRows(1)).hasSize(22);
+    }
+
+    /** Each shard needs several pages for the remaining rows and for the deleted ones. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void readsRowsThatWereDeletedBeforeARestoreForAMinute(int shardCount) {
+        updateAbsentKeys(FACTS, 60_000, "a");
+        updateAbsentKeys(OTHERS, 60_000, "b");
+        step(1_000);
+        updateAbsentKeys(FACTS, 7, "later than the timestamp");
+        step(2_000);
+        Multiset<List<Long>> expected = readRows(1_000);
+        catalog = catalog.buildNextVersion().removeRelation(FACTS.id()).build();
+        step(3_000);
+        step(60_000);
+        engine.restoreFromCheckpoint(shardCount);
+
+        assertThat(readRows(1_000).equals(expected)).isTrue();
+        assertThat(readRows(2_999).size()).isEqualTo(120_007);
+        assertThat(readRows(3_000).size()).isEqualTo(60_000);
+        step(90_000);
+        engine.restoreFromCheckpoint(shardCount);
+        assertThat(readRows(89_000).size()).isEqualTo(60_000);
+    }
+
+    @Test
+    void continuesNoScanOfAnotherCheckpoint() {
+        updateAbsentKeys(FACTS, 60_000, "a");
+        step(1);
+        ReadRequest request = new ReadRequest(
+                TableDefinition.MISSED_UPDATES.id(), 1, Expressions.TRUE, List.of(0), ReadRequest.START);
+        catalog = catalog.buildNextVersion().removeRelation(FACTS.id()).build();
+        step(2);
+        for (int shardCount = 1; shardCount <= 2; shardCount++) {
+            ReadRequest next = request.withPosition(
+                    engine.getShards().getFirst().read(request).nextPosition());
+            step(2 + shardCount);
+            engine.restoreFromCheckpoint(shardCount);
+
+            assertThatThrownBy(() -> engine.getShards().getFirst().read(next)).hasMessageContaining("repeat the read");
+        }
     }
 
     @Test

@@ -1,5 +1,7 @@
 package dev.lockstep.dataflow.read;
 
+import dev.lockstep.dataflow.table.DeletedMissedUpdates;
+import java.util.function.UnaryOperator;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.core.Batch;
@@ -42,6 +44,11 @@ public final class ShardReader {
 
     private static final int MAX_LOOKUP_ROW_COUNT = 8192;
     private static final int CHUNK_COST_IN_ROWS = 8;
+
+    /** The layout of a position in {@link #readEarlierMissedUpdates}. Chunks are numbered below the offset. */
+    private static final int HORIZON_SHIFT = 44;
+
+    private static final long DELETED_ROWS_OFFSET = 1L << (HORIZON_SHIFT - 1);
 
     private final StateStore store;
     private final BaseTables tables;
@@ -90,16 +97,19 @@ public final class ShardReader {
      */
     public ReadPage read(ReadRequest request) {
         if (isReadableAtHorizon(request)) {
-            return read(selectEarlierMissedUpdates(request));
+            return readEarlierMissedUpdates(request);
         }
         checkTimestamp(request.timestamp());
         if (request.position() == ReadRequest.RENEWAL) {
             snapshots.renewLease(request.timestamp(), Map.of());
             return ReadPage.of(new Batch(0), store.getPool(), ReadPage.END, List.of());
         }
+        if (request.relationId() == TableDefinition.MISSED_UPDATES.id()) {
+            checkPosition(request, 0);
+        }
         return switch (tables.findTableAt(request.relationId(), request.timestamp())) {
             case KeylessTable table ->
-                buildPage(request, table.getRowCount(), page -> readChunks(table, request, page));
+                buildPage(request, table.getRowCount(), page -> readChunks(table, request, page, rows -> rows));
             case KeyedTable table
             when request.keys() != null -> buildPage(request, 0, page -> readKeys(table, request, page));
             case KeyedTable table ->
@@ -117,12 +127,50 @@ public final class ShardReader {
                 .toList();
     }
 
-    /** Returns whether a request is for missed updates from before a restore, none of which have been deleted since. */
+    /** Returns whether a request is for missed updates from before a restore. */
     private boolean isReadableAtHorizon(ReadRequest request) {
         return request.relationId() == TableDefinition.MISSED_UPDATES.id()
                 && request.timestamp() < store.getHorizon()
                 && request.timestamp() >= store.getTimestamp() - StateStore.HISTORY_MILLIS
-                && !tables.getMissedUpdates().hasDeletionAfter(request.timestamp());
+                && tables.getMissedUpdates().getDeletedRows().isCompleteAfter(request.timestamp());
+    }
+
+    /**
+     * Reads the earlier rows of the horizon, and then those that were deleted in between. Their positions depend on the horizon, so
+     * its distance from the timestamp is part of each, and only a replica with the same horizon can continue the scan.
+     */
+    private ReadPage readEarlierMissedUpdates(ReadRequest request) {
+        ReadRequest later = selectEarlierMissedUpdates(request);
+        DeletedMissedUpdates deleted = tables.getMissedUpdates().getDeletedRows();
+        if (request.position() == ReadRequest.RENEWAL || deleted.isEmptyAt(later.timestamp())) {
+            return read(later);
+        }
+        long origin = (later.timestamp() - request.timestamp()) << HORIZON_SHIFT;
+        checkPosition(request, origin);
+        long offset = request.position() == ReadRequest.START ? 0 : request.position() - origin;
+        KeylessTable stored = tables.getMissedUpdates().getTable();
+        return buildPage(later, stored.getRowCount(), page -> {
+            if (offset < DELETED_ROWS_OFFSET) {
+                long position = readChunks(stored, later.withPosition(offset), page, rows -> rows);
+                return origin + (position == ReadPage.END ? DELETED_ROWS_OFFSET : position);
+            }
+            long position = readChunks(
+                    deleted.getTable(),
+                    later.withPosition(offset - DELETED_ROWS_OFFSET),
+                    page,
+                    rows -> DeletedMissedUpdates.selectDeletedAfter(rows, request.timestamp()));
+            return position == ReadPage.END ? position : origin + DELETED_ROWS_OFFSET + position;
+        });
+    }
+
+    /** Throws UNAVAILABLE unless the scan of {@code request} starts, or has been at positions from {@code origin} on. */
+    private static void checkPosition(ReadRequest request, long origin) {
+        if (request.position() != ReadRequest.START && request.position() >> HORIZON_SHIFT != origin >> HORIZON_SHIFT) {
+            throw LockstepException.format(
+                    ErrorCode.UNAVAILABLE,
+                    "the scan as of timestamp=%d began on a replica that has restored another checkpoint; repeat the read",
+                    request.timestamp());
+        }
     }
 
     /** The table's first column is the timestamp at which the row was added. */
@@ -164,7 +212,7 @@ public final class ShardReader {
                 .toList();
     }
 
-    private long readChunks(KeylessTable table, ReadRequest request, PageBuilder page) {
+    private long readChunks(KeylessTable table, ReadRequest request, PageBuilder page, UnaryOperator<Batch> selector) {
         if (!table.isLoaded()) {
             throw LockstepException.format(
                     ErrorCode.UNAVAILABLE,
@@ -181,7 +229,7 @@ public final class ShardReader {
             rows.clear();
             table.readChunk(position, request.timestamp(), rows);
             page.countExaminedRows(CHUNK_COST_IN_ROWS + rows.getRowCount());
-            page.tryAddRows(rows, Long.MAX_VALUE);
+            page.tryAddRows(selector.apply(rows), Long.MAX_VALUE);
         }
         return ReadPage.END;
     }

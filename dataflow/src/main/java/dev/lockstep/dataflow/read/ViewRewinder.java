@@ -1,11 +1,11 @@
 package dev.lockstep.dataflow.read;
 
+import java.util.Iterator;
+import dev.lockstep.core.Hashing;
 import static com.google.common.base.Preconditions.checkState;
 
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.Column;
-import dev.lockstep.core.ErrorCode;
-import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.dataflow.output.ViewDelta;
 import dev.lockstep.dataflow.table.RowSelector;
@@ -24,10 +24,14 @@ import org.jspecify.annotations.Nullable;
  * Derives a view's rows at a past timestamp t from its rows at a later one, p: view(t) = view(p) - sum of the deltas in
  * (t, p]. Call {@link #addDeltas} for all those deltas, then {@link #rewindPage} for each page of {@link #getLaterRequest},
  * and last {@link #pollRemovedRows} until it returns null.
+ *
+ * <p>One such pass derives the rows in a range of hashes, which shrinks until its changed rows fit the heap's share. Further passes,
+ * each with any p, follow for as long as {@link #startNextPass} returns true.
  */
 public final class ViewRewinder {
     private static final int MAX_PAGE_ROW_COUNT = 8192;
     private static final int ENTRY_OVERHEAD_BYTES = 48;
+    private static final long HASH_LIMIT = 1L << Integer.SIZE;
 
     private final ReadRequest request;
     private final List<Column> columns;
@@ -40,6 +44,11 @@ public final class ViewRewinder {
     /** The sum of the deltas, less what has been subtracted from pages. It retains the handles of its rows. */
     private final Object2LongLinkedOpenCustomHashMap<long[]> netWeights =
             new Object2LongLinkedOpenCustomHashMap<>(LongArrays.HASH_STRATEGY);
+
+    /** The pass derives the rows whose {@link #hashRow} is at least {@code fromHash} and below {@code toHash}. */
+    private long fromHash;
+
+    private long toHash = HASH_LIMIT;
 
     /** The selected rows have one of {@code hashes} as the {@link ValuePool#hash} of their word at {@code columnIndex}. */
     @SuppressWarnings("ArrayRecordComponent")
@@ -79,7 +88,7 @@ public final class ViewRewinder {
         return Optional.empty();
     }
 
-    /** Adds deltas, in any order. Throws LIMIT_EXCEEDED if too many of the selected rows have changed. */
+    /** Adds deltas, in any order. */
     public void addDeltas(List<ViewDelta> deltas) {
         try (RowSelector selector = new RowSelector(
                 earlyFilter, deltas.stream().mapToLong(ViewDelta::rowCount).sum(), pool)) {
@@ -88,19 +97,20 @@ public final class ViewRewinder {
                 selector.selectRows(rows);
                 for (int index = 0; index < selector.getMatches().getRowCount(); index++) {
                     int row = (int) selector.getMatches().getWeight(index);
-                    addNetWeight(rows.copyRow(row), rows.getWeight(row));
+                    long[] words = rows.copyRow(row);
+                    if (isInRange(words)) {
+                        addNetWeight(words, rows.getWeight(row));
+                    }
+                    while (getEntryBytes() > maxSizeBytes && canShrinkRange()) {
+                        shrinkRange();
+                    }
                 }
             }
         }
         pool.sweep();
-        long sizeBytes =
-                pool.getSizeBytes() + (long) netWeights.size() * (ENTRY_OVERHEAD_BYTES + columnCount * Long.BYTES);
-        if (sizeBytes > maxSizeBytes) {
-            throw LockstepException.format(
-                    ErrorCode.LIMIT_EXCEEDED,
-                    "the rows that have changed since timestamp=%d exceed maxSizeBytes=%d; select fewer rows",
-                    request.timestamp(),
-                    maxSizeBytes);
+        while (pool.getSizeBytes() + getEntryBytes() > maxSizeBytes && canShrinkRange()) {
+            shrinkRange();
+            pool.sweep();
         }
     }
 
@@ -115,7 +125,7 @@ public final class ViewRewinder {
             if (addedWeight > 0) {
                 addNetWeight(row, -addedWeight);
             }
-            if (addedWeight < laterRows.getWeight(index)) {
+            if (addedWeight < laterRows.getWeight(index) && isInRange(row)) {
                 rows.appendRow(row, laterRows.getWeight(index) - addedWeight);
             }
         }
@@ -130,8 +140,50 @@ public final class ViewRewinder {
             long weight = netWeights.removeFirstLong();
             checkState(weight < 0, "viewId=%s lacks a row that its history added", request.relationId());
             rows.appendRow(row, -weight);
+            Arrays.stream(row).forEach(pool::release);
         }
         return rows.isEmpty() ? null : buildPage(rows);
+    }
+
+    /** Ends a pass, and returns whether rows remain for another. */
+    public boolean startNextPass() {
+        fromHash = toHash;
+        toHash = HASH_LIMIT;
+        return fromHash < HASH_LIMIT;
+    }
+
+    private long getEntryBytes() {
+        return (long) netWeights.size() * (ENTRY_OVERHEAD_BYTES + columnCount * Long.BYTES);
+    }
+
+    private boolean canShrinkRange() {
+        return netWeights.size() > 1 && toHash - fromHash > 1;
+    }
+
+    /** Leaves the last quarter of the range to a later pass. */
+    private void shrinkRange() {
+        toHash -= Math.ceilDiv(toHash - fromHash, 4);
+        for (Iterator<long[]> rows = netWeights.keySet().iterator(); rows.hasNext(); ) {
+            long[] row = rows.next();
+            if (!isInRange(row)) {
+                rows.remove();
+                Arrays.stream(row).forEach(pool::release);
+            }
+        }
+    }
+
+    private boolean isInRange(long[] row) {
+        long hash = hashRow(row);
+        return hash >= fromHash && hash < toHash;
+    }
+
+    /** Returns a hash below {@link #HASH_LIMIT}. */
+    private long hashRow(long[] row) {
+        long hash = Hashing.SEED;
+        for (long word : row) {
+            hash = Hashing.combine(hash, pool.hash(word));
+        }
+        return hash >>> Integer.SIZE;
     }
 
     private void addNetWeight(long[] row, long weight) {

@@ -13,6 +13,10 @@ record ApplyContext(
         long timestamp, Consumer<TableDelta> consumer, MissedUpdates missedUpdates, boolean hasPermanentOverflows) {
     private static final long DATETIME_OVERFLOW = Words.fromError(ErrorCode.DATETIME_OUT_OF_RANGE);
 
+    ApplyContext withConsumer(Consumer<TableDelta> newConsumer) {
+        return new ApplyContext(timestamp, newConsumer, missedUpdates, hasPermanentOverflows);
+    }
+
     /** Returns whether an update may replace {@code cell}. */
     boolean isAssignable(long cell) {
         return !hasPermanentOverflows || (cell != OverflowSums.OVERFLOW && cell != DATETIME_OVERFLOW);

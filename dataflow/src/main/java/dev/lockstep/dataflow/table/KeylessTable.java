@@ -237,6 +237,15 @@ public final class KeylessTable extends BaseTable {
         }
     }
 
+    /** Deletes the chunks whose first word satisfies {@code isDeleted}, without a delta. */
+    void deleteChunks(LongPredicate isDeleted) {
+        for (long sequence = log.getFirstSequence(); sequence < log.getSequenceLimit(); sequence++) {
+            if (log.getRowCount(sequence) > 0 && isDeleted.test(readFirstWord(sequence))) {
+                log.replace(sequence, Chunk.EMPTY);
+            }
+        }
+    }
+
     private long readFirstWord(long sequence) {
         ByteReader reader =
                 new ByteReader(log.read(sequence, store.getTimestamp()).bytes());

@@ -15,10 +15,7 @@ import dev.lockstep.expression.text.TextOutput;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogRelation;
 import dev.lockstep.plan.catalog.CatalogTable;
-import dev.lockstep.state.Partitioning;
-import dev.lockstep.state.RowTable;
 import dev.lockstep.state.StateStore;
-import dev.lockstep.state.TableLayout;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -42,11 +39,11 @@ public final class MissedUpdates {
     private static final int MAX_TEXT_LENGTH = 1000;
     private static final int AGE_CLASSES_PER_DOUBLING = 32;
     private static final int TABLE_NAME_COLUMN = 1;
-    private static final String DELETIONS_NAME = "missed_updates/deletions";
 
     private final StateStore store;
     private final ValuePool pool;
     private final KeylessTable storedRows;
+    private final DeletedMissedUpdates deletedRows;
     private final Batch rows =
             new Batch(TableDefinition.MISSED_UPDATES.columns().size());
     private final Set<String> droppedNames = new HashSet<>();
@@ -58,11 +55,15 @@ public final class MissedUpdates {
     private @Nullable Catalog catalog;
 
     private boolean needsPurge;
+    private long lastTimestamp;
 
     MissedUpdates(StateStore store) {
         this.store = store;
         this.pool = store.getPool();
-        this.storedRows = new KeylessTable(store, TableDefinition.MISSED_UPDATES, new ColumnCodec());
+        this.lastTimestamp = store.getTimestamp();
+        ColumnCodec codec = new ColumnCodec();
+        this.storedRows = new KeylessTable(store, TableDefinition.MISSED_UPDATES, codec);
+        this.deletedRows = new DeletedMissedUpdates(store, codec);
     }
 
     /** Returns whether the row counts are checked at {@code timestamp}, which follows {@code previousTimestamp}. */
@@ -72,6 +73,15 @@ public final class MissedUpdates {
 
     public KeylessTable getTable() {
         return storedRows;
+    }
+
+    public DeletedMissedUpdates getDeletedRows() {
+        return deletedRows;
+    }
+
+    /** Returns whether a restore has loaded all rows, which a check needs. */
+    public boolean isLoaded() {
+        return storedRows.isLoaded() && deletedRows.getTable().isLoaded();
     }
 
     /**
@@ -109,20 +119,9 @@ public final class MissedUpdates {
         }
     }
 
-    /** Returns whether this shard has deleted a row after {@code timestamp}, which must be within the store's history. */
-    public boolean hasDeletionAfter(long timestamp) {
-        RowTable deletions = store.findTable(DELETIONS_NAME);
-        for (int row = -1; deletions != null && (row = deletions.getNextRow(row + 1)) != RowTable.ABSENT; ) {
-            if (deletions.get(row, 0) > timestamp) {
-                return true;
-            }
-        }
-        return false;
-    }
-
     /** Deletes the rows of dropped tables and those beyond the limit. It precedes the timestamp's changes. */
-    void deleteOldRows(ApplyContext context) {
-        long oldRowCount = storedRows.getRowCount();
+    void deleteOldRows(ApplyContext outerContext) {
+        ApplyContext context = deletedRows.recordDeletions(outerContext);
         if (needsPurge) {
             storedRows.deleteRows(_ -> true, this::isOfDroppedTable, context);
         }
@@ -135,9 +134,10 @@ public final class MissedUpdates {
                 break;
             }
         }
-        if (storedRows.getRowCount() < oldRowCount) {
-            recordDeletion();
+        if (isCheckDue(lastTimestamp, context.timestamp())) {
+            deletedRows.expireRows();
         }
+        lastTimestamp = context.timestamp();
         needsPurge = false;
         droppedNames.clear();
         rowCountsByAge.clear();
@@ -185,15 +185,5 @@ public final class MissedUpdates {
         String name = TextWords.toString(row[TABLE_NAME_COLUMN], pool);
         return droppedNames.contains(name)
                 || !(Objects.requireNonNull(catalog).findRelation(name) instanceof CatalogTable);
-    }
-
-    /** Keeps the timestamp of the last deletion as a key, because a rescaling adds up the values of local rows. */
-    private void recordDeletion() {
-        RowTable deletions =
-                store.openTable(DELETIONS_NAME, TableLayout.of(1, 1).withPartitioning(Partitioning.LOCAL));
-        for (int row; (row = deletions.getNextRow(0)) != RowTable.ABSENT; ) {
-            deletions.remove(row);
-        }
-        deletions.set(deletions.findOrInsert(new long[] {store.getTimestamp()}), 1, 1);
     }
 }

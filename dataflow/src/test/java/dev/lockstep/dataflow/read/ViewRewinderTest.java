@@ -1,7 +1,10 @@
 package dev.lockstep.dataflow.read;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.stream.IntStream;
+import com.google.common.collect.Maps;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.ImmutableMultiset;
@@ -10,7 +13,6 @@ import dev.lockstep.core.Batch;
 import dev.lockstep.core.ByteWriter;
 import dev.lockstep.core.Column;
 import dev.lockstep.core.DataType;
-import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.dataflow.output.DeltaCodec;
 import dev.lockstep.dataflow.output.ViewDelta;
@@ -49,14 +51,33 @@ class ViewRewinderTest {
                         .build());
     }
 
-    @Test
-    void rejectsMoreChangedRowsThanFitItsHeapShare() {
-        ViewRewinder rewinder = new ViewRewinder(LABELS, COLUMNS, 1_000);
-        ViewDelta delta = encodeDelta(Map.of("x".repeat(1_000), 1));
+    /** The limits are below one row, below the entries, and below the entries with their texts. */
+    @ParameterizedTest
+    @ValueSource(ints = {10, 5_000, 50_000})
+    void derivesMoreChangedRowsThanFitItsHeapShareInSeveralPasses(int maxSizeBytes) {
+        Map<String, Integer> earlier = createLabels(0, 300, 2);
+        Map<String, Integer> later = createLabels(100, 400, 3);
+        ViewRewinder rewinder = new ViewRewinder(LABELS, COLUMNS, maxSizeBytes);
 
-        assertThatThrownBy(() -> rewinder.addDeltas(List.of(delta)))
-                .isInstanceOf(LockstepException.class)
-                .hasMessageContaining("maxSizeBytes=1000");
+        Multiset<String> labels = HashMultiset.create();
+        int passCount = 0;
+        do {
+            rewinder.addDeltas(List.of(encodeDelta(later)));
+            rewinder.addDeltas(List.of(encodeDelta(Maps.transformValues(earlier, weight -> -weight))));
+            addLabels(rewinder.rewindPage(encodePage(later)), labels);
+            for (ReadPage page; (page = rewinder.pollRemovedRows()) != null; ) {
+                addLabels(page, labels);
+            }
+            passCount++;
+        } while (rewinder.startNextPass());
+
+        assertThat(Maps.toMap(labels.elementSet(), labels::count)).isEqualTo(earlier);
+        assertThat(passCount).isBetween(2, Math.min(1_000, 500_000 / maxSizeBytes));
+    }
+
+    private static Map<String, Integer> createLabels(int fromNumber, int toNumber, int weight) {
+        return Maps.toMap(
+                IntStream.range(fromNumber, toNumber).mapToObj("%200d"::formatted).toList(), _ -> weight);
     }
 
     private Batch createRows(Map<String, Integer> weightsByLabel) {

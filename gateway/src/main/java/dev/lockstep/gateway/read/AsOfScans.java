@@ -82,14 +82,13 @@ final class AsOfScans {
 
     private RowScan openReconstruction(Snapshot snapshot, ReadRequest request) {
         Catalog catalog = snapshot.catalog();
-        Snapshot later = new Snapshot(Math.max(request.timestamp(), timeline.getPublishedTimestamp()), catalog);
         if (catalog.getRelation(request.relationId()) instanceof CatalogView view) {
             return new RewindingScan(
                     workers,
                     view,
                     request,
-                    later.timestamp(),
-                    laterRequest -> router.openLiveScan(later, laterRequest));
+                    () -> Math.max(request.timestamp(), timeline.getPublishedTimestamp()),
+                    later -> router.openLiveScan(new Snapshot(later.timestamp(), catalog), later));
         }
         if (request.relationId() == TableDefinition.MISSED_UPDATES.id()) {
             // The shards reconstruct this table themselves, as far as that is possible.

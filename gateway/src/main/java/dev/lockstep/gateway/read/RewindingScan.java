@@ -1,5 +1,7 @@
 package dev.lockstep.gateway.read;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.LongSupplier;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.dataflow.read.ReadPage;
@@ -15,7 +17,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 
 /** Reads a view at a past timestamp by subtracting its feed history from a later one. Confined to the event loop. */
 final class RewindingScan implements RowScan {
@@ -39,20 +40,26 @@ final class RewindingScan implements RowScan {
     private final CatalogView view;
     private final ViewRewinder rewinder;
     private final ViewSelection selection;
-    private final RowScan laterScan;
+    private final long timestamp;
+    private final LongSupplier laterTimestamps;
+    private final Function<ReadRequest, RowScan> scanOpener;
 
-    private List<Interval> intervals;
+    private @Nullable RowScan laterScan;
+    private List<Interval> intervals = List.of();
     private boolean isLaterScanComplete;
 
-    /** {@code scanOpener} opens a scan of the live shards, which must be able to read {@code laterTimestamp}. */
+    /** {@code scanOpener} opens a scan of the live shards, which must be able to read the {@code laterTimestamps} of the passes. */
     RewindingScan(
             WorkerClient workers,
             CatalogView view,
             ReadRequest request,
-            long laterTimestamp,
+            LongSupplier laterTimestamps,
             Function<ReadRequest, RowScan> scanOpener) {
         this.workers = workers;
         this.view = view;
+        this.timestamp = request.timestamp();
+        this.laterTimestamps = laterTimestamps;
+        this.scanOpener = scanOpener;
         this.rewinder =
                 new ViewRewinder(request, view.columns(), Runtime.getRuntime().maxMemory() / HEAP_SHARE_DIVISOR);
         this.selection = rewinder.findKeyHashes()
@@ -60,18 +67,25 @@ final class RewindingScan implements RowScan {
                         .addKeys(view.id(), keys.columnIndex(), keys.hashes())
                         .build())
                 .orElseGet(() -> ViewSelection.ofViews(List.of(view.id())));
-        this.laterScan = scanOpener.apply(rewinder.getLaterRequest(laterTimestamp));
-        long lengthMillis = laterTimestamp - request.timestamp();
+    }
+
+    private RowScan startPass() {
+        long laterTimestamp = laterTimestamps.getAsLong();
+        long lengthMillis = laterTimestamp - timestamp;
         long stepMillis = Math.max(MIN_INTERVAL_MILLIS, Math.ceilDiv(lengthMillis, INTERVAL_COUNT));
-        this.intervals = LongStream.iterate(
-                        request.timestamp(), start -> start < laterTimestamp, start -> start + stepMillis)
+        intervals = LongStream.iterate(timestamp, start -> start < laterTimestamp, start -> start + stepMillis)
                 .mapToObj(start -> new Interval(start, Math.min(start + stepMillis, laterTimestamp)))
                 .toList();
+        isLaterScanComplete = false;
+        return scanOpener.apply(rewinder.getLaterRequest(laterTimestamp));
     }
 
     /** Each call does a bounded amount of work, and returns no pages until the history has been read. */
     @Override
     public CompletableFuture<Result> fetchPages() {
+        if (laterScan == null) {
+            laterScan = startPass();
+        }
         if (!intervals.isEmpty()) {
             return Futures.collectAll(intervals.stream().map(this::addHistory).toList())
                     .thenApply(advanced -> {
@@ -88,8 +102,11 @@ final class RewindingScan implements RowScan {
             });
         }
         ReadPage removed = rewinder.pollRemovedRows();
-        return CompletableFuture.completedFuture(
-                new Result(Stream.ofNullable(removed).toList(), removed == null));
+        if (removed != null) {
+            return CompletableFuture.completedFuture(new Result(List.of(removed), false));
+        }
+        laterScan = null;
+        return CompletableFuture.completedFuture(new Result(List.of(), !rewinder.startNextPass()));
     }
 
     /** Adds the deltas of one page of {@code interval}, and returns the rest of it. */
