@@ -19,10 +19,20 @@ The first two attempts are unchanged, because a failure that reaches back also e
 After the second such failure in 10 minutes, the coordinator prefers other workers for 60 s (`WorkerHealth.recordLimitFailure`). Excluding it outright failed rescaling seed 0: a worker that
 met a limit only at a few timestamps then delayed a growth that needed it. Test: `UndersizedWorkerTest`.
 
-**Not fixed.** Without another worker, its group keeps one usable replica; the only alternative is to suspend a view that the peer can compute. A rescaling also starts again after each loss of a worker,
-and after 5 minutes without catching up. `UnattendedRecoveryTest.continuesARescalingThatLosesOneReplica` is the expected failure for a loss.
+**Each lost worker ended the attempt.** A replacement cannot join a pending layout, because its neighbors have discarded the acknowledged messages and no checkpoint is taken. The failed replica now leaves
+the layout, and its group is repaired after the switch. Without a worker for that, growth would leave a group with one replica where the old layout had two, so the first such attempt still ends.
+A group that has lost a replica suspends no view by itself, since the limit may be only that worker's.
 
-**The simulation (T1)** now runs seed 293 in CI, and requires every drain to finish while the limited view still exists. It still drops that view before it requires every worker to serve, and exempts
-it from the `AS OF` window, because a rebuilt view has lost its earlier rows.
+**Each attempt ended after 5 minutes,** so a cluster that needs longer to restore could never be rescaled. The reason was that the log deleted unlisted blobs after 10 minutes, but the garbage fence no longer passes
+a record that no checkpoint covers. `RescalingProgress` ends an attempt only after 5 minutes without progress. Doubling the timeout was rejected: a layout that can never catch up would suspend checkpoints for ever longer.
 
-**Test.** `FinalityTest.finishesDrainWhileAViewOverTheLimitIsRebuilt`.
+**Cost.** A long attempt retains its input, delays a stale serving replica, and makes writes wait once the records reach 256 MB. Growth with one undersized worker now succeeds, and that worker's group has one usable replica.
+
+**Not fixed.**
+
+- An undersized worker without a successor. Neighbors take the first copy of each message, so a replica must compute every view. The only alternative is to suspend a view that its peer can compute, which
+  the documents rule out. Expected failure: `UndersizedWorkerTest.keepsTwoReplicasWithoutASpare`.
+- A layout that is slower than the input could take over only by stalling the output or refusing writes, and a lost group has nothing to continue from. Expected failure:
+  `InterruptedRescalingTest.finishesWithWorkersThatAreSlowerThanTheInput`.
+
+**Tests.** `FinalityTest.finishesDrainWhileAViewOverTheLimitIsRebuilt`, `InterruptedRescalingTest`. For the simulation, see [T1](bug-T1-simulation-exempts-limited-view.md).

@@ -1,6 +1,5 @@
 package dev.lockstep.dataflow;
 
-import dev.lockstep.plan.catalog.CatalogCodec;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.change.StatementHeader;
@@ -17,6 +16,7 @@ import dev.lockstep.dataflow.table.OverflowSums;
 import dev.lockstep.dataflow.table.RoutedChanges;
 import dev.lockstep.dataflow.write.WriteOutcome;
 import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.catalog.CatalogCodec;
 import dev.lockstep.plan.catalog.CatalogRelation;
 import dev.lockstep.state.StateStore;
 import dev.lockstep.state.checkpoint.CheckpointManifest;

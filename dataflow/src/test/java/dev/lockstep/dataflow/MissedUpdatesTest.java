@@ -1,9 +1,5 @@
 package dev.lockstep.dataflow;
 
-import dev.lockstep.expression.Expressions;
-import dev.lockstep.dataflow.read.ReadRequest;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,6 +11,8 @@ import dev.lockstep.change.ChangeSegmentBuilder;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.core.TextWords;
 import dev.lockstep.core.ValuePool;
+import dev.lockstep.dataflow.read.ReadRequest;
+import dev.lockstep.expression.Expressions;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogTable;
 import java.util.ArrayList;
@@ -22,6 +20,8 @@ import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class MissedUpdatesTest {
     private static final TableDefinition FACTS = TestTables.TABLES.getFirst();

@@ -1,7 +1,5 @@
 package dev.lockstep.dataflow;
 
-import dev.lockstep.expression.binding.CoercionContext;
-import dev.lockstep.expression.binding.Coercions;
 import static dev.lockstep.dataflow.PlanFixtures.call;
 import static dev.lockstep.dataflow.PlanFixtures.createSink;
 import static dev.lockstep.dataflow.PlanFixtures.literal;
@@ -33,6 +31,8 @@ import dev.lockstep.dataflow.runtime.ResourceLimits;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.expression.binding.Calls;
+import dev.lockstep.expression.binding.CoercionContext;
+import dev.lockstep.expression.binding.Coercions;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogArchive;
 import dev.lockstep.plan.logical.AggregateCall;

@@ -1,10 +1,10 @@
 package dev.lockstep.state;
 
-import dev.lockstep.state.memory.Allocator;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.state.index.KeyIndex;
 import dev.lockstep.state.index.ProbeBuffers;
 import dev.lockstep.state.index.RowStorage;
+import dev.lockstep.state.memory.Allocator;
 import dev.lockstep.state.memory.Memory;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;

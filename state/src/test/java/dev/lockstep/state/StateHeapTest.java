@@ -105,7 +105,9 @@ final class StateHeapTest {
 
         createDeltaTable(400_000);
 
-        assertThat(budget.getHeap().getBucketBytes()).as("the heap of the buckets").isLessThan(32 << 10);
+        assertThat(budget.getHeap().getBucketBytes())
+                .as("the heap of the buckets")
+                .isLessThan(32 << 10);
     }
 
     private void openStore(long limitBytes, long heapLimitBytes) {

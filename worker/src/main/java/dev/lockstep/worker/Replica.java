@@ -68,6 +68,7 @@ final class Replica implements ReplicaSupervisor.Listener {
     private final ReadService reads;
     private final ViewMonitor viewMonitor;
     private final Checkpointer checkpointer;
+    private final CheckpointLoader loader;
 
     /** The checksum at the last checkpoint timestamp, and while the layout is pending all from the seal on. */
     private final NavigableMap<Long, OutputChecksum> checksums = new TreeMap<>();
@@ -133,7 +134,8 @@ final class Replica implements ReplicaSupervisor.Listener {
         configureExchange();
         LOGGER.info("Restoring group={} of generation={} at timestamp={}", groupIndex, layout.generation(), start);
         ShardRange groupRange = new ShardRange(groupIndex, layout.getGroupCount());
-        new CheckpointLoader(blobs, topology.checkpoint(), groupRange, threads, this::finishRestore).start();
+        loader = new CheckpointLoader(blobs, topology.checkpoint(), groupRange, threads, this::finishRestore);
+        loader.start();
     }
 
     int getGroupIndex() {
@@ -178,6 +180,7 @@ final class Replica implements ReplicaSupervisor.Listener {
                 driver.getActiveMicros(),
                 checkpointer.getBaseTimestamp(),
                 isLoading() ? startTimestamp : 0,
+                loader.getLoadedPartCount(),
                 checkpointer.isWriting(),
                 supervisor.getSemantics(),
                 hasOtherSemantics,

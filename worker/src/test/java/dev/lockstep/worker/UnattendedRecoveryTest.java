@@ -7,11 +7,7 @@ import dev.lockstep.dataflow.control.SemanticsVersion;
 import dev.lockstep.dataflow.output.ViewError;
 import dev.lockstep.dataflow.runtime.ResourceLimits;
 import dev.lockstep.testing.KnownBug;
-import dev.lockstep.transport.simulation.SimulatedNode;
-import java.time.Duration;
-import java.util.List;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The open cases in which the workers do not recover without an operator. */
@@ -42,34 +38,6 @@ class UnattendedRecoveryTest {
                     .as("the errors after the cause is removed")
                     .extracting(ViewError::getMessage)
                     .isEmpty();
-        }
-    }
-
-    /** Each loss discards the work of all other workers, so a rescaling that keeps losing workers never ends. */
-    @Test
-    @KnownBug(id = "H22", failure = "the generations of a healthy worker after the loss")
-    void continuesARescalingThatLosesOneReplica() {
-        try (TestCluster cluster = new TestCluster(1, 2)) {
-            List<SimulatedNode> added = Stream.generate(() -> cluster.addWorker(TestCluster.WORKER))
-                    .limit(2)
-                    .toList();
-            added.forEach(node -> node.setComputeDelay(Duration.ofSeconds(30)));
-            SimulatedNode healthy = cluster.getWorkers().getFirst();
-            cluster.runForSeconds(1);
-            cluster.simulation.runUntil(() -> cluster.getGenerations(healthy).size() == 2, TestCluster.TIMEOUT);
-            long pendingGeneration =
-                    cluster.getGenerations(healthy).stream().max(Long::compare).orElseThrow();
-            cluster.runForSeconds(1);
-            assertThat(cluster.getStatus().groupCount()).isEqualTo(1);
-
-            cluster.addWorker(TestCluster.WORKER);
-            added.getFirst().kill();
-            added.getLast().setComputeDelay(Duration.ZERO);
-            cluster.waitUntil(status -> status.groupCount() == 2);
-
-            assertThat(cluster.getGenerations(healthy))
-                    .as("the generations of a healthy worker after the loss")
-                    .contains(pendingGeneration);
         }
     }
 }

@@ -1,7 +1,5 @@
 package dev.lockstep.dataflow.read;
 
-import dev.lockstep.dataflow.table.DeletedMissedUpdates;
-import java.util.function.UnaryOperator;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.core.Batch;
@@ -13,6 +11,7 @@ import dev.lockstep.core.ValuePool;
 import dev.lockstep.dataflow.output.ViewError;
 import dev.lockstep.dataflow.table.BaseTable;
 import dev.lockstep.dataflow.table.BaseTables;
+import dev.lockstep.dataflow.table.DeletedMissedUpdates;
 import dev.lockstep.dataflow.table.KeyedTable;
 import dev.lockstep.dataflow.table.KeylessTable;
 import dev.lockstep.dataflow.table.TableDelta;
@@ -28,6 +27,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
+import java.util.function.UnaryOperator;
 
 /**
  * Serves one shard's tables and views as of any timestamp within the store's history, one bounded page at a time, between

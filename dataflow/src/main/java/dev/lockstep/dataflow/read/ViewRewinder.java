@@ -1,11 +1,10 @@
 package dev.lockstep.dataflow.read;
 
-import java.util.Iterator;
-import dev.lockstep.core.Hashing;
 import static com.google.common.base.Preconditions.checkState;
 
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.Column;
+import dev.lockstep.core.Hashing;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.dataflow.output.ViewDelta;
 import dev.lockstep.dataflow.table.RowSelector;
@@ -15,6 +14,7 @@ import dev.lockstep.expression.Expressions;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.objects.Object2LongLinkedOpenCustomHashMap;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;

@@ -1,13 +1,10 @@
 package dev.lockstep.dataflow.read;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.stream.IntStream;
-import com.google.common.collect.Maps;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.ImmutableMultiset;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.ByteWriter;
@@ -20,7 +17,10 @@ import dev.lockstep.expression.Expressions;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ViewRewinderTest {
     private static final List<Column> COLUMNS =
@@ -77,7 +77,10 @@ class ViewRewinderTest {
 
     private static Map<String, Integer> createLabels(int fromNumber, int toNumber, int weight) {
         return Maps.toMap(
-                IntStream.range(fromNumber, toNumber).mapToObj("%200d"::formatted).toList(), _ -> weight);
+                IntStream.range(fromNumber, toNumber)
+                        .mapToObj("%200d"::formatted)
+                        .toList(),
+                _ -> weight);
     }
 
     private Batch createRows(Map<String, Integer> weightsByLabel) {

@@ -1,7 +1,5 @@
 package dev.lockstep.gateway.read;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.LongSupplier;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.dataflow.read.ReadPage;
@@ -16,7 +14,9 @@ import dev.lockstep.worker.rpc.Futures;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** Reads a view at a past timestamp by subtracting its feed history from a later one. Confined to the event loop. */
 final class RewindingScan implements RowScan {

@@ -1,6 +1,5 @@
 package dev.lockstep.simulation.engine;
 
-import java.util.function.BiPredicate;
 import dev.lockstep.sequencer.ClusterStatus;
 import dev.lockstep.sequencer.NodeRole;
 import dev.lockstep.sequencer.NodeStatus;
@@ -21,6 +20,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
@@ -110,8 +110,7 @@ final class ClusterOperator {
                         > 0;
         waitForWorkers(
                 "every worker with the limits of its peers to settle",
-                () -> areAllWorkers(
-                        worker -> isSettled(worker) || isQuarantined(worker) || isUndersized.test(worker)));
+                () -> areAllWorkers(worker -> isSettled(worker) || isQuarantined(worker) || isUndersized.test(worker)));
     }
 
     void waitUntilLogNodesDrained() {

@@ -1,9 +1,8 @@
 package dev.lockstep.state.chunk;
 
-import java.util.Objects;
-import dev.lockstep.core.WordArray;
 import static com.google.common.base.Preconditions.checkState;
 
+import dev.lockstep.core.WordArray;
 import dev.lockstep.state.memory.Allocator;
 import dev.lockstep.state.memory.Memory;
 import dev.lockstep.state.memory.MemoryUse;
@@ -14,6 +13,7 @@ import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.TreeSet;

@@ -36,6 +36,7 @@ public final class CheckpointLoader {
     private Map<Integer, GroupManifest> manifestsByGroup = Map.of();
     private List<CheckpointManifest> shardManifests = List.of();
     private int restoredShardCount;
+    private int loadedPartCount;
 
     /** {@code groupRange} is the group's index among the groups of its own layout. */
     public CheckpointLoader(
@@ -60,6 +61,10 @@ public final class CheckpointLoader {
                 this::restoreShards);
     }
 
+    public int getLoadedPartCount() {
+        return loadedPartCount;
+    }
+
     private boolean inheritsHistory(int sourceGroup) {
         return (long) sourceGroup * groupRange.count() / checkpoint.manifests().size() == groupRange.index();
     }
@@ -70,18 +75,29 @@ public final class CheckpointLoader {
         for (ShardThread thread : threads) {
             thread.beginRestore(
                     shardManifests,
-                    parts -> PartPipeline.loadParts(
-                            blobs, parts, READ_AHEAD_PART_COUNT, thread::restorePart, () -> finishShard(thread)));
+                    parts -> loadParts(thread, parts, READ_AHEAD_PART_COUNT, () -> finishShard(thread)));
         }
+    }
+
+    private void loadParts(
+            ShardThread thread, List<CheckpointManifest.Part> parts, int readAheadCount, Runnable listener) {
+        PartPipeline.loadParts(
+                blobs,
+                parts,
+                readAheadCount,
+                (bytes, partListener) -> thread.restorePart(bytes, () -> {
+                    loadedPartCount++;
+                    partListener.run();
+                }),
+                listener);
     }
 
     private void finishShard(ShardThread thread) {
         thread.finishRestore((catalog, deferredParts) -> {
-            PartPipeline.loadParts(
-                    blobs,
+            loadParts(
+                    thread,
                     deferredParts,
                     DEFERRED_READ_AHEAD_PART_COUNT,
-                    thread::restorePart,
                     () -> thread.getLoadCompletion().complete(null));
             handleRestoredShard(catalog);
         });

@@ -26,6 +26,7 @@ public record CoordinatorConfiguration(
             2, 0, Duration.ofSeconds(10), Duration.ofSeconds(3), Duration.ofSeconds(10), Duration.ofSeconds(30));
 
     private static final int QUARANTINE_FACTOR = 20;
+    private static final int RESCALING_TIMEOUT_FACTOR = 10;
 
     public CoordinatorConfiguration {
         checkArgument(replicaCount >= 1, "replicaCount=%s must be positive", replicaCount);
@@ -35,6 +36,11 @@ public record CoordinatorConfiguration(
     /** Returns for how long a straggler that has been replaced gets no shards. */
     public Duration getQuarantineTime() {
         return stragglerTimeout.multipliedBy(QUARANTINE_FACTOR);
+    }
+
+    /** Returns for how long a pending layout may make no progress. */
+    public Duration getRescalingTimeout() {
+        return stragglerTimeout.multipliedBy(RESCALING_TIMEOUT_FACTOR);
     }
 
     public CoordinatorConfiguration withReplicaCount(int count) {

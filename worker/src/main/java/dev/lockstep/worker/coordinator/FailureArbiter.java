@@ -47,13 +47,15 @@ public final class FailureArbiter {
     private record Proposal(Address worker, Request request) {}
 
     private final WorkerHealth health;
+    private final int replicaCount;
     private final ReplayTracker replays;
     private final Map<Proposal, CompletableFuture<Verdict>> verdicts = new LinkedHashMap<>();
 
     /** The pending generations after the serving one that could not compute a view. */
     private final NavigableSet<Long> failedGenerations = new TreeSet<>();
 
-    FailureArbiter(WorkerHealth health, LongSupplier latestTimestamp) {
+    FailureArbiter(WorkerHealth health, int replicaCount, LongSupplier latestTimestamp) {
+        this.replicaCount = replicaCount;
         this.replays = new ReplayTracker(health, latestTimestamp);
         this.health = health;
     }
@@ -154,8 +156,12 @@ public final class FailureArbiter {
                         .withViewFailure(serving.generation(), failure.toDeferred());
     }
 
+    /** A group that has lost a replica cannot show that the limit is more than one worker's. */
     private boolean isPendingFailureRejected(Topology topology, Proposal proposal) {
-        return failedGenerations.size() == 1 || (!topology.isDraining() && hasPeerFinished(topology, proposal));
+        return failedGenerations.size() == 1
+                || (!topology.isDraining()
+                        && (hasPeerFinished(topology, proposal)
+                                || listPeers(topology, proposal).count() < replicaCount - 1));
     }
 
     /** A worker with other semantics could never join if its proposal needed the agreement of its peer. */
@@ -165,7 +171,8 @@ public final class FailureArbiter {
             return topology.getLayouts().stream().noneMatch(layout -> layout.generation() == request.generation);
         }
         if (isPendingFailure(topology, request)) {
-            return isPendingFailureRejected(topology, proposal);
+            return getLayout(topology, proposal).findGroup(proposal.worker) < 0
+                    || isPendingFailureRejected(topology, proposal);
         }
         Layout serving = topology.serving();
         return serving == null

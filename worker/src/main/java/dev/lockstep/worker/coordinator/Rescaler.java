@@ -26,24 +26,26 @@ import org.slf4j.LoggerFactory;
 final class Rescaler {
     private static final Logger LOGGER = LoggerFactory.getLogger(Rescaler.class);
 
-    /** Well below the time for which the log keeps blobs that no checkpoint lists yet. */
-    private static final long PENDING_TIMEOUT_MILLIS = 300_000;
-
     private static final long RETIRING_MILLIS = 5_000;
 
     private final Clock clock;
     private final WorkerHealth health;
     private final int replicaCount;
+    private final RescalingProgress progress;
 
     private long verifiedGeneration;
     private long observedGeneration;
     private long observedSinceMillis;
     private long abortedCheckpointTimestamp = -1;
 
-    Rescaler(Clock clock, WorkerHealth health, int replicaCount) {
+    /** Whether an attempt has been abandoned for lack of a successor since the last switch. */
+    private boolean hasLackedSuccessor;
+
+    Rescaler(Clock clock, WorkerHealth health, CoordinatorConfiguration configuration) {
         this.clock = clock;
         this.health = health;
-        this.replicaCount = replicaCount;
+        this.replicaCount = configuration.replicaCount();
+        this.progress = new RescalingProgress(clock, health, configuration.getRescalingTimeout());
     }
 
     /** Returns {@code topology} with the next step of a rescaling, if one is due. */
@@ -56,14 +58,44 @@ final class Rescaler {
         if (pending == null) {
             return topology.withLayouts(serving, planLayout(topology, serving), null);
         }
-        if (pending.getWorkers().stream().anyMatch(worker -> hasFailed(topology, pending, worker))
+        Layout remaining = removeFailedReplicas(topology, pending);
+        if (remaining == null
                 || contradictsSeal(topology, pending)
-                || getObservedMillis(pending) > PENDING_TIMEOUT_MILLIS) {
+                || progress.hasTimedOut(pending, topology.checkpoint().timestamp())) {
             LOGGER.warn("Abandoning the change to groupCount={} until the next checkpoint", pending.getGroupCount());
             abortedCheckpointTimestamp = topology.checkpoint().timestamp();
             return topology.withLayouts(serving, null, null);
         }
-        return canTakeOver(topology, pending) ? topology.withLayouts(pending, null, serving) : topology;
+        if (!remaining.equals(pending) || !canTakeOver(topology, pending)) {
+            return topology.withLayouts(serving, remaining, null);
+        }
+        hasLackedSuccessor = false;
+        return topology.withLayouts(pending, null, serving);
+    }
+
+    /**
+     * Returns {@code pending} without its failed replicas, or null if the attempt must end. They get successors after the switch, when
+     * there are checkpoints again. The first one that could get none ends the attempt, so that fewer groups keep all their
+     * replicas; a worker that fails in every attempt would otherwise prevent the change.
+     */
+    private @Nullable Layout removeFailedReplicas(Topology topology, Layout pending) {
+        Layout remaining = pending.withGroups(pending.groups().stream()
+                .map(group -> group.stream()
+                        .filter(worker -> !hasFailed(topology, pending, worker))
+                        .toList())
+                .toList());
+        if (remaining.groups().contains(List.<Address>of())) {
+            return null;
+        }
+        if (remaining.equals(pending)
+                || health.getEligibleWorkers(topology).size() >= pending.getGroupCount() * replicaCount) {
+            return remaining;
+        }
+        boolean isRepeated = hasLackedSuccessor;
+        hasLackedSuccessor = true;
+        return isRepeated && pending.getWorkers().stream().noneMatch(topology.drainingWorkers()::contains)
+                ? remaining
+                : null;
     }
 
     /** Returns whether a rescaling is due, and only a newer checkpoint can let it start. */

@@ -86,8 +86,8 @@ public final class WorkerCoordinator {
         this.configuration = configuration;
         this.health = new WorkerHealth(environment.getClock(), configuration);
         this.checkpoints = new CheckpointScheduler(environment.getClock(), health, configuration.checkpointInterval());
-        this.rescaler = new Rescaler(environment.getClock(), health, configuration.replicaCount());
-        this.arbiter = new FailureArbiter(health, sequencer::getLatestTimestamp);
+        this.rescaler = new Rescaler(environment.getClock(), health, configuration);
+        this.arbiter = new FailureArbiter(health, configuration.replicaCount(), sequencer::getLatestTimestamp);
         sequencer.setInitialControl(ControlCodec.encode(ControlRecord.NONE.withSemantics(SemanticsVersion.CURRENT)));
         registerHandlers();
         environment.getScheduler().scheduleRepeating(TICK_INTERVAL, this::updateTopology);

@@ -13,6 +13,7 @@ import java.util.Map;
  * @param activeMicros the recent mean time for a timestamp, less the time spent waiting for other groups
  * @param checkpointTimestamp the newest complete checkpoint on which the replica can base the next
  * @param loadingTimestamp the checkpoint whose parts the replica still reads and holds a lease on, or 0
+ * @param loadedPartCount the parts of that checkpoint that it has loaded
  * @param hasOtherSemantics whether {@code semantics}, the worker's version, differs from the log's
  * @param views the suspended views, and those that have recently taken the most time
  * @param checksums by timestamp: at the last checkpoint, and in a pending layout also at the seal
@@ -26,6 +27,7 @@ public record ReplicaStatus(
         long activeMicros,
         long checkpointTimestamp,
         long loadingTimestamp,
+        int loadedPartCount,
         boolean isWritingCheckpoint,
         SemanticsVersion semantics,
         boolean hasOtherSemantics,

@@ -58,6 +58,7 @@ class CheckpointSchedulerTest {
                 0,
                 0,
                 0,
+                0,
                 false,
                 SemanticsVersion.CURRENT,
                 false,
