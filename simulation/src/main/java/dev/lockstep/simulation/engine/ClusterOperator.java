@@ -105,7 +105,7 @@ final class ClusterOperator {
     /** Waits until no rescaling is left, and only workers with lower limits than a peer in their group may not serve. */
     void waitUntilAdequateWorkersSettled(BiPredicate<Address, Address> hasLowerLimits) {
         Predicate<WorkerClusterStatus.Worker> isUndersized = worker -> worker.replicaGroup() != null
-                && countWorkers(peer -> worker.replicaGroup().equals(peer.replicaGroup())
+                && countWorkers(peer -> Objects.equals(worker.replicaGroup(), peer.replicaGroup())
                                 && hasLowerLimits.test(worker.address(), peer.address()))
                         > 0;
         waitForWorkers(
