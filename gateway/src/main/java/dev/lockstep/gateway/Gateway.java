@@ -98,7 +98,7 @@ public final class Gateway implements Backend {
                 environment,
                 new ClusterFeedSource(
                         environment, catalogs, viewStates, cursors, workers, scanRouter, sequencer::getHistory));
-        errorHold = ErrorHistoryHold.create(workers);
+        errorHold = ErrorHistoryHold.create(environment.getClock(), workers);
         statusReporter = new StatusReporter(environment, sequencer, workers, timeline, ingest);
         workers.setDiscardListener(feeds::discardCursors);
         workers.subscribe(new Publisher(environment, catalogs, this::publishTimestamp)::addTimestamp);

@@ -63,6 +63,30 @@ class LongFeedTest {
     }
 
     @Test
+    void doesNotCountAnOutageAgainstTheRetentionOfWithheldChanges() {
+        createViews(1, "30 seconds");
+        setDivisor(0);
+        simulation.runFor(Duration.ofSeconds(90));
+        long cursor = setDivisor(0);
+        setDivisor(2);
+        Duration outage = Duration.ofHours(1);
+        engine.getCluster().getNodes(NodeRole.SEQUENCER).forEach(SimulatedNode::kill);
+        simulation.runFor(Duration.ofSeconds(2));
+        for (SimulatedNode sequencer : engine.getCluster().getNodes(NodeRole.SEQUENCER)) {
+            sequencer.jumpClock(outage);
+            sequencer.start();
+        }
+        simulation.runUntil(() -> gateway.getPublishedTimestamp() > cursor + outage.toMillis(), TIMEOUT);
+        simulation.runFor(Duration.ofSeconds(2));
+
+        RecordingSink resumed = new RecordingSink(gateway, "ratio_0", cursor);
+        simulation.runFor(Duration.ofSeconds(2));
+
+        assertThat(resumed.failure).isNull();
+        assertThat(resumed.rowCount).isEqualTo(2);
+    }
+
+    @Test
     void keepsACursorWithinAShortErrorForTheWholeRetention() {
         createViews(1, "10 seconds");
         setDivisor(0);

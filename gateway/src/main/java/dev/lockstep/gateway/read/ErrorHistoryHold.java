@@ -3,7 +3,9 @@ package dev.lockstep.gateway.read;
 import dev.lockstep.dataflow.output.ViewError;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogView;
+import dev.lockstep.transport.Clock;
 import dev.lockstep.worker.client.WorkerClient;
+import dev.lockstep.worker.history.ServiceTime;
 import dev.lockstep.worker.output.CompletedTimestamp;
 import dev.lockstep.worker.topology.HistoryHold;
 import java.util.HashMap;
@@ -29,9 +31,6 @@ public final class ErrorHistoryHold {
     private static final long MAX_UNHELD_MILLIS = 30_000;
     private static final long CHECK_INTERVAL_MILLIS = 250;
 
-    /** Like the retention, the time that this class measures leaves out outages. */
-    private static final long MAX_MILLIS_PER_TIMESTAMP = 1_000;
-
     /**
      * A view's errors that are less than its retention apart.
      *
@@ -39,6 +38,7 @@ public final class ErrorHistoryHold {
      */
     private record Episode(long afterTimestamp, long startMillis, long lastMillis) {}
 
+    private final ServiceTime serviceTime;
     private final Supplier<@Nullable HistoryHold> holdReader;
     private final Function<@Nullable HistoryHold, CompletableFuture<?>> holdWriter;
     private final Map<Integer, Episode> episodesByViewId = new HashMap<>();
@@ -49,14 +49,17 @@ public final class ErrorHistoryHold {
 
     /** Both functions use null for the absence of the hold. */
     ErrorHistoryHold(
+            Clock clock,
             Supplier<@Nullable HistoryHold> holdReader,
             Function<@Nullable HistoryHold, CompletableFuture<?>> holdWriter) {
+        this.serviceTime = new ServiceTime(clock);
         this.holdReader = holdReader;
         this.holdWriter = holdWriter;
     }
 
-    public static ErrorHistoryHold create(WorkerClient workers) {
+    public static ErrorHistoryHold create(Clock clock, WorkerClient workers) {
         return new ErrorHistoryHold(
+                clock,
                 () -> workers.findHold(NAME),
                 hold -> hold == null
                         ? workers.getCoordinator().releaseHistory(NAME)
@@ -64,7 +67,7 @@ public final class ErrorHistoryHold {
     }
 
     public void publishTimestamp(CompletedTimestamp completed, Catalog catalog) {
-        serviceMillis += Math.min(completed.timestamp() - completed.previousTimestamp(), MAX_MILLIS_PER_TIMESTAMP);
+        serviceMillis += serviceTime.measureStepMillis(completed);
         for (ViewError error : completed.errors()) {
             if (error.failure() == null) {
                 episodesByViewId.merge(

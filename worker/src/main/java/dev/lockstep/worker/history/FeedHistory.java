@@ -27,18 +27,16 @@ import org.jspecify.annotations.Nullable;
  * far as its budget allows, until a checkpoint lists the same timestamps. After a change of the group count, a group
  * also serves the chunks of some former groups, which cover the same timestamps for other shards.
  *
- * <p>Retention is measured in service time, which advances only as fast as both the timestamps and the local clock do,
- * and by a bounded amount for each timestamp. An outage therefore does not count.
+ * <p>Retention is measured in {@link ServiceTime}.
  */
 public final class FeedHistory {
     private static final long CHUNK_BYTES = 4 << 20;
     private static final int MAX_PARALLEL_CHUNK_COUNT = 8;
     private static final long RECENT_MILLIS = 45_000;
-    private static final long MAX_SERVICE_MILLIS_PER_TIMESTAMP = 1_000;
 
     private record UploadWaiter(long timestamp, Runnable listener) {}
 
-    private final Clock clock;
+    private final ServiceTime serviceTime;
     private final BlobAccess blobs;
     private final HistoryFilter filter;
     private final long budgetBytes;
@@ -50,7 +48,6 @@ public final class FeedHistory {
     private long startTimestamp;
     private long completedTimestamp;
     private long serviceMillis;
-    private long lastAppendMillis;
     private long openBytes;
     private long openDurationMillis;
     private long unsavedBytes;
@@ -60,12 +57,11 @@ public final class FeedHistory {
 
     /** Keeps about {@code budgetBytes} of unsaved chunks, and runs {@code uploadListener} after each upload. */
     public FeedHistory(Clock clock, BlobAccess blobs, HistoryFilter filter, long budgetBytes, Runnable uploadListener) {
-        this.clock = clock;
+        this.serviceTime = new ServiceTime(clock);
         this.blobs = blobs;
         this.filter = filter;
         this.budgetBytes = budgetBytes;
         this.uploadListener = uploadListener;
-        this.lastAppendMillis = clock.getMonotonicMillis();
     }
 
     public void setPolicy(RetentionPolicy newPolicy) {
@@ -88,12 +84,7 @@ public final class FeedHistory {
 
     /** Adds the next timestamp, which has the deltas of all views. */
     public void append(CompletedTimestamp output) {
-        long nowMillis = clock.getMonotonicMillis();
-        long elapsedMillis = Math.min(
-                MAX_SERVICE_MILLIS_PER_TIMESTAMP,
-                Math.min(output.timestamp() - output.previousTimestamp(), nowMillis - lastAppendMillis));
-        // Time that a timestamp did not use is carried over, as steps do not finish at even intervals.
-        lastAppendMillis = Math.max(lastAppendMillis + elapsedMillis, nowMillis - MAX_SERVICE_MILLIS_PER_TIMESTAMP);
+        long elapsedMillis = serviceTime.measureStepMillis(output);
         serviceMillis += elapsedMillis;
         openDurationMillis += elapsedMillis;
         openTimestamps.add(output);
