@@ -16,6 +16,9 @@ is dropped.
 The blobs of an attempt whose worker died, or of an earlier release, are not known. Blobs of up to 128 KB may therefore take the disk down
 to 8 MB instead of 32 MB.
 
+An independent model-run test later saw disks reach 0 bytes despite those floors. A log node counted neither the group that it was writing nor the other kinds' queues, and the free space
+was up to 250 ms old. All three are subtracted now (`LogLifecycleTest.keepsItsReserveDuringConcurrentWritesOfSeveralKinds`, `FreeSpaceTest`).
+
 **Cost.** A bulk load can fill only half of the free space until checkpoints cover it, which takes about two minutes.
 
 **Tests.** `FullLogDisksTest` and `LogLifecycleTest.keepsSpaceForTheCheckpointOfTheInputThatNoneCovers`.

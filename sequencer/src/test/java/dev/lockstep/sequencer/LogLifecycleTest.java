@@ -11,6 +11,7 @@ import dev.lockstep.transport.simulation.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -80,6 +81,23 @@ class LogLifecycleTest {
         updateWorkerState(cluster, cluster.getLeader().getLatestTimestamp(), List.of());
         cluster.simulation.runFor(Duration.ofSeconds(3));
         cluster.waitFor(log.write(new byte[2 << 20], BlobKind.INPUT));
+    }
+
+    @Test
+    void keepsItsReserveDuringConcurrentWritesOfSeveralKinds() {
+        TestCluster cluster = new TestCluster(1, 1);
+        cluster.logMachines.getFirst().getDisk().setCapacityBytes((32 << 20) + (300 << 10));
+        cluster.logMachines.getFirst().getDisk().setLatency(Duration.ofMillis(100));
+        LogClient log = cluster.client.getLogClient();
+
+        List<CompletableFuture<BlobId>> writes = Stream.of(BlobKind.HISTORY, BlobKind.CHECKPOINT, BlobKind.CHECKPOINT)
+                .map(kind -> log.write(new byte[200 << 10], kind))
+                .toList();
+        cluster.simulation.runFor(Duration.ofSeconds(20));
+
+        assertThat(writes)
+                .filteredOn(write -> write.state() == Future.State.SUCCESS)
+                .hasSize(1);
     }
 
     @Test

@@ -69,7 +69,7 @@ final class BlobStore {
         this.environment = environment;
         this.onDamage = onDamage;
         for (BlobKind kind : BlobKind.values()) {
-            IntToLongFunction reserve = sizeBytes -> getReservedBytes(kind, sizeBytes);
+            IntToLongFunction reserve = sizeBytes -> getReservedBytes(kind, sizeBytes) + getPendingBytes();
             writers.put(kind, new SegmentWriter(environment, kind, () -> createSegment(kind), reserve));
         }
     }
@@ -237,6 +237,12 @@ final class BlobStore {
             return Math.max(reserveForStoreBytes, MIN_LIVE_RESERVED_BYTES + uncoveredInputBytes);
         }
         return !kind.isCopy() && sizeBytes <= MAX_SMALL_BLOB_BYTES ? SMALL_BULK_RESERVED_BYTES : BULK_RESERVED_BYTES;
+    }
+
+    private long getPendingBytes() {
+        return writers.values().stream()
+                .mapToLong(SegmentWriter::getPendingBytes)
+                .sum();
     }
 
     private SegmentWriter getWriter(BlobId blob, BlobKind kind) {

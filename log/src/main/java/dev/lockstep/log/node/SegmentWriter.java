@@ -37,6 +37,7 @@ final class SegmentWriter {
     private final Timer syncTimer;
     private List<Append> queue = new ArrayList<>();
     private long queuedBytes;
+    private long syncingBytes;
     private @Nullable Segment segment;
     private boolean isSyncing;
 
@@ -50,11 +51,16 @@ final class SegmentWriter {
                 .timer("lockstep.log.sync", "kind", kind.name().toLowerCase(Locale.ROOT));
     }
 
+    /** Returns the size of the accepted blobs that the disk's free space may not reflect yet. */
+    long getPendingBytes() {
+        return queuedBytes + (isSyncing ? syncingBytes : 0);
+    }
+
     /** Calls {@code onDurable} after the fsync and before the segment can be sealed, and then completes the future. */
     CompletableFuture<Void> appendBlob(BlobId blob, ByteBuffer data, BiConsumer<Segment, Location> onDurable) {
         long reservedBytes = reserve.applyAsLong(data.remaining());
         long freeBytes = environment.getDisk().getFreeBytes();
-        if (freeBytes - queuedBytes - data.remaining() < reservedBytes) {
+        if (freeBytes - data.remaining() < reservedBytes) {
             return failedFuture(LockstepException.format(
                     ErrorCode.DISK_FULL,
                     "log node address=%s has freeBytes=%d and keeps reservedBytes=%d",
@@ -94,6 +100,7 @@ final class SegmentWriter {
         segment = target;
         List<Append> group = queue;
         queue = new ArrayList<>();
+        syncingBytes = queuedBytes;
         queuedBytes = 0;
         isSyncing = true;
         writeGroup(target, group);

@@ -1,5 +1,6 @@
 package dev.lockstep.transport.runtime;
 
+import com.google.common.math.LongMath;
 import dev.lockstep.transport.Disk;
 import dev.lockstep.transport.Lane;
 import dev.lockstep.transport.Scheduler;
@@ -15,6 +16,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link Disk} on a directory. Each lane has one thread for modifications and a few for reads. */
@@ -73,7 +75,10 @@ final class FileDisk implements Disk, Closeable {
     private final LaneQueues live;
     private final LaneQueues bulk;
     private final SpaceReclaimer reclaimer = new SpaceReclaimer();
-    private volatile long freeBytes;
+    private final AtomicLong appendedBytes = new AtomicLong();
+
+    /** The value of {@link #appendedBytes} at which the disk is full, as of the last measurement. */
+    private volatile long maxAppendedBytes;
 
     FileDisk(Path path, Scheduler scheduler) throws IOException {
         this.directory = new DataDirectory(path);
@@ -87,7 +92,11 @@ final class FileDisk implements Disk, Closeable {
     @Override
     public CompletableFuture<Void> append(String name, long offset, List<ByteBuffer> pieces, Lane lane) {
         Path path = directory.getPath(name);
-        return getQueues(lane).submitCommand(true, writer -> writer.appendPieces(path, offset, pieces));
+        long sizeBytes = pieces.stream().mapToLong(ByteBuffer::remaining).sum();
+        return getQueues(lane).submitCommand(true, writer -> {
+            writer.appendPieces(path, offset, pieces);
+            appendedBytes.addAndGet(sizeBytes);
+        });
     }
 
     @Override
@@ -122,7 +131,7 @@ final class FileDisk implements Disk, Closeable {
 
     @Override
     public long getFreeBytes() {
-        return freeBytes;
+        return Math.max(0, maxAppendedBytes - appendedBytes.get());
     }
 
     /** Call it after the event loop has stopped. */
@@ -172,6 +181,6 @@ final class FileDisk implements Disk, Closeable {
     }
 
     private void measureFreeBytes() {
-        freeBytes = directory.measureFreeBytes();
+        maxAppendedBytes = LongMath.saturatedAdd(appendedBytes.get(), directory.measureFreeBytes());
     }
 }
