@@ -29,6 +29,9 @@ public final class AdminClient implements AutoCloseable {
 
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
+    /** Workers are unresponsive to a new leader until they have reported to it. */
+    private static final Duration WORKER_REPORT_TIMEOUT = Duration.ofSeconds(10);
+
     private final NodeEnvironment environment;
     private final SequencerClient sequencers;
     private final CoordinatorClient coordinator;
@@ -136,21 +139,34 @@ public final class AdminClient implements AutoCloseable {
                 .noneMatch(node -> node.address().equals(address) && node.state() != NodeStatus.State.DOWN);
     }
 
+    /** A drain cannot be undone, and ends only if another worker takes over, so each poll checks that one remains. */
     private boolean drainWorker(Address address) {
+        Clock clock = environment.getClock();
+        long deadlineMillis = clock.getMonotonicMillis() + WORKER_REPORT_TIMEOUT.toMillis();
         WorkerClusterStatus status = fetchWorkerStatus();
+        for (; isLastWorker(status, address); status = fetchWorkerStatus()) {
+            if (clock.getMonotonicMillis() >= deadlineMillis) {
+                throw LockstepException.format(
+                        ErrorCode.INVALID_REQUEST,
+                        "address=%s is the last worker, apart from any that are unresponsive or draining; add another first",
+                        address);
+            }
+            Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
+        }
         WorkerClusterStatus.Worker worker = status.findWorker(address);
-        if (worker != null
-                && worker.state() != State.DRAINING
+        call(() -> coordinator.setDraining(address, true));
+        return worker != null ? worker.state() == State.DRAINED : isDown(address);
+    }
+
+    private static boolean isLastWorker(WorkerClusterStatus status, Address address) {
+        WorkerClusterStatus.Worker worker = status.findWorker(address);
+        return worker != null
                 && worker.state() != State.DRAINED
                 && status.workers().stream()
                         .allMatch(other -> other.equals(worker)
+                                || other.state() == State.UNRESPONSIVE
                                 || other.state() == State.DRAINING
-                                || other.state() == State.DRAINED)) {
-            throw LockstepException.format(
-                    ErrorCode.INVALID_REQUEST, "address=%s is the last worker; add another first", address);
-        }
-        call(() -> coordinator.setDraining(address, true));
-        return worker != null ? worker.state() == State.DRAINED : isDown(address);
+                                || other.state() == State.DRAINED);
     }
 
     @Override
