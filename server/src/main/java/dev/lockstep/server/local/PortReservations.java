@@ -32,11 +32,19 @@ final class PortReservations implements AutoCloseable {
         }
     }
 
-    /** Opens the user's reservations, or those in {@code fallbackDirectory} if another user has created that directory. */
+    /** Opens the user's reservations, or those in {@code fallbackDirectory} if another user has taken that path. */
     static PortReservations openForUser(Path fallbackDirectory) throws IOException {
-        boolean isOwn = Files.getOwner(Files.createDirectories(USER_DIRECTORY), LinkOption.NOFOLLOW_LINKS)
-                .equals(Files.getOwner(Path.of("/proc/self")));
-        return new PortReservations(isOwn ? USER_DIRECTORY : fallbackDirectory);
+        return new PortReservations(tryCreateOwnDirectory(USER_DIRECTORY) ? USER_DIRECTORY : fallbackDirectory);
+    }
+
+    /** Returns whether path is, or has become, a directory of this process's user. */
+    static boolean tryCreateOwnDirectory(Path path) {
+        try {
+            return Files.getOwner(Files.createDirectories(path), LinkOption.NOFOLLOW_LINKS)
+                    .equals(Files.getOwner(Path.of("/proc/self")));
+        } catch (IOException _) {
+            return false;
+        }
     }
 
     boolean isReserved(int port) {

@@ -114,4 +114,14 @@ class LocalClusterTest {
                 .flatMap(node -> node.listPorts().stream())
                 .toList();
     }
+
+    @Test
+    void keepsNoPortReservationsAtAPathThatIsNotADirectory(@TempDir Path parent) throws IOException {
+        Path file = Files.createFile(parent.resolve("file"));
+        Path danglingLink = Files.createSymbolicLink(parent.resolve("link"), parent.resolve("absent"));
+
+        assertThat(PortReservations.tryCreateOwnDirectory(file)).isFalse();
+        assertThat(PortReservations.tryCreateOwnDirectory(danglingLink)).isFalse();
+        assertThat(PortReservations.tryCreateOwnDirectory(parent.resolve("new"))).isTrue();
+    }
 }
