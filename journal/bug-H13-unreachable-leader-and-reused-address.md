@@ -9,9 +9,10 @@ gateways never reached that other node.
 dialed, so it could also take one node's inventory for another's.
 
 **Fix.** Every node sends a presence message to all sequencers once a second, or less often in a large cluster. The leader transfers the
-leadership to a follower that more nodes have reached for 5 s. Relaying through followers would also cover partitions in which no sequencer
-reaches all nodes, but every request, record and coordinator message would need it; such a partition still stalls the nodes that the leader
-lacks.
+leadership to a follower that more nodes have reached for 5 s. A partition in which no sequencer reaches all nodes still stalls the nodes that the leader lacks.
+
+That could be fixed, and has not been tried: `Messenger` could relay through a follower, which would cover requests, records and the coordinator at once. But it needs a route discovery that tells a
+cut link from a dead leader, also in one direction, and it would put each relayed node's records on the lane of Raft's own messages.
 
 A dialer closes a connection to a node with another address. Addresses from `--join` are exempt until they are known to be members' own.
 

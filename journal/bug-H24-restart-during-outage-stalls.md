@@ -16,6 +16,7 @@ messages in both runs, and continuing in the second loses that transaction. So t
 | Log nodes witness each term, and a leader that kept running continues | Safe, but helps only if C leads. Every election would then need 2 log nodes. |
 | Log nodes witness each commit | Safe, and in effect a group of more members: one more quorum write before each acknowledgment. |
 | Compare with the log nodes' newest blob, as an epoch does | DDL writes no blob, and blobs are normally ahead of a log that has stalled, so it errs both ways. |
+| A leader continues if it heard from A shortly before A's restart | Rests on clocks, and a restart takes longer than an election. |
 
 Five sequencers tolerate the case, and the deployment guide recommends them.
 

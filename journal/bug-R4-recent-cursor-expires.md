@@ -10,7 +10,8 @@
 decide that themselves, because a group sees only its own shards' errors. A suspended view needs no earlier deltas at all.
 
 A hold reaches back one hour, so that a forgotten error cannot fill the log nodes. A feed that reconnects in an older error now continues, with its other views, until the error ends; it then gets `cursor_expired`.
-`LongErrorRetentionTest` is the expected failure.
+`LongErrorRetentionTest` is the expected failure. An unbounded hold would turn that refusal into full disks. Merging a view's held deltas into one would bound them by the view's size, but needs a new form of
+history chunk, and has not been tried.
 
 **Cost.** Up to an hour of history for a view in error. The hold follows every error, since a cursor within a short one also needs deltas from before it. While a view is held, its older cursors may be accepted beyond the retention.
 

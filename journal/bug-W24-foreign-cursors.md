@@ -9,7 +9,7 @@ output after the last seal when all gateways and workers are lost.
 **Fix, in part.** Each resumable event has a fingerprint of the cluster's id and output checksum, and a cursor that comes with it is compared with the
 history; see [history-epochs.md](history-epochs.md). The Java client always presents it. HTTP and SQL show it with `fingerprints`, because an event's id is promised to be its timestamp.
 
-**Not fixed: a bare cursor.** The script that found the bug still fails, and no fix exists while timestamps are milliseconds and clusters do not know of each other.
+**Not fixed: a bare cursor.** No fix exists while timestamps are milliseconds and clusters do not know of each other.
 A healthy cluster issues at least 4 of each second's 1,000 numbers, and up to 500 for clients that wait for their commits. So no more than 250 idle
 clusters, or 2 busy ones, can have disjoint timestamps. Where two share a number, the foreign request is byte for byte one that must be accepted.
 
@@ -19,6 +19,11 @@ clusters, or 2 busy ones, can have disjoint timestamps. Where two share a number
 | A second `id:` line without data, which only `EventSource` remembers | Breaks every client that reads each `id:` as a timestamp, and does nothing for SQL. |
 | A cookie with the cluster's id | One browser's feeds overwrite each other's. |
 | Refusing `AS OF` within a skipped interval | The sequencers cannot tell an outage from a restore, and `AS OF` must work for any time of the last 60 s. The answer is this history's state at that time. `min_timestamp` gives the refusal to a client that needs it. |
+| Accepting only timestamps that this history has issued | Already the rule. The remaining cursors are numbers that it has issued. |
+| Refusing the bare cursors that are catch-up steps, or follow the last seal | Every subscriber that reconnects in or after a restart has one, and is promised to resume. |
+
+The script often fails its set-up, also on build 5d6bf181, which is no sign of a fix. Both idle clusters issue a timestamp every 100 ms, give or take 1 or 2 ms, so their offset is a slow random
+walk. In one run of 150 s on each build it stayed between about 20 and 85 ms, and the clusters shared no number. A client that commits on one of them makes them share some.
 
 **Cost.** 8 bytes in each event of the binary protocol, about 3 MB of checksums on a gateway, and one history read for a fingerprint that is older than the gateway.
 

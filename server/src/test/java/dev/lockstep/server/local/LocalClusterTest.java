@@ -122,6 +122,7 @@ class LocalClusterTest {
 
         assertThat(PortReservations.tryCreateOwnDirectory(file)).isFalse();
         assertThat(PortReservations.tryCreateOwnDirectory(danglingLink)).isFalse();
-        assertThat(PortReservations.tryCreateOwnDirectory(parent.resolve("new"))).isTrue();
+        assertThat(PortReservations.tryCreateOwnDirectory(parent.resolve("new")))
+                .isTrue();
     }
 }
