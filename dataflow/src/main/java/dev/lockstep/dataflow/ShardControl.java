@@ -234,6 +234,9 @@ public final class ShardControl {
     void planBackfill(Outbox outbox) {
         backfills.beginStep(
                 hasControlRecords(), semantics, backfillStep, shard.store().getTimestamp(), outbox);
+        if (limiter != null) {
+            limiter.countScannedRows(backfills.getStepRowCount());
+        }
     }
 
     void pushTableDelta(TableDelta delta) {

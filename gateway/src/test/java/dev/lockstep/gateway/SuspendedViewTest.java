@@ -1,5 +1,6 @@
 package dev.lockstep.gateway;
 
+import dev.lockstep.testing.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -58,6 +59,33 @@ class SuspendedViewTest {
 
         assertThat((BigDecimal) client.query("SELECT * FROM " + view).getValue(0, 0))
                 .isBetween(new BigDecimal(20_000), new BigDecimal(20_200));
+    }
+
+    /** The backfill's steps grow over the rows that the filter rejects. */
+    @Test
+    void backfillsExpensiveRowsThatFollowCheapOnes() {
+        client.execute("CREATE TABLE %s (id bigint, year int)".formatted(table));
+        String insert = "INSERT INTO %s SELECT g, %d FROM generate_series(1, %d) g";
+        IntStream.range(0, 6).forEach(_ -> client.execute(insert.formatted(table, 2026, 100_000)));
+        client.execute(insert.formatted(table, 2027, 40_000));
+
+        client.execute(
+                "CREATE MATERIALIZED VIEW %s AS SELECT sum(power(1 + id / 1e6, id / 36500.0)) FROM %s WHERE year = 2027"
+                        .formatted(view, table));
+
+        assertThat((BigDecimal) client.query("SELECT * FROM " + view).getValue(0, 0))
+                .isBetween(new BigDecimal(40_000), new BigDecimal(41_000));
+    }
+
+    @Test
+    @KnownBug(id = "R38", failure = "cannot be built.*max_excess_cpu")
+    void backfillsAnExpensiveFanOutOfFewRows() {
+        client.execute("CREATE TABLE %s (id bigint PRIMARY KEY)".formatted(table));
+        insertNumbers(300);
+
+        client.execute("""
+            CREATE MATERIALIZED VIEW %s AS SELECT sum(power(1 + id / 1e6, month / 36500.0))
+            FROM %s, generate_series(1, 3600) AS month""".formatted(view, table));
     }
 
     @Test

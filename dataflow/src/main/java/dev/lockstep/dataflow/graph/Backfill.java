@@ -153,6 +153,10 @@ final class Backfill {
         return plannedRowCount;
     }
 
+    boolean readsStoredRows() {
+        return !tableSources.isEmpty() || !aggregateSources.isEmpty();
+    }
+
     void planAllRows() {
         sources.forEach(BackfillSource::planAllRows);
     }

@@ -86,6 +86,12 @@ public final class BackfillScheduler {
         }
     }
 
+    /** Returns about how many stored rows this timestamp's step reads at most on any shard. */
+    public int getStepRowCount() {
+        Backfill backfill = plans.findBackfill();
+        return step != null && backfill != null && backfill.readsStoredRows() ? step.rowCount() : 0;
+    }
+
     public void receiveReport(ByteReader body) {
         sourceRowCount += body.readVarint();
         proposal = requireNonNull(proposal).limitTo(BackfillStep.readFrom(body));

@@ -98,6 +98,11 @@ public final class WorkLimiter {
         tableRowCount += rowCount;
     }
 
+    /** Counts the stored rows that a backfill reads on each shard. Its pacer cannot foresee that they cost more than the previous ones. */
+    public void countScannedRows(int rowCount) {
+        backfilledTableRowCount += rowCount;
+    }
+
     /** Checks the limits if that is due. No decision may be outstanding. */
     public void checkLimits() {
         timer.chargeInterval();
@@ -154,7 +159,7 @@ public final class WorkLimiter {
         return excessNanos > MAX_EXCESS_NANOS;
     }
 
-    /** A backfill must handle only the live changes of its tables at once. Its other rows are paced, or are a large constant. */
+    /** A backfill must handle only its step and the live changes of its tables at once. Any other rows are a fan-out or a large constant. */
     private long countUnavoidableRows(StreamOperator operator) {
         long rowCount = operator.getUsage().getStepRowCount();
         return ViewErrors.findDependentViews(operator, SinkOperator::isPublishing)
