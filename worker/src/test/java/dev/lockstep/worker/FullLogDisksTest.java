@@ -1,5 +1,7 @@
 package dev.lockstep.worker;
 
+import org.junit.jupiter.api.Test;
+import dev.lockstep.testing.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.change.ChangeShape;
@@ -31,10 +33,7 @@ class FullLogDisksTest {
             cluster.getClient().stopTraffic();
             cluster.waitUntil(status -> status.checkpointTimestamp() > 0);
             insertDocuments(cluster);
-            List<SimulatedDisk> disks = cluster.simulation.getNodes().stream()
-                    .filter(node -> node.getAddress().host().startsWith("log"))
-                    .map(SimulatedNode::getDisk)
-                    .toList();
+            List<SimulatedDisk> disks = listLogDisks(cluster);
             long usedBytes = disks.getFirst().getUsedBytes();
             disks.forEach(disk -> disk.setCapacityBytes(usedBytes + FREE_BYTES));
             long checkpointTimestamp = cluster.getStatus().checkpointTimestamp();
@@ -51,6 +50,45 @@ class FullLogDisksTest {
             cluster.runForSeconds(10);
             cluster.verifyResults();
         }
+    }
+
+    @Test
+    @KnownBug(id = "H35", failure = "the checkpoint after the views are dropped")
+    void checkpointsAgainAfterViewsWhoseHistoryDoesNotFitAreDropped() {
+        try (TestCluster cluster = new TestCluster(1, 2)) {
+            cluster.changeCatalog("CREATE TABLE documents (id bigint PRIMARY KEY, body text)");
+            cluster.getClient().stopTraffic();
+            insertDocuments(cluster);
+            cluster.changeCatalog("CREATE MATERIALIZED VIEW first AS SELECT id, body FROM documents");
+            cluster.changeCatalog("CREATE MATERIALIZED VIEW second AS SELECT body, id FROM documents");
+            cluster.runForSeconds(15);
+            cluster.getWorkers().forEach(worker -> worker.setComputeDelay(Duration.ofMillis(100)));
+            cluster.waitFor(cluster.getClient()
+                    .submitChanges((catalog, builder) -> builder.addChange(
+                            ChangeShape.forTruncate(catalog.getTable("documents").definition()))));
+            List<SimulatedDisk> disks = listLogDisks(cluster);
+            disks.forEach(disk -> disk.setCapacityBytes(disk.getUsedBytes() + FREE_BYTES));
+            cluster.getWorkers().forEach(worker -> worker.setComputeDelay(Duration.ofMillis(1)));
+            long timestamp = cluster.getClient().getPublishedTimestamp();
+            cluster.runForSeconds(10);
+            cluster.changeCatalog("DROP TABLE documents CASCADE");
+            cluster.runForSeconds(60);
+            long checkpointTimestamp = cluster.getStatus().checkpointTimestamp();
+
+            disks.forEach(disk -> disk.setCapacityBytes(1L << 30));
+            cluster.waitUntil(status -> status.checkpointTimestamp() > timestamp + 70_000);
+
+            assertThat(checkpointTimestamp)
+                    .as("the checkpoint after the views are dropped")
+                    .isGreaterThan(timestamp + 10_000);
+        }
+    }
+
+    private static List<SimulatedDisk> listLogDisks(TestCluster cluster) {
+        return cluster.simulation.getNodes().stream()
+                .filter(node -> node.getAddress().host().startsWith("log"))
+                .map(SimulatedNode::getDisk)
+                .toList();
     }
 
     private static void insertDocuments(TestCluster cluster) {
