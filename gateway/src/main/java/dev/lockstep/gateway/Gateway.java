@@ -45,6 +45,7 @@ import dev.lockstep.worker.output.CompletedTimestamp;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -212,6 +213,11 @@ public final class Gateway implements Backend {
     @Override
     public CompletableFuture<Void> awaitCatalogVersion(long version) {
         return EventLoopCalls.callOnEventLoop(environment, () -> timeline.awaitCatalogVersion(version));
+    }
+
+    @Override
+    public OptionalLong findVersionBeforeLongBackfill() {
+        return timeline.findVersionBeforeLongBackfill();
     }
 
     @Override

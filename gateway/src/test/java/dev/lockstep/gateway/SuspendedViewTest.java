@@ -1,6 +1,5 @@
 package dev.lockstep.gateway;
 
-import dev.lockstep.testing.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,6 +7,7 @@ import dev.lockstep.client.ChangeEvent;
 import dev.lockstep.client.LockstepClient;
 import dev.lockstep.client.Subscription;
 import dev.lockstep.client.SubscriptionRequest;
+import dev.lockstep.testing.KnownBug;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;

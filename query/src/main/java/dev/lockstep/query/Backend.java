@@ -8,6 +8,7 @@ import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.SecretCipher;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
 /** The storage and compute that a {@link SqlSession} runs on. Methods are thread-safe and never block. */
@@ -41,6 +42,11 @@ public interface Backend {
 
     /** Completes once a committed catalog version is active, however long its backfill takes. */
     CompletableFuture<Void> awaitCatalogVersion(long version);
+
+    /** Returns the active catalog version if later ones have long been waiting for a backfill. */
+    default OptionalLong findVersionBeforeLongBackfill() {
+        return OptionalLong.empty();
+    }
 
     /** Returns whether a catalog version, or a later one, is active at a snapshot's timestamp. */
     CompletableFuture<Boolean> isCatalogActive(long version, long timestamp);

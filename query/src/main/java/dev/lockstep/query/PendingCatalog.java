@@ -10,6 +10,7 @@ import dev.lockstep.optimizer.Optimizer;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogRelation;
 import dev.lockstep.plan.catalog.CatalogTable;
+import dev.lockstep.plan.catalog.CatalogView;
 import dev.lockstep.plan.catalog.DefinitionLimits;
 import dev.lockstep.query.write.PendingWrites;
 import dev.lockstep.sql.statement.Statement.ChangeCatalog;
@@ -90,6 +91,7 @@ final class PendingCatalog {
     /** Commits DDL without writes, and waits until it is active. */
     void commit() {
         Catalog committed = commitWithRetries(next -> {
+            awaitLongBackfill(next);
             waiter.awaitCommit(backend.changeCatalog(next));
             return next;
         });
@@ -116,6 +118,24 @@ final class PendingCatalog {
                 }));
         waiter.awaitCommit(backend.awaitCatalogVersion(base.getVersion() + 1));
         return timestamp;
+    }
+
+    /**
+     * A new view restarts the running backfill, so a stream of them would keep that from ending. The commit would wait for its end
+     * anyway. A change that drops or replaces a view of that backfill does not wait, because the view may be what makes it slow.
+     */
+    private void awaitLongBackfill(Catalog next) {
+        backend.findVersionBeforeLongBackfill().ifPresent(activeVersion -> {
+            if (next.listChangedViews(base).stream()
+                            .anyMatch(view ->
+                                    view.materialized() && next.getCreationVersion(view.id()) == next.getVersion())
+                    && next.listDroppedRelations(base).stream()
+                            .noneMatch(relation -> relation instanceof CatalogView view
+                                    && view.materialized()
+                                    && base.getCreationVersion(view.id()) > activeVersion)) {
+                waiter.await(backend.awaitCatalogVersion(activeVersion + 1));
+            }
+        });
     }
 
     /** Plans the dataflow and passes the catalog to {@code committer}. After a concurrent change, it binds the statements again. */

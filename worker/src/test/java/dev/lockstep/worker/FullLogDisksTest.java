@@ -1,11 +1,10 @@
 package dev.lockstep.worker;
 
-import org.junit.jupiter.api.Test;
-import dev.lockstep.testing.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.change.ChangeShape;
 import dev.lockstep.core.TextWords;
+import dev.lockstep.testing.KnownBug;
 import dev.lockstep.transport.simulation.SimulatedDisk;
 import dev.lockstep.transport.simulation.SimulatedNode;
 import dev.lockstep.worker.coordinator.CoordinatorConfiguration;
@@ -13,6 +12,7 @@ import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -64,8 +64,8 @@ class FullLogDisksTest {
             cluster.runForSeconds(15);
             cluster.getWorkers().forEach(worker -> worker.setComputeDelay(Duration.ofMillis(100)));
             cluster.waitFor(cluster.getClient()
-                    .submitChanges((catalog, builder) -> builder.addChange(
-                            ChangeShape.forTruncate(catalog.getTable("documents").definition()))));
+                    .submitChanges((catalog, builder) -> builder.addChange(ChangeShape.forTruncate(
+                            catalog.getTable("documents").definition()))));
             List<SimulatedDisk> disks = listLogDisks(cluster);
             disks.forEach(disk -> disk.setCapacityBytes(disk.getUsedBytes() + FREE_BYTES));
             cluster.getWorkers().forEach(worker -> worker.setComputeDelay(Duration.ofMillis(1)));

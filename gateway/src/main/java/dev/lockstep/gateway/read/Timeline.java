@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Timeline {
     private static final long WAIT_TIMEOUT_MILLIS = 10_000;
+
+    /** A burst of DDL within this time shares one backfill. */
+    private static final long LONG_BACKFILL_MILLIS = 60_000;
 
     /** What holds from one timestamp until the next change. The errors leave out their row counts, which may change with every timestamp. */
     record State(long activeCatalogVersion, List<ViewError> errors) {
@@ -48,6 +52,9 @@ public final class Timeline {
     /** A catalog version, and the first timestamp at which this gateway saw it active. */
     private record Activation(long version, long timestamp) {}
 
+    /** Later catalogs have waited for a backfill since {@code startMillis}, while {@code activeVersion} has served. */
+    private record PendingActivation(long activeVersion, long startMillis) {}
+
     private final Environment environment;
     private final StateChanges changes = new StateChanges();
     private final NavigableMap<Long, CompletableFuture<Void>> timestampWaiters = new TreeMap<>();
@@ -55,6 +62,7 @@ public final class Timeline {
     private double backfillProgress = 1;
     private volatile Map<Integer, FailureCause> failedViews = Map.of();
     private volatile Activation activation = new Activation(0, 0);
+    private volatile @Nullable PendingActivation pendingActivation;
     private volatile long publishedTimestamp;
     private volatile long publishedMillis;
 
@@ -84,6 +92,15 @@ public final class Timeline {
         return version <= last.version() && last.timestamp() <= timestamp;
     }
 
+    /** Returns the active catalog version if a backfill, with its restarts, has run for a minute. Thread-safe. */
+    public OptionalLong findVersionBeforeLongBackfill() {
+        PendingActivation pending = pendingActivation;
+        return pending != null
+                        && environment.getClock().getMonotonicMillis() - pending.startMillis() >= LONG_BACKFILL_MILLIS
+                ? OptionalLong.of(pending.activeVersion())
+                : OptionalLong.empty();
+    }
+
     public double getBackfillProgress() {
         return backfillProgress;
     }
@@ -102,11 +119,22 @@ public final class Timeline {
         if (completed.activeCatalogVersion() != activation.version()) {
             activation = new Activation(completed.activeCatalogVersion(), completed.timestamp());
         }
+        recordPendingActivation(completed);
         backfillProgress = completed.backfillProgress();
         publishedTimestamp = completed.timestamp();
         publishedMillis = environment.getClock().getMonotonicMillis();
         completeWaiters(timestampWaiters, completed.timestamp());
         completeWaiters(versionWaiters, completed.activeCatalogVersion());
+    }
+
+    private void recordPendingActivation(CompletedTimestamp completed) {
+        PendingActivation pending = pendingActivation;
+        if (completed.latestCatalogVersion() == completed.activeCatalogVersion()) {
+            pendingActivation = null;
+        } else if (pending == null || pending.activeVersion() != completed.activeCatalogVersion()) {
+            pendingActivation = new PendingActivation(
+                    completed.activeCatalogVersion(), environment.getClock().getMonotonicMillis());
+        }
     }
 
     /** Completes once timestamp is published, or fails with UNAVAILABLE if the cluster stalls. */
