@@ -39,6 +39,7 @@ export interface ViewStatus {
   name: string;
   state_bytes?: number;
   source_lag_ms?: number;
+  is_source_lag_unknown?: boolean;
 }
 
 export interface ConnectorStatus {

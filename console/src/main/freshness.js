@@ -10,7 +10,7 @@ const sources = new WeakMap();
 
 /**
  * @param {Element} element holds a title and then the figures
- * @param {() => number} getAgeMillis the age of those figures
+ * @param {() => number} getAgeMillis the age of those figures, or Infinity if a source has never caught up
  */
 export function trackFreshness(element, getAgeMillis) {
   const notice = createElement("p", "stale-notice");
@@ -25,7 +25,8 @@ export function renderFreshness() {
     if (!source) continue;
     const ageMillis = source.getAgeMillis();
     const isStale = element.classList.toggle("stale", ageMillis > MAX_AGE_MILLIS);
-    source.notice.textContent = isStale ? `Stale: ${Math.round(ageMillis / 1000)} s old` : "";
+    const age = ageMillis === Infinity ? "a source has not caught up yet" : `${Math.round(ageMillis / 1000)} s old`;
+    source.notice.textContent = isStale ? `Stale: ${age}` : "";
   }
 }
 

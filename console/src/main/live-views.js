@@ -132,5 +132,7 @@ export function showViews(token) {
  */
 export function updateViewAges(status) {
   clockOffsetMillis = status.clock_ms - Date.now();
-  sourceLagsByName = new Map(status.views.map((view) => [view.name, view.source_lag_ms ?? 0]));
+  sourceLagsByName = new Map(
+    status.views.map((view) => [view.name, view.is_source_lag_unknown ? Infinity : (view.source_lag_ms ?? 0)]),
+  );
 }

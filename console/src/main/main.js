@@ -10,6 +10,9 @@ import { initializeSqlEditor, resetSqlEditor } from "./sql-editor.js";
 const POLL_INTERVAL_MILLIS = 1000;
 const TOKEN_KEY = "lockstep.token";
 
+/** The token whose data the page shows. Another page of the tab can replace the stored one while this one is cached. */
+let shownToken = getToken();
+
 function getToken() {
   return sessionStorage.getItem(TOKEN_KEY) ?? undefined;
 }
@@ -24,8 +27,10 @@ function getInputValue(id) {
  * @param {string | undefined} token
  */
 function setToken(token, message = "") {
-  if (token !== getToken()) {
+  if (token !== shownToken) {
+    shownToken = token;
     resetSqlEditor();
+    getElement("add-view", HTMLFormElement).reset();
     clearStatus();
     showViews(undefined);
   }
@@ -57,7 +62,6 @@ async function signOut() {
   const token = getToken() ?? "";
   setToken(undefined);
   changeViews((views) => views.clear());
-  getElement("add-view", HTMLFormElement).reset();
   try {
     await revokeToken(token);
   } catch (error) {
@@ -100,6 +104,7 @@ getElement("add-view", HTMLFormElement).addEventListener("submit", (event) => {
 });
 getElement("sign-out", HTMLElement).addEventListener("click", () => void signOut());
 addEventListener("hashchange", () => void applyFragment());
+addEventListener("pageshow", (event) => event.persisted && setToken(getToken()));
 initializeSqlEditor(() => getToken() ?? "");
 await applyFragment();
 void pollStatus();

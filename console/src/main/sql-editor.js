@@ -85,9 +85,13 @@ function renderResults({ results, timestamp, row_counts: rowCounts }, sql) {
   });
   const time = new Date(timestamp).toISOString();
   const notes = [];
-  if (tables.length === 0) notes.push(timestamp === 0 ? "Completed." : `Completed at ${time}.`);
-  else if (timestamp !== 0) notes.push(`As of ${time}.`);
-  if (rowCounts) notes.push(`Rows changed: ${rowCounts.join(", ")}.`);
-  if (/\b(rollback|abort)\b/i.test(sql)) notes.push("Each run is its own transaction, so no earlier run was undone.");
+  // The timestamp is that of the script's last read or commit, so earlier rows may not hold at it.
+  const isSingleQuery = tables.length === 1 && !/;\s*[^\s;]/.test(sql);
+  if (timestamp !== 0) notes.push(`${isSingleQuery ? "As of" : "Completed at"} ${time}.`);
+  else if (tables.length === 0) notes.push("Completed.");
+  const mayRollBack = /\b(rollback|abort)\b/i.test(sql);
+  const label = mayRollBack ? "Row counts, including those of any rolled-back statements" : "Rows changed";
+  if (rowCounts) notes.push(`${label}: ${rowCounts.join(", ")}.`);
+  if (mayRollBack) notes.push("Each run is its own transaction, so no earlier run was undone.");
   getElement("sql-results", HTMLElement).replaceChildren(...tables, createElement("p", "note", notes.join(" ")));
 }

@@ -115,6 +115,39 @@ await test("the console behind a relay", async (context) => {
     assert.match(await runSql("BEGIN; INSERT INTO notes VALUES (1); COMMIT; SELECT nope FROM notes"), /committed/);
   });
 
+  await context.test(
+    "claims no timestamp for rows that a later statement changes, and no rolled-back change",
+    async () => {
+      assert.match(await runSql("SELECT * FROM notes;"), /As of/);
+      assert.doesNotMatch(await runSql("SELECT * FROM notes; UPDATE notes SET id = 2"), /As of/);
+      assert.doesNotMatch(await runSql("BEGIN; UPDATE notes SET id = 3; ROLLBACK"), /Rows changed/);
+    },
+  );
+
+  await context.test("marks a view as stale whose source has never caught up", async () => {
+    await runSql(`CREATE MATERIALIZED VIEW note_count AS SELECT count(*) FROM notes;
+      CREATE SOURCE absent FROM kafka INTO notes
+        WITH (bootstrap_servers = '127.0.0.1:1', topic = notes, security_protocol = ssl, sslrootcert = '/absent.pem')`);
+    const tab = await browser.newPage();
+    await openConsole(tab, "note_count");
+    await tab.locator(".live-view.stale").getByText("has not caught up").waitFor();
+    await tab.close();
+    await runSql("DROP SOURCE absent; DROP MATERIALIZED VIEW note_count");
+  });
+
+  await context.test("shows no SQL of an earlier sign-in after Back", async () => {
+    const tab = await browser.newPage();
+    await openConsole(tab, "");
+    await tab.getByLabel("SQL").fill("SELECT 'a secret'");
+    await openConsole(tab, "");
+    await tab.goBack();
+    await tab.goBack();
+    await tab.getByLabel("SQL").waitFor();
+    await tab.locator("#view-sizes").getByText("two").waitFor();
+    assert.equal(await tab.getByLabel("SQL").inputValue(), "");
+    await tab.close();
+  });
+
   await context.test("sorts as SQL does, and keeps spaces", async () => {
     const valuesByType = {
       interval: ["-1 day", "-0.5 s", "0.25 s", "9 s", "10 min", "2 days", "29 days", "1 mon -1 s", "1 year"],

@@ -1,5 +1,6 @@
 package dev.lockstep.gateway.http;
 
+import dev.lockstep.gateway.status.ConnectorMonitor;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Lists;
@@ -76,10 +77,13 @@ record StatusEndpoint(Gateway gateway) {
         Map<Integer, String> reasonsByView = Maps.transformValues(gateway.getFailedViews(), FailureCause::message);
         for (CatalogView view : catalog.getMaterializedViews()) {
             if (user.hasGrant(new Grant(Privilege.READ, view.id()))) {
-                ObjectNode fields = views.addObject()
-                        .put("name", view.name())
-                        .put("source_lag_ms", sourceLags.get(view.id()))
-                        .removeNulls();
+                ObjectNode fields = views.addObject().put("name", view.name());
+                Long lagMillis = sourceLags.get(view.id());
+                if (lagMillis != null && lagMillis == ConnectorMonitor.UNKNOWN_LAG) {
+                    fields.put("is_source_lag_unknown", true);
+                } else if (lagMillis != null) {
+                    fields.put("source_lag_ms", lagMillis);
+                }
                 new ViewStatus(
                                 view.name(),
                                 usageByView.getOrDefault(view.id(), ViewUsage.NONE),

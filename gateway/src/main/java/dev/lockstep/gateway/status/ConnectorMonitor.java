@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The last known status of all connectors of the cluster, for the metrics and the status reports. Thread-safe. */
 public final class ConnectorMonitor {
+    /** The lag of a source that has never caught up. */
+    public static final long UNKNOWN_LAG = Long.MAX_VALUE;
+
     private final Environment environment;
     private final MultiGauge runningGauge;
     private final MultiGauge stateGauge;
@@ -76,13 +79,12 @@ public final class ConnectorMonitor {
         return connectors;
     }
 
-    /** Returns the highest known lag of the sources that each relation depends on, by relation id. */
+    /** Returns the highest lag of the sources that each relation depends on, by relation id. It may be {@link #UNKNOWN_LAG}. */
     public Map<Integer, Long> computeSourceLags(Catalog catalog) {
         Map<Integer, Long> lagsByRelationId = new HashMap<>();
-        for (ConnectorStatus status : statuses) {
-            CatalogConnector connector = catalog.findConnector(status.name());
-            Long lagMillis = getLagMillis(status);
-            if (connector != null && connector.direction() == CatalogConnector.Direction.SOURCE && lagMillis != null) {
+        for (CatalogConnector connector : catalog.getConnectors()) {
+            if (connector.direction() == CatalogConnector.Direction.SOURCE) {
+                long lagMillis = findStatus(connector.name()).map(this::getLagMillis).orElse(UNKNOWN_LAG);
                 Dependencies.findDependents(catalog, connector.relationIds())
                         .forEach(id -> lagsByRelationId.merge(id, lagMillis, Math::max));
             }
