@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.utils.Utils;
@@ -39,6 +40,7 @@ public final class KafkaSource implements Connector {
     @Override
     public void runAttempt() throws InterruptedException {
         try (SourceWriter writer = SourceWriter.open(context)) {
+            reportStoppedPosition(writer);
             String configuredServers = context.getOption("bootstrap_servers");
             String servers = configuredServers;
             int changeCount = 0;
@@ -57,8 +59,21 @@ public final class KafkaSource implements Connector {
                                 "the brokers do not agree on the leaders of topic \"%s\"", context.getOption("topic"));
                     }
                     Thread.sleep(LEADER_CHANGE_DELAY);
+                } catch (ConnectorException | KafkaException failure) {
+                    writer.rollBackTransaction();
+                    writer.saveCommitted();
+                    reportStoppedPosition(writer);
+                    throw failure;
                 }
             }
+        }
+    }
+
+    /** A source that is created again from a lower position would repeat records. */
+    private void reportStoppedPosition(SourceWriter writer) {
+        String position = formatOffsets(writer.getSavedPositions());
+        if (!position.isEmpty()) {
+            context.reportStoppedPosition(position);
         }
     }
 

@@ -53,8 +53,6 @@ final class RecordApplier {
         writer.rollBackTransaction();
         if (context.getOption("on_error").equals("stop")) {
             cursor.commitMalformedRecord();
-            writer.saveCommitted();
-            context.reportStoppedPosition(KafkaSource.formatOffsets(writer.getSavedPositions()));
             throw ConnectorException.createPermanent(
                     "malformed record at topic=%s partition=%d offset=%d: %s",
                     partition.topic(), partition.partition(), cursor.getReadOffset(), error);

@@ -2,12 +2,14 @@ package dev.lockstep.connectors.postgres;
 
 import dev.lockstep.connectors.runtime.ConnectorContext;
 import dev.lockstep.connectors.runtime.SqlText;
+import dev.lockstep.sequencer.ClusterHistory;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.postgresql.ds.PGSimpleDataSource;
 import org.postgresql.jdbc.PreferQueryMode;
 
@@ -37,11 +39,34 @@ public record PostgresDatabase(ConnectorContext context) {
 
     /** Connects, and ends the connector's other sessions: a paused gateway's would keep their locks and slot. */
     public Connection connectExclusively() throws SQLException {
-        Connection connection = connect(createDataSource());
+        return connectExclusively(getInstanceName(), Stream.empty());
+    }
+
+    /**
+     * Like {@link #connectExclusively()}, but names the session after the cluster's epoch, and ends only those of its own history. A
+     * running copy of the cluster therefore keeps its sessions.
+     */
+    public Connection connectInEpoch() throws SQLException {
+        ClusterHistory history = context.getCluster().gateway().getHistory();
+        return connectExclusively(
+                getSessionName(history.getEpochId()),
+                history.epochs().stream().map(epoch -> getSessionName(epoch.id())));
+    }
+
+    private String getSessionName(long epochId) {
+        return getInstanceName() + "_" + Long.toHexString(epochId);
+    }
+
+    private Connection connectExclusively(String sessionName, Stream<String> otherNames) throws SQLException {
+        PGSimpleDataSource dataSource = createDataSource();
+        dataSource.setApplicationName(sessionName);
+        Connection connection = connect(dataSource);
+        String[] endedNames = Stream.concat(Stream.of(getInstanceName(), sessionName), otherNames)
+                .toArray(String[]::new);
         try {
             queryRows(connection, """
                     SELECT pg_terminate_backend(pid) FROM pg_stat_activity
-                    WHERE application_name = ? AND usename = current_user AND pid <> pg_backend_pid()""", row -> row.getBoolean(1), getInstanceName());
+                    WHERE application_name = ANY (?) AND usename = current_user AND pid <> pg_backend_pid()""", row -> row.getBoolean(1), (Object) endedNames);
             return connection;
         } catch (SQLException failure) {
             connection.close();

@@ -97,7 +97,12 @@ public final class SourceState {
     /** Returns whether an operator has requested a snapshot, or one is unfinished. */
     public boolean isSnapshotRequired() {
         boolean isUnfinished = isHidden() && writer.getPosition(AWAITS_VERIFICATION) == null;
-        return !isGapAccepted() && (isUnfinished || hasUnhandledRevision(source.getRevision(Request.RESNAPSHOT)));
+        return !isGapAccepted() && (isUnfinished || isSnapshotRequested());
+    }
+
+    /** Returns whether an operator has run RESNAPSHOT since the tables last became available. */
+    public boolean isSnapshotRequested() {
+        return hasUnhandledRevision(source.getRevision(Request.RESNAPSHOT));
     }
 
     /** Returns whether the connector has reached revision since its tables last became available. */

@@ -19,8 +19,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +56,7 @@ public final class SourceWriter implements AutoCloseable {
     /** The open transaction's positions, with null for a removed one. */
     private final Map<String, @Nullable Long> openPositions = new HashMap<>();
 
+    private final Set<Integer> nonExpiringTableIds = new HashSet<>();
     private final ChangeDraft positionDraft;
     private final IngestStream stream;
     private Runnable sendCheck = () -> {};
@@ -115,6 +118,11 @@ public final class SourceWriter implements AutoCloseable {
     /** Sets what runs before committed transactions are sent, and prevents that by throwing. */
     public void setSendCheck(Runnable check) {
         sendCheck = check;
+    }
+
+    /** Makes the open transaction and all later ones fail if the table has a retention when they are saved. */
+    public void requireNoRetention(int tableId) {
+        nonExpiringTableIds.add(tableId);
     }
 
     /** Returns a position as of the last committed transaction, which may not be saved yet. */
@@ -270,7 +278,9 @@ public final class SourceWriter implements AutoCloseable {
         checkActive();
         ValidSegment validSegment = new ValidSegment(segment.getBytes(), transactionCount, tables);
         // The cached catalog may not show the drop yet, so the segment is also checked against the one of its commit.
-        return context == null ? validSegment : validSegment.withSource(sourceId);
+        return context == null
+                ? validSegment
+                : validSegment.withSource(sourceId).withNonExpiringTables(nonExpiringTableIds);
     }
 
     private void checkActive() {

@@ -57,6 +57,15 @@ final class AcceptedGapTest extends KafkaFixture {
     }
 
     @Test
+    void reportsThePositionThatItHasSavedAtAGap() {
+        setLogsWhileStopped(createLog(0, 0, 1, 2, COMPACTED, 4), createLog(0, 10));
+
+        waitForError("compaction may have deleted");
+
+        assertThat(queryStatus("position")).isEqualTo("0:3,1:1");
+    }
+
+    @Test
     void reportsRecordsThatAreDeletedAfterTheErrorHasNamedOthers() {
         setLogsWhileStopped(createLog(3, 0, 1, 2, 3, 4, 5), createLog(0, 10));
         waitForError("events-0 has lost the unread offsets 2 to 2");

@@ -1,6 +1,5 @@
 package dev.lockstep.gateway.http;
 
-import dev.lockstep.gateway.status.ConnectorMonitor;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Lists;
@@ -11,6 +10,7 @@ import dev.lockstep.dataflow.control.FailureCause;
 import dev.lockstep.gateway.Gateway;
 import dev.lockstep.gateway.access.Principal;
 import dev.lockstep.gateway.json.JsonSupport;
+import dev.lockstep.gateway.status.ConnectorMonitor;
 import dev.lockstep.gateway.status.StatusReporter;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogRelation;

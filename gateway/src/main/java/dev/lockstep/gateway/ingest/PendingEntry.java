@@ -10,6 +10,7 @@ import dev.lockstep.sequencer.EntryOutcome;
 import dev.lockstep.sequencer.InputEntry;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
@@ -40,6 +41,8 @@ final class PendingEntry {
     /** The source that must still exist then, if any. */
     @Nullable
     Integer sourceId;
+
+    final Set<Integer> nonExpiringTableIds = new HashSet<>();
 
     /** The oldest catalog version under which the tables and grants of a chunk were checked. */
     long checkedVersion = Long.MAX_VALUE;
@@ -81,6 +84,7 @@ final class PendingEntry {
         tables.addAll(segment.tables());
         userName = segment.userName();
         sourceId = segment.sourceId() == null ? sourceId : segment.sourceId();
+        nonExpiringTableIds.addAll(segment.nonExpiringTableIds());
         checkedVersion = Math.min(checkedVersion, segment.checkedVersion());
         if (!requiredGrants.containsAll(segment.requiredGrants())) {
             requiredGrants =

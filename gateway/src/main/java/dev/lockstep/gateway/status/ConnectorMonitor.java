@@ -84,7 +84,8 @@ public final class ConnectorMonitor {
         Map<Integer, Long> lagsByRelationId = new HashMap<>();
         for (CatalogConnector connector : catalog.getConnectors()) {
             if (connector.direction() == CatalogConnector.Direction.SOURCE) {
-                long lagMillis = findStatus(connector.name()).map(this::getLagMillis).orElse(UNKNOWN_LAG);
+                long lagMillis =
+                        findStatus(connector.name()).map(this::getLagMillis).orElse(UNKNOWN_LAG);
                 Dependencies.findDependents(catalog, connector.relationIds())
                         .forEach(id -> lagsByRelationId.merge(id, lagMillis, Math::max));
             }

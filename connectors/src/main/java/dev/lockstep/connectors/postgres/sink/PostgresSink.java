@@ -44,7 +44,7 @@ public final class PostgresSink implements Connector {
     @Override
     public void runAttempt() throws IOException, SQLException, InterruptedException {
         List<CatalogView> views = context.getRelations(CatalogView.class);
-        try (Connection connection = database.connectExclusively();
+        try (Connection connection = database.connectInEpoch();
                 SinkWriter writer = new SinkWriter(database, connection, views)) {
             // The database may have been replaced or restored since the last report.
             context.reportCurrentAsOf(writer.getCursor());

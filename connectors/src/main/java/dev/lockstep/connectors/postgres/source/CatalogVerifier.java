@@ -173,6 +173,7 @@ final class CatalogVerifier {
             for (TableMapping mapping : newMappings) {
                 checkColumns(mapping);
                 checkPublishedRoots(mapping);
+                checkFormerParents(mapping);
                 if (!checkPartitions(mapping, laterProbe, canWait)) {
                     return false;
                 }
@@ -257,12 +258,27 @@ final class CatalogVerifier {
         }
     }
 
+    /**
+     * Another root's row filter keeps the changes of a table that is briefly its partition out of the stream. Attaching and detaching
+     * a table update the catalog rows of all its columns.
+     */
+    private void checkFormerParents(TableMapping mapping) {
+        Long verifiedXids = getVerifiedValue(TableValue.ROOT_COLUMNS, mapping);
+        if (verifiedXids == null || !mapping.source().isPublishedViaRoot()) {
+            return;
+        }
+        long changedBits = verifiedXids ^ TableValue.ROOT_COLUMNS.computeValue(mapping);
+        if ((int) changedBits != 0 && changedBits >>> Integer.SIZE != 0) {
+            throw createFailure(mapping, "may have been written while it was a partition of another published table");
+        }
+    }
+
     private void checkColumns(TableMapping mapping) {
-        if (hasChanged(TableValue.OID, mapping) || hasChanged(TableValue.FINGERPRINT, mapping)) {
+        HistoryVerifier.checkSameTable(writer, mapping);
+        if (hasChanged(TableValue.FINGERPRINT, mapping)) {
             throw DivergenceException.createGap(
-                    "incompatible schema: source table \"%s\" %s since the snapshot",
-                    mapping.table().name(),
-                    hasChanged(TableValue.OID, mapping) ? "was replaced" : "has changed the type of a column");
+                    "incompatible schema: source table \"%s\" has changed the type of a column since the snapshot",
+                    mapping.table().name());
         }
         // A rewrite changes values only together with an ALTER of their column, so either one alone is harmless.
         if (hasChanged(TableValue.COLUMNS, mapping) && hasChanged(TableValue.FILE, mapping)) {

@@ -34,6 +34,28 @@ final class HistoryVerifier {
         }
     }
 
+    /** Throws if the upstream is another server than that of the snapshot. */
+    static void checkIdentity(SourceWriter writer, long systemIdentifier) {
+        Long savedIdentifier = writer.getPosition(Positions.SYSTEM_IDENTIFIER);
+        if (savedIdentifier == null) {
+            writer.commitTransaction(Positions.SYSTEM_IDENTIFIER, systemIdentifier);
+        } else if (savedIdentifier != systemIdentifier) {
+            throw DivergenceException.createGap(
+                    "the upstream has system_identifier=%d, but the snapshot came from %d",
+                    systemIdentifier, savedIdentifier);
+        }
+    }
+
+    /** Throws if the upstream's table is not the one of the snapshot, as after a restore from a dump. */
+    static void checkSameTable(SourceWriter writer, TableMapping mapping) {
+        Long savedOid = writer.getPosition(Positions.TableValue.OID.getPositionName(mapping));
+        if (savedOid == null || savedOid != mapping.source().oid()) {
+            throw DivergenceException.createGap(
+                    "incompatible schema: source table \"%s\" was replaced since the snapshot",
+                    mapping.table().name());
+        }
+    }
+
     boolean isVerified() {
         return isVerified;
     }

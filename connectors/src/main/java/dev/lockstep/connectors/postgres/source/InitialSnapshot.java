@@ -54,6 +54,9 @@ record InitialSnapshot(
         long startTimestamp = Probe.fetchProbe(connection).subtractReplayLag(publishedTimestamp);
         long lsn = importSnapshot(slots);
         List<TableMapping> mappings = lockTables();
+        if (isAutomatic()) {
+            mappings.forEach(mapping -> HistoryVerifier.checkSameTable(writer, mapping));
+        }
         Positions.computeTableValues(mappings).forEach(writer::putPosition);
         writer.putPosition(Positions.CLASS_VERSIONS, Positions.hashClassVersions(mappings));
         state.hideTables(REASON, true);
@@ -76,13 +79,22 @@ record InitialSnapshot(
         writer.saveCommitted();
     }
 
+    /** Returns whether the snapshot replaces copied rows without an operator's request. They may be the only copy. */
+    private boolean isAutomatic() {
+        return Positions.getValue(writer, Positions.LSN) != 0 && !state.isSnapshotRequested();
+    }
+
     /** Creates a slot, starts a transaction at its snapshot, and returns its first LSN. */
     private long importSnapshot(ReplicationSlots slots) throws SQLException {
         try (Connection replication = database.connectForReplication()) {
+            long systemIdentifier = ReplicationSlots.fetchSystemIdentifier(replication);
+            if (isAutomatic()) {
+                HistoryVerifier.checkIdentity(writer, systemIdentifier);
+            }
             List<Long> obsoleteGenerations = slots.listGenerations();
             long generation = writer.getSequence();
             state.hideTables(REASON, false);
-            writer.putPosition(Positions.SYSTEM_IDENTIFIER, ReplicationSlots.fetchSystemIdentifier(replication));
+            writer.putPosition(Positions.SYSTEM_IDENTIFIER, systemIdentifier);
             writer.putPosition(Positions.PUBLICATION, Positions.hashPublication(database.context()));
             writer.commitTransaction(Positions.SLOT_GENERATION, generation);
             writer.saveCommitted();

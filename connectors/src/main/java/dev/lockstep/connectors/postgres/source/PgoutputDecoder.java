@@ -59,7 +59,8 @@ final class PgoutputDecoder {
         merger = new TransactionMerger(transactions, recentRows, catalog);
         for (TableMapping mapping : catalog.getMappings()) {
             TableWriter target = new TableWriter(mapping, writer.getBuilder(), transactions::sendIfFull);
-            tablesByOid.put((int) mapping.source().oid(), new ReplicatedTable(cluster, mapping, target, recentRows));
+            tablesByOid.put(
+                    (int) mapping.source().oid(), new ReplicatedTable(cluster, writer, mapping, target, recentRows));
         }
     }
 

@@ -41,7 +41,8 @@ final class Positions {
         COLUMNS,
         FILE,
         TOAST,
-        KEY;
+        KEY,
+        ROOT_COLUMNS;
 
         String getPositionName(TableMapping mapping) {
             return Ascii.toLowerCase(name()) + " of " + mapping.table().name();
@@ -59,6 +60,9 @@ final class Positions {
                 case LABELS ->
                     hashText(source.describeLabelVersions(source.labels().size()));
                 case COLUMNS -> hashText(source.columnVersions());
+                case ROOT_COLUMNS ->
+                    source.rootColumnXids().getFirst() << Integer.SIZE
+                            | source.rootColumnXids().getLast();
                 case FILE -> source.fileNumber();
                 case TOAST -> source.toastOid();
                 case KEY -> mapping.table().hasPrimaryKey() ? source.keyOid() : 0;

@@ -104,7 +104,7 @@ public final class PostgresSource implements Connector {
         long generation = Positions.getValue(writer, Positions.SLOT_GENERATION);
         HistoryVerifier history = null;
         try (Connection replication = database.connectForReplication()) {
-            checkIdentity(writer, ReplicationSlots.fetchSystemIdentifier(replication));
+            HistoryVerifier.checkIdentity(writer, ReplicationSlots.fetchSystemIdentifier(replication));
             long confirmedLsn = slots.fetchConfirmedLsn(generation, Positions.getValue(writer, Positions.LSN));
             history = new HistoryVerifier(writer, confirmedLsn, Probe.fetchProbe(connection));
             slots.dropSlotsBelow(generation);
@@ -143,17 +143,6 @@ public final class PostgresSource implements Connector {
     private boolean hasSamePublication(SourceWriter writer) {
         Long savedHash = writer.getPosition(Positions.PUBLICATION);
         return savedHash == null || savedHash == Positions.hashPublication(context);
-    }
-
-    private static void checkIdentity(SourceWriter writer, long systemIdentifier) {
-        Long savedIdentifier = writer.getPosition(Positions.SYSTEM_IDENTIFIER);
-        if (savedIdentifier == null) {
-            writer.commitTransaction(Positions.SYSTEM_IDENTIFIER, systemIdentifier);
-        } else if (savedIdentifier != systemIdentifier) {
-            throw DivergenceException.createGap(
-                    "the upstream has system_identifier=%d, but the snapshot came from %d",
-                    systemIdentifier, savedIdentifier);
-        }
     }
 
     /** Hides the tables, drops the slot, which would only retain WAL, and returns the failure of the attempt. */

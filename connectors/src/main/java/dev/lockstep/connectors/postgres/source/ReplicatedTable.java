@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.connectors.runtime.GatewayAccess;
+import dev.lockstep.connectors.source.SourceWriter;
 import dev.lockstep.connectors.source.TableScan;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.ErrorCode;
@@ -25,6 +26,7 @@ import java.util.Objects;
 final class ReplicatedTable {
 
     private final GatewayAccess cluster;
+    private final SourceWriter writer;
     private final TableMapping mapping;
     private final TableDefinition table;
     private final TableWriter target;
@@ -36,8 +38,14 @@ final class ReplicatedTable {
     /** The table's column for each column of the stream, or -1. */
     private int[] targetColumns = {};
 
-    ReplicatedTable(GatewayAccess cluster, TableMapping mapping, TableWriter target, RecentRows recentRows) {
+    ReplicatedTable(
+            GatewayAccess cluster,
+            SourceWriter writer,
+            TableMapping mapping,
+            TableWriter target,
+            RecentRows recentRows) {
         this.cluster = cluster;
+        this.writer = writer;
         this.mapping = mapping;
         this.table = mapping.table();
         this.target = target;
@@ -105,6 +113,8 @@ final class ReplicatedTable {
                 ? null
                 : cluster.gateway().getCachedCatalog().getTable(table.id()).retention();
         if (!newRow.isComplete() && !hasNewKey && retention == null) {
+            // A retention that is set meanwhile could delete the row first.
+            writer.requireNoRetention(table.id());
             target.updateRow(newRow);
             fillFromRecentRow(oldRow, newRow);
             recordRow(newRow);

@@ -13,12 +13,14 @@ import java.util.stream.Collectors;
  * @param bindings changes when a copied name moves to another column, a composite type changes, or the table is a
  *     partition and is detached
  * @param columnVersions changes with every ALTER of a copied column
+ * @param rootColumnXids the transactions that last changed the first two columns of its topmost ancestor, or of itself
  * @param fileNumber changes with every rewrite, including TRUNCATE and VACUUM FULL
  * @param classXid the transaction that last changed its pg_class row
  * @param toastOid 0 without a TOAST table; changes when ALTER rewrites the table, but not with TRUNCATE or VACUUM FULL
  * @param keyOid the key's constraint, which REINDEX CONCURRENTLY keeps, else its index, else 0
  * @param keyColumnCount the number of the key's columns, including generated ones, which {@code columns} omits
  * @param isListed whether the publication names the table itself, which prevents SET UNLOGGED
+ * @param isPublishedViaRoot whether the publication has {@code publish_via_partition_root}
  * @param mayPublishViaAncestor whether it is a partition whose TRUNCATE is not reported while the publication has an ancestor
  * @param partitions the partitions at every level, in the order of their attachment
  * @param enumColumns the copied columns whose type is an enum or an array of one
@@ -31,6 +33,7 @@ record SourceTable(
         long oid,
         boolean isLogged,
         boolean isListed,
+        boolean isPublishedViaRoot,
         boolean mayPublishViaAncestor,
         boolean hasChildren,
         boolean mayHaveHadDescendants,
@@ -38,6 +41,7 @@ record SourceTable(
         String structure,
         String bindings,
         String columnVersions,
+        List<Long> rootColumnXids,
         long fileNumber,
         long classXid,
         long toastOid,

@@ -59,6 +59,7 @@ LATERAL (
         'oid', root.oid::bigint,
         'isLogged', root.relpersistence = 'p',
         'isListed', EXISTS (SELECT FROM memberships WHERE is_listed),
+        'isPublishedViaRoot', EXISTS (SELECT FROM publication WHERE pubviaroot),
         'mayPublishViaAncestor', root.relispartition AND EXISTS (SELECT FROM publication WHERE pubviaroot),
         'hasChildren', root.relkind <> 'p' AND EXISTS (SELECT FROM pg_inherits WHERE inhparent = root.oid OFFSET 0),
         'mayHaveHadDescendants', root.relkind = 'p' OR root.relhassubclass,
@@ -83,6 +84,11 @@ LATERAL (
             ARRAY(SELECT attachment FROM ancestors ORDER BY oid),
             ARRAY(SELECT version FROM memberships WHERE NOT is_direct ORDER BY 1)),
         'columnVersions', ARRAY(SELECT version FROM copied ORDER BY attnum)::text,
+        'rootColumnXids', ARRAY(
+            SELECT xmin::text::bigint FROM pg_attribute
+            WHERE attrelid = (SELECT min(oid::bigint)::oid FROM ancestors JOIN pg_class USING (oid) WHERE NOT relispartition)
+                AND attnum > 0 AND NOT attisdropped
+            ORDER BY attnum LIMIT 2),
         'fileNumber', root.relfilenode::bigint,
         'classXid', root.xmin::text::bigint,
         'toastOid', root.reltoastrelid::bigint,

@@ -4,6 +4,7 @@ import static dev.lockstep.connectors.ConnectorCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.SQLException;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -39,5 +40,21 @@ final class ClusterCopyTest extends SinkFixture {
 
         executeInTarget("DROP TRIGGER advance_cursor ON lockstep_cursors");
         waitForValue("1");
+    }
+
+    @Test
+    void leavesTheSessionOfACopyOfTheClusterOpen() throws SQLException {
+        createViewAndSink(CLUSTER, "1");
+        waitForValue("1");
+        String otherSessionsQuery = SINK_SESSIONS_QUERY + " AND pid <> pg_backend_pid()";
+        String oldPid = queryTarget(otherSessionsQuery).getFirst();
+        // A copy's session has the sink's name with another epoch.
+        queryTarget("""
+                SELECT set_config('application_name', regexp_replace(application_name, '^(lockstep_[^_]*)_.*', '\\1_12345'), false)
+                FROM pg_stat_activity WHERE pid = %s""".formatted(oldPid));
+
+        CLUSTER.execute(expandName("ALTER SINK $v RETRY"));
+
+        waitUntil(() -> assertThat(queryTarget(otherSessionsQuery)).isNotEmpty().doesNotContain(oldPid));
     }
 }

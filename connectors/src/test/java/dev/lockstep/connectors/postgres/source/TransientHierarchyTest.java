@@ -3,6 +3,7 @@ package dev.lockstep.connectors.postgres.source;
 import static dev.lockstep.connectors.ConnectorCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lockstep.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,6 +16,8 @@ final class TransientHierarchyTest extends MirrorFixture {
             "DO 'BEGIN FOR i IN 1..200 LOOP UPDATE $t SET body = repeat(i::text, 50000) WHERE id = 1; END LOOP; END'";
 
     private static final String TABLE = "CREATE TABLE $t (id int PRIMARY KEY, amount int, body text)";
+
+    private static final String FILTERED_ROOT = "CREATE TABLE parent (LIKE $t INCLUDING ALL) PARTITION BY RANGE (id)";
 
     private static final String MOVE_TO_CHILD = """
             CREATE TABLE child () INHERITS ($t);
@@ -39,6 +42,38 @@ final class TransientHierarchyTest extends MirrorFixture {
                 ALTER TABLE parent DETACH PARTITION $t""");
 
         waitForEquality();
+    }
+
+    @Test
+    void copiesARowThatTheFilterOfAFormerRootHasSuppressed() throws Exception {
+        createTables(
+                KEYED_TABLE,
+                FILTERED_ROOT,
+                "CREATE PUBLICATION $t FOR TABLE $t, parent WHERE (id < 0) WITH (publish_via_partition_root)");
+        createSource(getOptions());
+        waitForStreaming();
+
+        executeUpstream(
+                "ALTER TABLE parent ATTACH PARTITION $t DEFAULT; INSERT INTO $t VALUES (1, 5); ALTER TABLE parent DETACH PARTITION $t");
+
+        waitForEquality();
+    }
+
+    @Test
+    @KnownBug(id = "L34", failure = "(?s)rows after the root was published with a filter")
+    void copiesARowThatTheFilterOfABrieflyPublishedRootHasSuppressed() throws Exception {
+        createTables(KEYED_TABLE, FILTERED_ROOT, "ALTER TABLE parent ATTACH PARTITION $t DEFAULT");
+        createSource();
+        waitForStreaming();
+
+        executeUpstream(
+                "ALTER PUBLICATION $t ADD TABLE parent WHERE (id < 0); INSERT INTO $t VALUES (1, 5); ALTER PUBLICATION $t DROP TABLE parent",
+                "INSERT INTO $t VALUES (2, 5)");
+
+        waitForRows("SELECT id FROM $t WHERE id = 2", List.of("2"));
+        assertThat(queryLocally("TABLE $t"))
+                .as("rows after the root was published with a filter")
+                .hasSize(2);
     }
 
     @Test

@@ -67,6 +67,18 @@ final class UpstreamFailureTest extends MirrorFixture {
     }
 
     @Test
+    void stopsAfterARestoreFromADumpDuringWhichTheTableWasMissing() throws Exception {
+        startMirror();
+        executeUpstream("DROP TABLE $t");
+        waitForState("failed", "is not published");
+
+        executeUpstream(KEYED_TABLE, "ALTER PUBLICATION $t ADD TABLE $t");
+        executeLocally("ALTER SOURCE $t RETRY");
+
+        assertGapLastsUntilSnapshot("was replaced");
+    }
+
+    @Test
     void takesASnapshotForAChangeOfTheCatalogAfterACrash() throws Exception {
         useOwnServer();
         startMirror();
