@@ -13,9 +13,13 @@ keys guard their subqueries.
 A `CASE` within a subquery did not guard a further subquery that read only the outermost query, because that had no binding at the level
 of the `CASE`, and so no domain to restrict. It now reads the enclosing queries through aliases of that level.
 
-Still open: an uncorrelated subquery. Making it depend on its guard would join its tables with one row, so a view would store a copy of them on
-one shard for any `WHERE quantity * price > 0`. That can suspend a view that works today, which is worse than the error.
+An uncorrelated subquery was not guarded at all. Making it depend on its guard would join its tables with one row, so a view would store a copy of
+them on one shard for any `WHERE quantity * price > 0`. Instead, `DeferredErrors` drops the rows whose `WHERE` or `HAVING` fails, and a second aggregate
+collects their error, which becomes the subquery's value.
 
-**Cost.** None.
+Still open: its join conditions and bounds of `now()`, which could no longer be indexed in that form, its partition keys, and a `WHERE` below a join or
+another `WHERE`, whose errors those may hide.
 
-**Tests.** `ScriptTest` with `guards.sql`; `NestedGuardTest`, where `guardsAnUncorrelatedSubquery` is an expected failure.
+**Cost.** A guarded, uncorrelated subquery whose condition can fail reads its input twice.
+
+**Tests.** `ScriptTest` with `guards.sql`; `NestedGuardTest`, where `guardsTheJoinKeyOfAnUncorrelatedSubquery` is an expected failure.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.conformance.database.ViewComparison;
 import dev.lockstep.testing.KnownBug;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -33,15 +34,42 @@ class NestedGuardTest {
         }
     }
 
+    /** The branch is reached after the first change, and the failing row is corrected by the second. */
+    @ParameterizedTest
+    @ValueSource(strings = {
+        "CASE WHEN id > 2 THEN (SELECT count(*) FROM t c WHERE c.id / c.divisor > 0) END",
+        "CASE WHEN id > 2 THEN (SELECT count(*) FROM t c WHERE c.id / c.divisor > 0 AND c.id > 1) END",
+        "CASE WHEN id > 2 THEN (SELECT max(c.id) FROM t c JOIN t d USING (id) WHERE c.id / d.divisor > 0) END",
+        "CASE WHEN id > 2 THEN (SELECT max(c.id) FROM t c, t d WHERE c.id = d.id + 0 AND c.id / d.divisor > 0) END",
+        "CASE WHEN id > 2 THEN (SELECT c.id FROM t c WHERE c.id / c.divisor > 0 ORDER BY c.id LIMIT 1) END",
+        "CASE WHEN id > 2 THEN (SELECT c.id FROM t c WHERE c.id = 1 AND 1 / c.divisor > 0) END",
+        "CASE WHEN id > 2 THEN (SELECT count(*) FROM t HAVING 1 / min(divisor) > 0) END",
+        "CASE WHEN id > 2 THEN EXISTS (SELECT FROM t c WHERE c.id / c.divisor > 9) END",
+        "CASE WHEN id > 1 THEN CASE WHEN id > 2 THEN (SELECT count(*) FROM t c WHERE c.id / c.divisor > 0) END END",
+        "CASE WHEN NOT EXISTS (SELECT FROM t WHERE divisor = 0) THEN (SELECT count(*) FROM t WHERE id / divisor > 0) END",
+        "CASE WHEN id > 2 THEN (SELECT count(*) FROM (SELECT * FROM t WHERE id / divisor > 0) s WHERE divisor <> 0) END",
+        "sum((SELECT count(*) FROM t c WHERE c.id / c.divisor > 0)) FILTER (WHERE id > 2)"
+    })
+    void guardsTheConditionsOfAnUncorrelatedSubquery(String expression) {
+        compareGuardedView(expression);
+    }
+
     @Test
     @KnownBug(id = "R27", failure = "expected Succeeded.*actual Failed\\[sqlState=22012")
-    void guardsAnUncorrelatedSubquery() {
+    void guardsTheJoinKeyOfAnUncorrelatedSubquery() {
+        compareGuardedView("CASE WHEN id > 2 THEN (SELECT count(*) FROM t c JOIN t d ON d.id = c.id / c.divisor) END");
+    }
+
+    private static void compareGuardedView(String expression) {
         try (ViewComparison comparison = new ViewComparison(2)) {
             comparison.execute(
                     "CREATE TABLE t (id integer PRIMARY KEY, divisor integer); INSERT INTO t VALUES (1, 0), (2, 1)");
-            comparison.createView(
-                    "SELECT id, CASE WHEN id > 2 THEN (SELECT count(*) FROM t c WHERE c.id / c.divisor > 0) END FROM t");
+            comparison.createView("SELECT %s AS result FROM t".formatted(expression));
             comparison.compareViews("at its creation");
+            for (String change : List.of("INSERT INTO t VALUES (3, 1)", "UPDATE t SET divisor = 1")) {
+                comparison.execute(change);
+                comparison.compareViews("after " + change);
+            }
             assertThat(comparison.getMismatches()).isEmpty();
         }
     }

@@ -6,6 +6,7 @@ import dev.lockstep.expression.Expression.Case;
 import dev.lockstep.expression.Expression.ColumnReference;
 import dev.lockstep.expression.Expression.When;
 import dev.lockstep.expression.Expressions;
+import dev.lockstep.plan.logical.JoinKind;
 import dev.lockstep.plan.logical.LogicalPlan;
 import dev.lockstep.plan.logical.LogicalPlans;
 import dev.lockstep.sql.decorrelation.Plans;
@@ -24,7 +25,8 @@ import java.util.stream.Stream;
 
 /**
  * Keeps the guard of a CASE or FILTER effective for the subqueries below it. A subquery is joined with every row, also
- * with those that do not reach its branch, so one that can fail is replaced by a {@link Guarded} variable.
+ * with those that do not reach its branch, so one that can fail is replaced by a {@link Guarded} variable, or gets
+ * {@link DeferredErrors} if it is uncorrelated.
  */
 final class SubqueryGuard {
     private final Scope scope;
@@ -60,14 +62,9 @@ final class SubqueryGuard {
             return reference;
         }
         return switch (scope.context().getDefinition(reference)) {
-            case SubqueryValue subquery
-            when canFail(subquery.plan()) ->
-                guardSubquery(
-                        reference,
-                        subquery.plan(),
-                        plan -> new SubqueryValue(scope.level(), subquery.joinKind(), plan));
-            case Existence existence
-            when canFail(existence.plan()) ->
+            case SubqueryValue subquery ->
+                guardSubquery(reference, subquery.plan(), plan -> new SubqueryValue(scope.level(), subquery.joinKind(), plan));
+            case Existence existence ->
                 guardSubquery(reference, existence.plan(), plan -> new Existence(scope.level(), plan));
             case Guarded inner ->
                 createGuarded(
@@ -80,8 +77,14 @@ final class SubqueryGuard {
     /** The guard restricts only the bindings of this level, so the subquery reads the variables of enclosing ones through aliases. */
     private Expression guardSubquery(
             ColumnReference reference, LogicalPlan plan, Function<LogicalPlan, VariableDefinition> define) {
+        Set<ColumnReference> variables = Variables.collect(plan);
+        if (variables.isEmpty()) {
+            return deferErrors(reference, new DeferredErrors(plan), define);
+        } else if (!canFail(plan, variables)) {
+            return reference;
+        }
         Map<ColumnReference, Expression> aliases = new HashMap<>();
-        for (ColumnReference variable : Variables.collect(plan)) {
+        for (ColumnReference variable : variables) {
             if (!isOwnVariable(variable)) {
                 aliases.put(
                         variable, scope.context().createVariable(new Alias(scope.level(), variable), variable.type()));
@@ -99,20 +102,34 @@ final class SubqueryGuard {
         return createGuarded(guard.get(), scope.context().createVariable(define.apply(aliased), reference.type()));
     }
 
+    /** Returns the value of an uncorrelated subquery, which is an error value if one of its conditions fails. */
+    private Expression deferErrors(
+            ColumnReference reference, DeferredErrors subquery, Function<LogicalPlan, VariableDefinition> define) {
+        if (subquery.getErrors().isEmpty()) {
+            return reference;
+        }
+        Expression value = scope.context().createVariable(define.apply(subquery.getRows()), reference.type());
+        List<When> checks = subquery.getErrors().stream()
+                .map(error -> new When(
+                        scope.context().createVariable(new SubqueryValue(scope.level(), JoinKind.INNER, error), DataType.BOOLEAN),
+                        value))
+                .toList();
+        return new Case(checks, value, reference.type());
+    }
+
     private Expression createGuarded(Expression condition, ColumnReference subquery) {
         return scope.context().createVariable(new Guarded(scope.level(), condition, subquery), subquery.type());
     }
 
     /** Returns whether {@code plan} may raise an error for some values of the outer query. A final projection only yields one. */
-    private boolean canFail(LogicalPlan plan) {
-        Set<ColumnReference> variables = Variables.collect(plan);
+    private boolean canFail(LogicalPlan plan, Set<ColumnReference> variables) {
         Stream<Expression> aliasedValues = variables.stream()
                 .map(scope.context()::getDefinition)
                 .flatMap(definition -> definition instanceof Alias alias ? Stream.of(alias.value()) : Stream.empty());
         Stream<Expression> expressions =
                 LogicalPlans.listNodes(plan instanceof LogicalPlan.Project project ? project.input() : plan).stream()
                         .flatMap(node -> LogicalPlans.getExpressions(node).stream());
-        return !variables.isEmpty() && Stream.concat(aliasedValues, expressions).anyMatch(Expressions::isFallible);
+        return Stream.concat(aliasedValues, expressions).anyMatch(Expressions::isFallible);
     }
 
     private boolean isOwnVariable(ColumnReference reference) {

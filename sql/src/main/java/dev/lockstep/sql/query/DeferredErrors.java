@@ -1,0 +1,103 @@
+package dev.lockstep.sql.query;
+
+import dev.lockstep.core.DataType;
+import dev.lockstep.expression.Expression;
+import dev.lockstep.expression.Expression.Call;
+import dev.lockstep.expression.Expression.Case;
+import dev.lockstep.expression.Expression.When;
+import dev.lockstep.expression.Expressions;
+import dev.lockstep.expression.ScalarFunction;
+import dev.lockstep.plan.logical.AggregateCall;
+import dev.lockstep.plan.logical.AggregateFunction;
+import dev.lockstep.plan.logical.LogicalPlan;
+import dev.lockstep.plan.logical.LogicalPlan.Filter;
+import dev.lockstep.plan.logical.LogicalPlan.Join;
+import dev.lockstep.plan.logical.LogicalPlan.Project;
+import dev.lockstep.plan.logical.LogicalPlans;
+import dev.lockstep.sql.decorrelation.Plans;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/**
+ * Separates the errors of an uncorrelated subquery's WHERE and HAVING from its rows, so that a guard can hide them as it hides any
+ * error value. Joining the subquery with its guard instead would store a copy of its tables.
+ */
+final class DeferredErrors {
+    private final IdentityHashMap<LogicalPlan, LogicalPlan> rewrittenNodes = new IdentityHashMap<>();
+    private final List<LogicalPlan> errorRows = new ArrayList<>();
+    private final LogicalPlan rows;
+
+    DeferredErrors(LogicalPlan plan) {
+        rows = rewriteQuery(plan);
+    }
+
+    /** Returns the subquery without the rows whose conditions fail. */
+    LogicalPlan getRows() {
+        return rows;
+    }
+
+    /** Returns a plan of one row for each condition that can fail, whose only column is its error, or else NULL. */
+    List<LogicalPlan> getErrors() {
+        return errorRows;
+    }
+
+    /** Rewrites a node whose errors no condition above it can hide. */
+    private LogicalPlan rewriteQuery(LogicalPlan node) {
+        LogicalPlan rewritten = rewrittenNodes.get(node);
+        if (rewritten == null) {
+            rewritten = switch (node) {
+                case Filter filter -> rewriteFilter(filter);
+                case Join _ -> node;
+                default ->
+                    LogicalPlans.replaceInputs(
+                            node, node.getInputs().stream().map(this::rewriteQuery).toList());
+            };
+            rewrittenNodes.put(node, rewritten);
+        }
+        return rewritten;
+    }
+
+    private LogicalPlan rewriteFilter(Filter filter) {
+        // This condition may hide the errors of those below it, unless an aggregate without keys lies between.
+        LogicalPlan source = filter.input();
+        while (source instanceof Project) {
+            source = source.getInputs().getFirst();
+        }
+        LogicalPlan input = source instanceof LogicalPlan.Aggregate aggregate && aggregate.groupKeys().isEmpty()
+                ? rewriteQuery(filter.input())
+                : filter.input();
+        boolean hasJoin = LogicalPlans.listNodes(input).stream().anyMatch(Join.class::isInstance);
+        Map<Boolean, List<Expression>> byDeferral = Expressions.splitConjuncts(filter.predicate()).stream()
+                .collect(Collectors.partitioningBy(conjunct -> isDeferrable(conjunct, hasJoin)));
+        List<Expression> deferred = byDeferral.getOrDefault(true, List.of());
+        if (deferred.isEmpty()) {
+            return LogicalPlans.replaceInputs(filter, List.of(input));
+        }
+        LogicalPlan candidates = Plans.filter(input, byDeferral.getOrDefault(false, List.of()));
+        Expression condition = Expressions.and(deferred);
+        Expression fails = new Call(ScalarFunction.IS_ERROR, List.of(condition), DataType.BOOLEAN);
+        errorRows.add(new LogicalPlan.Aggregate(
+                new Filter(candidates, fails),
+                List.of(),
+                List.of(AggregateCall.of(AggregateFunction.MAX, condition, DataType.BOOLEAN))));
+        return new Filter(
+                candidates, new Case(List.of(new When(fails, Expressions.FALSE)), condition, DataType.BOOLEAN));
+    }
+
+    /** A possible join condition and a bound of {@code now()} must keep their form, or the planner could not index them. */
+    private static boolean isDeferrable(Expression conjunct, boolean hasJoin) {
+        boolean mayJoin = hasJoin
+                && conjunct instanceof Call call
+                && call.function().isComparison()
+                && call.arguments().stream()
+                        .noneMatch(operand -> Expressions.getReferencedColumns(operand).isEmpty());
+        return Expressions.isFallible(conjunct)
+                && !mayJoin
+                && !Expressions.containsNow(conjunct)
+                && !Expressions.containsNode(
+                        conjunct, node -> node instanceof Call call && call.function() == ScalarFunction.IS_ERROR);
+    }
+}
