@@ -17,6 +17,10 @@ public record DataType(TypeKind kind, int precision, int scale) {
     public static final DataType REAL = of(TypeKind.REAL);
     public static final DataType DOUBLE = of(TypeKind.DOUBLE);
     public static final DataType TEXT = of(TypeKind.TEXT);
+
+    /** The type of a {@code bpchar} parameter: text whose comparisons ignore trailing spaces. No column has it; the scale only marks it. */
+    public static final DataType PADDED_TEXT = new DataType(TypeKind.TEXT, UNSPECIFIED, 0);
+
     public static final DataType DATE = of(TypeKind.DATE);
     public static final DataType TIMESTAMP = of(TypeKind.TIMESTAMP);
     public static final DataType TIMESTAMPTZ = of(TypeKind.TIMESTAMPTZ);

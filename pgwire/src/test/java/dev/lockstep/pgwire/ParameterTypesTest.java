@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.sql.system.PostgresType;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Types;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -37,6 +40,22 @@ final class ParameterTypesTest {
             SELECT 1 FROM postings WHERE large = $1 UNION SELECT 2 FROM postings WHERE note = $1::text | int8
             SELECT day FROM postings WHERE $1 IS NULL OR day = $1 | date
             SELECT day FROM postings WHERE $1::text IS NULL OR day = $1::date | text
+            SELECT 1 FROM postings WHERE $1::timestamp IN (SELECT booked FROM postings WHERE day = $1) | date
+            SELECT $1::timestamp > ALL (SELECT booked FROM postings WHERE day = $1) | date
+            WITH unused AS (SELECT * FROM postings WHERE day = $1) SELECT 1 FROM postings WHERE booked = $1 | date
+            SELECT 1 FROM postings WHERE EXISTS (SELECT day = $1 FROM postings) AND booked = $1 | date
+            SELECT 1 FROM postings WHERE small IN (SELECT small FROM postings ORDER BY day = $1) AND booked = $1 | date
+            SELECT (SELECT 1 FROM postings WHERE false AND day = $1), booked = $1 FROM postings | date
+            SELECT 1 FROM postings a JOIN postings b ON false AND a.day = $1 WHERE a.booked = $1 | date
+            SELECT 1 FROM (SELECT day = $1 FROM postings ORDER BY 1) a, postings WHERE booked = $1 | date
+            SELECT CASE WHEN false THEN day = $1 END FROM postings WHERE booked = $1 | date
+            SELECT count(*) FROM postings GROUP BY day = $1 HAVING max(booked) = $1 | timestamp
+            SELECT count(*) FROM postings GROUP BY day, booked = $1 ORDER BY day = $1 | date
+            SELECT DISTINCT ON (booked = $1) day FROM postings WHERE day = $1 | date
+            SELECT sum((day = $1)::integer) FILTER (WHERE booked = $1) FROM postings | date
+            SELECT string_agg(note, $1::text ORDER BY day = $1::date) FROM postings | text
+            SELECT day = $1 FROM postings WHERE small = 1 ORDER BY booked = $1 | date
+            SELECT day FROM postings LIMIT $1::numeric OFFSET $1::integer | int4
             INSERT INTO postings (note, large) VALUES ($1::text, $1::bigint) | text
             INSERT INTO postings (large, note) VALUES ($1::bigint, $1::text) | int8
             INSERT INTO postings (booked, day) VALUES ($1, NULL), (NULL, $1) | timestamp
@@ -90,6 +109,34 @@ final class ParameterTypesTest {
                     .sync();
         }
         assertThat(server.queryRows("SELECT note FROM postings")).containsExactly(" EUR");
+    }
+
+    /** The parameter is {@code EUR} with padding. PostgreSQL compares it as a bpchar, except with text. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            code = $1                        | 2
+            code > $1                        | 0
+            code IN ($1)                     | 2
+            code IN (SELECT $1)              | 2
+            code IS NOT DISTINCT FROM $1     | 2
+            code BETWEEN $1 AND $1           | 2
+            $1 = 'EUR '                      | 2
+            code::text = $1                  | 1
+            code = $1::text                  | 1
+            code = $1::varchar               | 1
+            code = upper($1)                 | 1
+            code IN ($1, 'USD')              | 1
+            """)
+    void comparesABpcharWithoutTrailingSpaces(String condition, int expectedCount) throws SQLException {
+        server.executeScript("CREATE TABLE rates (code varchar(8) PRIMARY KEY); INSERT INTO rates VALUES ('EUR'), ('EUR ')");
+        try (Connection connection = server.connect("");
+                PreparedStatement statement =
+                        connection.prepareStatement("SELECT count(*) FROM rates WHERE " + condition.replaceFirst("\\$1", "?"))) {
+            statement.setObject(1, "EUR  ", Types.CHAR);
+            ResultSet rows = statement.executeQuery();
+            rows.next();
+            assertThat(rows.getInt(1)).isEqualTo(expectedCount);
+        }
     }
 
     @Test

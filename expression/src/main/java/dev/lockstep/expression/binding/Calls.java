@@ -197,6 +197,9 @@ public final class Calls {
         if (types.size() != 2 || !Coercions.haveCommonType(types.getFirst(), types.getLast())) {
             throw OverloadResolver.createUndefinedError(function.getDisplayName(), types);
         }
+        if (types.contains(DataType.PADDED_TEXT) && !types.contains(DataType.TEXT)) {
+            return operands.stream().map(operand -> bind(ScalarFunction.RTRIM, operand)).toList();
+        }
         List<Expression> resolved = Coercions.resolveUnknownOperands(operands, function.getDisplayName());
         DataType common = findComparisonType(resolved, function.getDisplayName());
         return Lists.transform(

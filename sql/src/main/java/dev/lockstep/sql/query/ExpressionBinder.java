@@ -69,9 +69,9 @@ final class ExpressionBinder {
 
     Expression bind(ExpressionSyntax syntax) {
         Spellings spellings = scope.level().findSpellings();
-        return scope.context()
-                .bindNested(() ->
-                        spellings == null ? bindNode(syntax) : spellings.recordBinding(syntax, () -> bindNode(syntax)));
+        Expression bound = scope.context().bindNested(() -> spellings == null ? bindNode(syntax) : spellings.recordBinding(syntax, () -> bindNode(syntax)));
+        scope.context().getParameterUses().recordOperandTypes(bound);
+        return bound;
     }
 
     private Expression bindNode(ExpressionSyntax syntax) {
@@ -106,7 +106,7 @@ final class ExpressionBinder {
                         list.symbol(), list.isAll(), bindFields(list.operand()), bindElements(list));
             case QuantifiedArray array -> bindQuantifiedArray(array);
             case QuantifiedSubquery subquery ->
-                new SubqueryBinder(scope).bindQuantified(subquery, bindFields(subquery.operand()));
+                new SubqueryBinder(scope).bindQuantified(subquery, () -> bindFields(subquery.operand()));
             case ExistsTest test -> new SubqueryBinder(scope).bindExists(test.query());
             case ScalarSubquery subquery -> new SubqueryBinder(scope).bindScalar(subquery.query());
             case CaseSyntax caseSyntax -> bindCase(caseSyntax);

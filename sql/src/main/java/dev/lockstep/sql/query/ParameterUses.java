@@ -6,6 +6,8 @@ import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TypeKind;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.Parameter;
+import dev.lockstep.plan.logical.LogicalPlan;
+import dev.lockstep.plan.logical.LogicalPlans;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -28,6 +30,9 @@ public final class ParameterUses {
     /** @param listNumber identifies the VALUES row, SET list, predicate or query of the use */
     private record Use(int parameterIndex, int useIndex, int listNumber) {}
 
+    /** The operator that types a use may wrap it in conversions. */
+    private static final int MAX_OPERAND_DEPTH = 4;
+
     private final int parameterCount;
     private final Map<Integer, Set<DataType>> typesByIndex = new HashMap<>();
 
@@ -39,6 +44,7 @@ public final class ParameterUses {
 
     private Set<Integer> separatedIndexes = Set.of();
     private int listNumber;
+    private boolean hasUntypedUse;
 
     ParameterUses(int parameterCount) {
         this.parameterCount = parameterCount;
@@ -92,6 +98,7 @@ public final class ParameterUses {
 
     /** Returns the expression for the next use of a parameter. */
     Expression addUse(int parameterIndex, Expression parameter) {
+        hasUntypedUse |= parameter instanceof Parameter && parameter.type().equals(DataType.UNKNOWN);
         if (!separatedIndexes.contains(parameterIndex)) {
             return parameter;
         }
@@ -133,6 +140,26 @@ public final class ParameterUses {
                             use.type().isText()
                                     ? DataType.TEXT
                                     : DataType.of(use.type().kind()));
+        }
+    }
+
+    /** Records the types that a just bound operator has given its operands. They count even if the finished plan lacks it. */
+    void recordOperandTypes(Expression expression) {
+        recordTypes(expression, MAX_OPERAND_DEPTH);
+    }
+
+    /** Like {@link #recordOperandTypes}, for the types that the clauses of a query give. */
+    void recordTypes(LogicalPlan plan) {
+        if (hasUntypedUse) {
+            LogicalPlans.listNodes(plan).forEach(node -> LogicalPlans.getExpressions(node).forEach(this::recordOperandTypes));
+        }
+    }
+
+    private void recordTypes(Expression expression, int depth) {
+        if (expression instanceof Parameter use) {
+            recordType(use);
+        } else if (hasUntypedUse && depth > 0) {
+            expression.getChildren().forEach(child -> recordTypes(child, depth - 1));
         }
     }
 

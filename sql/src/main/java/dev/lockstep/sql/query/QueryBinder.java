@@ -75,6 +75,7 @@ public final class QueryBinder {
         Scope scope = enclosingScope.withCommonTables(boundTables);
         for (CommonTable table : tables) {
             BoundQuery query = bindQuery(table.query(), scope).withAliases(table.columnNames(), table.name());
+            scope.context().getParameterUses().recordTypes(query.plan());
             if (boundTables.put(table.name(), query) != null) {
                 throw LockstepException.format(
                         ErrorCode.DUPLICATE_OBJECT, "WITH query name \"%s\" specified more than once", table.name());

@@ -31,6 +31,7 @@ import dev.lockstep.sql.syntax.ExpressionSyntax.QuantifiedSubquery;
 import dev.lockstep.sql.syntax.QuerySyntax;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /** Binds subquery expressions to variables, which {@link RowSource} joins when an expression needs them. */
 final class SubqueryBinder {
@@ -63,8 +64,12 @@ final class SubqueryBinder {
     }
 
     /** ANY is true if some comparison is true, else NULL if some comparison is NULL. ALL is NOT ANY of the negation. */
-    Expression bindQuantified(QuantifiedSubquery syntax, List<Expression> operandFields) {
-        LogicalPlan plan = bindPlan(syntax.query());
+    Expression bindQuantified(QuantifiedSubquery syntax, Supplier<List<Expression>> operandBinder) {
+        ParameterUses parameterUses = scope.context().getParameterUses();
+        int precedingUseCount = parameterUses.getUseCount();
+        List<Expression> operandFields = operandBinder.get();
+        // PostgreSQL analyzes the subquery first.
+        LogicalPlan plan = parameterUses.bindAfter(precedingUseCount, () -> bindPlan(syntax.query()));
         List<Expression> operand = operandFields.stream().map(this::createAlias).toList();
         Optional<String> opposite = ScalarFunction.findBySqlName(syntax.symbol())
                 .filter(function -> syntax.isAll() && function.isComparison())
@@ -89,7 +94,9 @@ final class SubqueryBinder {
     }
 
     private LogicalPlan bindPlan(QuerySyntax query) {
-        return QueryBinder.bindQuery(query, scope).getVisiblePlan();
+        BoundQuery bound = QueryBinder.bindQuery(query, scope);
+        scope.context().getParameterUses().recordTypes(bound.plan());
+        return bound.getVisiblePlan();
     }
 
     private Expression createAlias(Expression value) {

@@ -22,7 +22,7 @@ public enum PostgresType {
     UUID(2950, 16, DataType.UUID),
     FLOAT4(700, 4, DataType.REAL),
     // These occur only as the declared types of parameters.
-    BPCHAR(1042, -1, DataType.TEXT),
+    BPCHAR(1042, -1, DataType.PADDED_TEXT),
     NAME(19, 64, DataType.TEXT),
     UNKNOWN(705, -2, DataType.UNKNOWN);
 
@@ -74,6 +74,6 @@ public enum PostgresType {
     }
 
     public DataType getDataType() {
-        return DataType.of(kind);
+        return this == BPCHAR ? DataType.PADDED_TEXT : DataType.of(kind);
     }
 }
