@@ -8,7 +8,7 @@ of class 42. One call could return anything.
 **Cause.** Patterns were widened after failures.
 
 **Fix.** The limit is two units again. A cube root may be further away only if its cube is nearer to the operand than that of
-PostgreSQL's result. An error of class 42 must match one of class 42, or a refusal. `log10` with two arguments, `like` with three,
+PostgreSQL's result; the test computes both cubes exactly, for each such case. An error of class 42 must match one of class 42, or a refusal. `log10` with two arguments, `like` with three,
 and the function names `trim` and `ilike` are now rejected as in PostgreSQL, and `substr` checks its types first.
 
 What remains, and is listed in `docs/functions.md`: some input that PostgreSQL rejects is accepted, and some rare spellings are

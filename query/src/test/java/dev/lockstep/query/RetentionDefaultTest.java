@@ -28,4 +28,25 @@ final class RetentionDefaultTest {
             assertThat(runScript(session, query)).containsExactly("1");
         }
     }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', quoteCharacter = '"', textBlock = """
+            Asia/Tokyo; now() AT TIME ZONE 'UTC'
+            UTC;        date_trunc('second', now() AT TIME ZONE 'America/Los_Angeles')
+            Asia/Tokyo; now() AT TIME ZONE interval '-8 hours'
+            Asia/Tokyo; (now() AT TIME ZONE 'UTC') AT TIME ZONE 'UTC'
+            """)
+    void readsTheColumnInTheZoneThatItsDefaultNames(String tableZone, String defaultValue) {
+        try (EmbeddedBackend backend = new EmbeddedBackend(1)) {
+            SqlSession session = backend.openSession();
+            runScript(session, """
+                    SET TIME ZONE '%s';
+                    CREATE TABLE created (id integer, at timestamp DEFAULT (%s)) WITH (retention = '4 hours', retention_column = at);
+                    CREATE TABLE altered (id integer, at timestamp DEFAULT (%2$s));
+                    ALTER TABLE altered SET (retention = '4 hours', retention_column = at)""".formatted(tableZone, defaultValue));
+            runScript(session, "INSERT INTO created (id) VALUES (1); INSERT INTO altered (id) VALUES (2)");
+
+            assertThat(runScript(session, "SELECT id FROM created; SELECT id FROM altered")).containsExactly("1", "2");
+        }
+    }
 }

@@ -181,7 +181,7 @@ final class SchemaBinder {
         CatalogRelation altered = switch (relation) {
             case CatalogTable table ->
                 table.withRetention(TableBinder.bindRetention(
-                        table.definition(), options, isReset ? null : table.retention(), context.getZone()));
+                        table, options, isReset ? null : table.retention(), context.getZone()));
             case CatalogView view ->
                 view.withHistoryRetention(Objects.requireNonNullElse(
                         options.takeDuration(HISTORY_RETENTION), CatalogView.DEFAULT_HISTORY_RETENTION));

@@ -3,10 +3,15 @@ package dev.lockstep.sql.binder;
 import com.google.common.collect.ImmutableList;
 import dev.lockstep.core.Column;
 import dev.lockstep.core.DataType;
+import dev.lockstep.core.Interval;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.core.TypeKind;
 import dev.lockstep.expression.Expression;
+import dev.lockstep.expression.ScalarFunction;
+import dev.lockstep.expression.binding.SessionZones;
+import dev.lockstep.expression.value.DateTimes;
 import dev.lockstep.expression.value.SqlTimeZone;
+import dev.lockstep.expression.value.TimeZoneNames;
 import dev.lockstep.expression.value.WordComparator;
 import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.plan.catalog.TableRetention;
@@ -22,6 +27,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Binds a table's columns, primary key, defaults and retention. */
@@ -54,17 +60,19 @@ final class TableBinder {
                 columns,
                 create.primaryKey().stream().map(keyless::getColumnIndex).toList());
         Options options = new Options(create.options());
-        TableRetention retention = bindRetention(definition, options, null, context.getZone());
+        CatalogTable table = new CatalogTable(definition, defaults, null);
+        TableRetention retention = bindRetention(table, options, null, context.getZone());
         options.checkAllTaken();
-        return new CatalogTable(definition, defaults, retention);
+        return table.withRetention(retention);
     }
 
     /** Takes the retention options; one that is absent keeps its value in {@code current}. The zone goes with the column. */
     static @Nullable TableRetention bindRetention(
-            TableDefinition table, Options options, @Nullable TableRetention current, SqlTimeZone sessionZone) {
+            CatalogTable catalogTable, Options options, @Nullable TableRetention current, SqlTimeZone sessionZone) {
+        TableDefinition table = catalogTable.definition();
         Duration period = options.takeDuration(RETENTION);
         String columnName = options.takeText(RETENTION_COLUMN);
-        SqlTimeZone zone = current != null && columnName == null ? current.zone() : sessionZone;
+        boolean namesColumn = columnName != null;
         if (current != null) {
             period = Objects.requireNonNullElse(period, current.period());
             columnName = Objects.requireNonNullElse(
@@ -83,7 +91,27 @@ final class TableBinder {
                     RETENTION_COLUMN,
                     "must name a timestamp or timestamptz column, not one of type " + kind.getSqlName());
         }
+        SqlTimeZone zone = current != null && !namesColumn
+                ? current.zone()
+                : findNamedZone(catalogTable.declaredDefaults().get(columnIndex)).orElse(sessionZone);
         return new TableRetention(columnIndex, period, kind == TypeKind.TIMESTAMP ? zone : null);
+    }
+
+    /** Returns the zone in which a default such as {@code now() AT TIME ZONE 'UTC'} gives its local time. */
+    private static Optional<SqlTimeZone> findNamedZone(Expression value) {
+        if (SessionZones.isInstant(value)) {
+            return Optional.empty();
+        }
+        if (value instanceof Expression.Call call
+                && call.function() == ScalarFunction.TIMEZONE
+                && call.arguments().getFirst() instanceof Expression.Literal zone) {
+            return switch (zone.value()) {
+                case String name -> Optional.of(TimeZoneNames.getZone(name));
+                case Interval offset -> Optional.of(TimeZoneNames.getFixedZone(offset.microseconds() / DateTimes.MICROS_PER_SECOND));
+                case null, default -> Optional.empty();
+            };
+        }
+        return value.getChildren().stream().flatMap(child -> findNamedZone(child).stream()).findFirst();
     }
 
     /** Keys compare by identity, so a type in which different values can be equal cannot be part of one. */
