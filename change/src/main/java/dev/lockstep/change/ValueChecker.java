@@ -37,23 +37,22 @@ public final class ValueChecker {
     private final long maxWord;
 
     public ValueChecker(TableDefinition table, int columnIndex) {
-        this(table, columnIndex, table.columns().get(columnIndex).type());
+        this(table, columnIndex, false);
     }
 
     /**
      * Returns the checker for a word of a change. An update by a rule may name a key that the column cannot hold, so that it is
-     * recorded as a missed update.
+     * recorded as a missed update; NULL stands for one that has no word.
      */
     public static ValueChecker forChange(ChangeKind kind, TableDefinition table, int columnIndex) {
-        DataType type = table.columns().get(columnIndex).type();
-        return new ValueChecker(table, columnIndex, kind == ChangeKind.UPDATE_BY_RULE ? type.removeBounds() : type);
+        return new ValueChecker(table, columnIndex, kind == ChangeKind.UPDATE_BY_RULE);
     }
 
-    private ValueChecker(TableDefinition table, int columnIndex, DataType type) {
+    private ValueChecker(TableDefinition table, int columnIndex, boolean allowsAnyKey) {
         tableName = table.name();
         column = table.columns().get(columnIndex);
-        this.type = type;
-        isNullable = column.nullable() && !table.primaryKey().contains(columnIndex);
+        type = allowsAnyKey ? column.type().removeBounds() : column.type();
+        isNullable = allowsAnyKey || (column.nullable() && !table.primaryKey().contains(columnIndex));
         maxWord = computeMaxWord(type);
         minWord = computeMinWord(type, maxWord);
     }

@@ -3,7 +3,6 @@ package dev.lockstep.query;
 import static dev.lockstep.query.Scripts.runScript;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.lockstep.testing.KnownBug;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,6 +21,8 @@ final class MissedKeyTest {
             numeric(3,1)  | 12.3  | 1234                     | 1234.0
             bigint        | 7.0   | 8.0                      | 8
             bigint        | 7     | 123456789012345678901234 | 123456789012345678901234
+            bigint        | 7     | 7.5                      | 7.5
+            numeric(3,1)  | 12.3  | 12.34                    | 12.34
             integer       | 7     | 4294967303               | 4294967303
             smallint      | 7     | 65543                    | 65543
             """)
@@ -40,13 +41,18 @@ final class MissedKeyTest {
     }
 
     @Test
-    @KnownBug(id = "R9", failure = "(?s).*the missed updates.*")
     void recordsAKeyWithTooManyDecimalPlaces() {
-        runScript(session, "CREATE TABLE accounts (id bigint PRIMARY KEY, balance integer)");
-        runScript(session, "UPDATE accounts SET balance = balance + 5 WHERE id = 7.5");
+        runScript(session, """
+                CREATE TABLE accounts (branch text, id bigint, balance integer, PRIMARY KEY (branch, id));
+                INSERT INTO accounts VALUES ('a', 7, 0), ('a', 8, 0)""");
+        runScript(session, "BEGIN; SELECT 1 FROM accounts");
 
+        assertThat(session.executeScript(
+                        "UPDATE accounts SET balance = balance + 5 WHERE branch = 'a' AND id IN (7.5, 8, 8.25, 9)", _ -> {}))
+                .containsExactly(1L);
+        runScript(session, "COMMIT");
         assertThat(runScript(session, "SELECT key FROM lockstep.missed_updates"))
-                .as("the missed updates")
-                .containsExactly("id = 7.5");
+                .containsExactlyInAnyOrder("branch = a, id = 7.5", "branch = a, id = 8.25", "branch = a, id = 9");
+        assertThat(runScript(session, "SELECT balance FROM accounts ORDER BY id")).containsExactly("0", "5");
     }
 }

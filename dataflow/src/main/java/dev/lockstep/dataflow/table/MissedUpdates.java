@@ -1,5 +1,6 @@
 package dev.lockstep.dataflow.table;
 
+import dev.lockstep.change.ChangeKind;
 import dev.lockstep.change.ChangeList;
 import dev.lockstep.change.ChangeShape;
 import dev.lockstep.core.Batch;
@@ -7,15 +8,19 @@ import dev.lockstep.core.ByteReader;
 import dev.lockstep.core.ByteWriter;
 import dev.lockstep.core.Column;
 import dev.lockstep.core.ColumnCodec;
+import dev.lockstep.core.DataType;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.core.TextWords;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Words;
+import dev.lockstep.expression.Expression;
+import dev.lockstep.expression.Expressions;
 import dev.lockstep.expression.text.TextOutput;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogRelation;
 import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.state.StateStore;
+import java.math.BigDecimal;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -161,7 +166,7 @@ public final class MissedUpdates {
         for (int index = 0; index < wordColumns.size(); index++) {
             Column column = table.columns().get(wordColumns.get(index));
             long word = group.words().getWord(index, row);
-            String value = word == Words.NULL ? "NULL" : TextOutput.format(word, column.type(), pool);
+            String value = word == Words.NULL ? describeNull(shape, wordColumns.get(index)) : TextOutput.format(word, column.type(), pool);
             (index < table.primaryKey().size() ? key : change)
                     .add(column.name() + (index < firstAddendIndex ? " = " : " += ") + value);
         }
@@ -173,6 +178,20 @@ public final class MissedUpdates {
         }
         rows.appendRow(
                 new long[] {timestamp, toWord(table.name()), toWord(key.toString()), toWord(change.toString())}, 1);
+    }
+
+    /** In an update by a rule, NULL stands for a key with too many decimal places, which the rule's predicate names. */
+    private static String describeNull(ChangeShape shape, int column) {
+        if (shape.getKind() == ChangeKind.UPDATE_BY_RULE) {
+            for (Expression conjunct : Expressions.splitConjuncts(shape.getRule().predicate())) {
+                if (conjunct instanceof Expression.Call call
+                        && Expressions.getReferencedColumns(call).get(column)
+                        && call.arguments().getLast() instanceof Expression.Literal(BigDecimal key, DataType _)) {
+                    return key.toPlainString();
+                }
+            }
+        }
+        return "NULL";
     }
 
     private long toWord(String text) {

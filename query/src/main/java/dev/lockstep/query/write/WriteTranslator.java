@@ -6,6 +6,7 @@ import dev.lockstep.change.ChangeKind;
 import dev.lockstep.change.ChangeShape;
 import dev.lockstep.change.RowRule;
 import dev.lockstep.change.ValueChecker;
+import dev.lockstep.core.DataType;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.core.ValuePool;
@@ -13,11 +14,14 @@ import dev.lockstep.core.Words;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.Literal;
 import dev.lockstep.expression.Expressions;
+import dev.lockstep.expression.ScalarFunction;
+import dev.lockstep.expression.binding.Calls;
 import dev.lockstep.expression.evaluation.Evaluator;
 import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.sql.statement.Statement;
 import dev.lockstep.sql.statement.Statement.Assignment;
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
 
@@ -51,6 +55,9 @@ public record WriteTranslator(PendingWrites writes, LongSupplier nowTimestamp) {
         }
         ChangeShape ruleShape = null;
         for (List<Literal> key : selection.keys()) {
+            if (!selection.isExact() && tryAddInexactKey(table, key, update.assignments())) {
+                continue;
+            }
             if (ruleShape == null && !(selection.isExact() && tryAddPlainUpdate(table, key, update.assignments()))) {
                 Expression predicate = selection.isExact() ? Expressions.TRUE : update.predicate();
                 ruleShape = ChangeShape.forUpdateByRule(table, createRule(update.assignments(), predicate));
@@ -118,6 +125,32 @@ public record WriteTranslator(PendingWrites writes, LongSupplier nowTimestamp) {
                     .checkWord(words[index], false, writes.getPool());
         }
         writes.addChange(shape, words);
+    }
+
+    /**
+     * Adds the missed update of a key with too many decimal places, which has no word. NULL stands for such a value, and the rule's
+     * predicate equates its column with it.
+     */
+    private boolean tryAddInexactKey(TableDefinition table, List<Literal> key, List<Assignment> assignments) {
+        List<Literal> words = new ArrayList<>(key);
+        List<Expression> equalities = new ArrayList<>();
+        for (int index = 0; index < key.size(); index++) {
+            int column = table.primaryKey().get(index);
+            DataType type = table.columns().get(column).type();
+            if (Statement.KeySelection.exceedsScale(key.get(index), type)) {
+                words.set(index, new Literal(null, type));
+                equalities.add(Calls.bind(ScalarFunction.EQUAL, new Expression.ColumnReference(column, type), key.get(index)));
+            }
+        }
+        if (equalities.isEmpty()) {
+            return false;
+        }
+        // No row matches, so only the assigned columns matter.
+        List<RowRule.Assignment> columns = assignments.stream()
+                .map(assignment -> new RowRule.Assignment(assignment.columnIndex(), new Literal(null, assignment.value().type())))
+                .toList();
+        addChange(table, ChangeShape.forUpdateByRule(table, new RowRule(columns, Expressions.and(equalities))), words);
+        return true;
     }
 
     /** Adds an update that only sets constants and adds amounts, which workers apply without evaluating a rule. */

@@ -43,7 +43,7 @@ final class KeyExtractor {
 
     /** Returns null unless {@code predicate} restricts every column of {@code primaryKey} to constants.
      *
-     * @param keepsImpossibleKeys whether a key may exceed its column's length or range; the selection is then not exact
+     * @param keepsImpossibleKeys whether a key may exceed its column's length, range or scale; the selection is then not exact
      */
     static @Nullable KeySelection extractKeys(
             List<Integer> primaryKey, Expression predicate, boolean keepsImpossibleKeys) {
@@ -120,6 +120,11 @@ final class KeyExtractor {
                     isExact = false;
                     value = convertExactly(
                             arguments.get(1 - side), column.type().removeBounds());
+                    if (value == null
+                            && arguments.get(1 - side) instanceof Literal literal
+                            && KeySelection.exceedsScale(literal, column.type())) {
+                        value = literal;
+                    }
                 }
                 return value == null ? null : Set.of(Map.of(column.index(), value));
             }

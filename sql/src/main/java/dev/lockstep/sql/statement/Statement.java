@@ -1,6 +1,7 @@
 package dev.lockstep.sql.statement;
 
 import dev.lockstep.core.Column;
+import dev.lockstep.core.DataType;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.Literal;
 import dev.lockstep.plan.catalog.Catalog;
@@ -8,6 +9,8 @@ import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.plan.catalog.CatalogView;
 import dev.lockstep.plan.logical.LogicalPlan;
 import dev.lockstep.plan.logical.SortKey;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -60,7 +63,15 @@ public sealed interface Statement {
      * @param keys distinct keys, each with its values in key order
      * @param isExact whether every row with one of {@code keys} satisfies the predicate
      */
-    record KeySelection(List<List<Literal>> keys, boolean isExact) {}
+    record KeySelection(List<List<Literal>> keys, boolean isExact) {
+        /** Returns whether {@code value} has more decimal places than a key of {@code type}, so that it keeps its own type. */
+        public static boolean exceedsScale(Literal value, DataType type) {
+            return type.isFixedPoint()
+                    && value.value() instanceof BigDecimal number
+                    && number.scale() > Math.max(0, type.scale())
+                    && number.setScale(Math.max(0, type.scale()), RoundingMode.DOWN).compareTo(number) != 0;
+        }
+    }
 
     /** Updates the rows for which {@code predicate} is true. All expressions refer to the old row. */
     record Update(
