@@ -36,20 +36,21 @@ class NestedGuardTest {
 
     /** The branch is reached after the first change, and the failing row is corrected by the second. */
     @ParameterizedTest
-    @ValueSource(strings = {
-        "CASE WHEN id > 2 THEN (SELECT count(*) FROM t c WHERE c.id / c.divisor > 0) END",
-        "CASE WHEN id > 2 THEN (SELECT count(*) FROM t c WHERE c.id / c.divisor > 0 AND c.id > 1) END",
-        "CASE WHEN id > 2 THEN (SELECT max(c.id) FROM t c JOIN t d USING (id) WHERE c.id / d.divisor > 0) END",
-        "CASE WHEN id > 2 THEN (SELECT max(c.id) FROM t c, t d WHERE c.id = d.id + 0 AND c.id / d.divisor > 0) END",
-        "CASE WHEN id > 2 THEN (SELECT c.id FROM t c WHERE c.id / c.divisor > 0 ORDER BY c.id LIMIT 1) END",
-        "CASE WHEN id > 2 THEN (SELECT c.id FROM t c WHERE c.id = 1 AND 1 / c.divisor > 0) END",
-        "CASE WHEN id > 2 THEN (SELECT count(*) FROM t HAVING 1 / min(divisor) > 0) END",
-        "CASE WHEN id > 2 THEN EXISTS (SELECT FROM t c WHERE c.id / c.divisor > 9) END",
-        "CASE WHEN id > 1 THEN CASE WHEN id > 2 THEN (SELECT count(*) FROM t c WHERE c.id / c.divisor > 0) END END",
-        "CASE WHEN NOT EXISTS (SELECT FROM t WHERE divisor = 0) THEN (SELECT count(*) FROM t WHERE id / divisor > 0) END",
-        "CASE WHEN id > 2 THEN (SELECT count(*) FROM (SELECT * FROM t WHERE id / divisor > 0) s WHERE divisor <> 0) END",
-        "sum((SELECT count(*) FROM t c WHERE c.id / c.divisor > 0)) FILTER (WHERE id > 2)"
-    })
+    @ValueSource(
+            strings = {
+                "CASE WHEN id > 2 THEN (SELECT count(*) FROM t c WHERE c.id / c.divisor > 0) END",
+                "CASE WHEN id > 2 THEN (SELECT count(*) FROM t c WHERE c.id / c.divisor > 0 AND c.id > 1) END",
+                "CASE WHEN id > 2 THEN (SELECT max(c.id) FROM t c JOIN t d USING (id) WHERE c.id / d.divisor > 0) END",
+                "CASE WHEN id > 2 THEN (SELECT max(c.id) FROM t c, t d WHERE c.id = d.id + 0 AND c.id / d.divisor > 0) END",
+                "CASE WHEN id > 2 THEN (SELECT c.id FROM t c WHERE c.id / c.divisor > 0 ORDER BY c.id LIMIT 1) END",
+                "CASE WHEN id > 2 THEN (SELECT c.id FROM t c WHERE c.id = 1 AND 1 / c.divisor > 0) END",
+                "CASE WHEN id > 2 THEN (SELECT count(*) FROM t HAVING 1 / min(divisor) > 0) END",
+                "CASE WHEN id > 2 THEN EXISTS (SELECT FROM t c WHERE c.id / c.divisor > 9) END",
+                "CASE WHEN id > 1 THEN CASE WHEN id > 2 THEN (SELECT count(*) FROM t c WHERE c.id / c.divisor > 0) END END",
+                "CASE WHEN NOT EXISTS (SELECT FROM t WHERE divisor = 0) THEN (SELECT count(*) FROM t WHERE id / divisor > 0) END",
+                "CASE WHEN id > 2 THEN (SELECT count(*) FROM (SELECT * FROM t WHERE id / divisor > 0) s WHERE divisor <> 0) END",
+                "sum((SELECT count(*) FROM t c WHERE c.id / c.divisor > 0)) FILTER (WHERE id > 2)"
+            })
     void guardsTheConditionsOfAnUncorrelatedSubquery(String expression) {
         compareGuardedView(expression);
     }

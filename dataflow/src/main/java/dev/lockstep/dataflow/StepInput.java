@@ -12,15 +12,17 @@ import org.jspecify.annotations.Nullable;
  * @param catalog the catalog that is set at this timestamp, before its transactions; the same on all shards
  * @param control the log's decisions at this timestamp; the same on all shards
  * @param partCount the number of parts in which the input is routed, of which {@code segments} is the first
+ * @param catchUpMillis the sequencers' clock if the timestamp is catching up with it, and otherwise 0
  */
 public record StepInput(
         long timestamp,
         List<InputSegment> segments,
         @Nullable Catalog catalog,
         ControlRecord control,
-        int partCount) {
+        int partCount,
+        long catchUpMillis) {
     public StepInput(long timestamp, List<InputSegment> segments, @Nullable Catalog catalog, ControlRecord control) {
-        this(timestamp, segments, catalog, control, 1);
+        this(timestamp, segments, catalog, control, 1, 0);
     }
 
     public StepInput(long timestamp, List<InputSegment> segments, @Nullable Catalog catalog) {

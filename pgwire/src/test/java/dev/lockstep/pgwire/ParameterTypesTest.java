@@ -128,10 +128,11 @@ final class ParameterTypesTest {
             code IN ($1, 'USD')              | 1
             """)
     void comparesABpcharWithoutTrailingSpaces(String condition, int expectedCount) throws SQLException {
-        server.executeScript("CREATE TABLE rates (code varchar(8) PRIMARY KEY); INSERT INTO rates VALUES ('EUR'), ('EUR ')");
+        server.executeScript(
+                "CREATE TABLE rates (code varchar(8) PRIMARY KEY); INSERT INTO rates VALUES ('EUR'), ('EUR ')");
         try (Connection connection = server.connect("");
-                PreparedStatement statement =
-                        connection.prepareStatement("SELECT count(*) FROM rates WHERE " + condition.replaceFirst("\\$1", "?"))) {
+                PreparedStatement statement = connection.prepareStatement(
+                        "SELECT count(*) FROM rates WHERE " + condition.replaceFirst("\\$1", "?"))) {
             statement.setObject(1, "EUR  ", Types.CHAR);
             ResultSet rows = statement.executeQuery();
             rows.next();

@@ -48,11 +48,13 @@ final class MissedKeyTest {
         runScript(session, "BEGIN; SELECT 1 FROM accounts");
 
         assertThat(session.executeScript(
-                        "UPDATE accounts SET balance = balance + 5 WHERE branch = 'a' AND id IN (7.5, 8, 8.25, 9)", _ -> {}))
+                        "UPDATE accounts SET balance = balance + 5 WHERE branch = 'a' AND id IN (7.5, 8, 8.25, 9)",
+                        _ -> {}))
                 .containsExactly(1L);
         runScript(session, "COMMIT");
         assertThat(runScript(session, "SELECT key FROM lockstep.missed_updates"))
                 .containsExactlyInAnyOrder("branch = a, id = 7.5", "branch = a, id = 8.25", "branch = a, id = 9");
-        assertThat(runScript(session, "SELECT balance FROM accounts ORDER BY id")).containsExactly("0", "5");
+        assertThat(runScript(session, "SELECT balance FROM accounts ORDER BY id"))
+                .containsExactly("0", "5");
     }
 }

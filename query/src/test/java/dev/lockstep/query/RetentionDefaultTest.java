@@ -46,7 +46,8 @@ final class RetentionDefaultTest {
                     ALTER TABLE altered SET (retention = '4 hours', retention_column = at)""".formatted(tableZone, defaultValue));
             runScript(session, "INSERT INTO created (id) VALUES (1); INSERT INTO altered (id) VALUES (2)");
 
-            assertThat(runScript(session, "SELECT id FROM created; SELECT id FROM altered")).containsExactly("1", "2");
+            assertThat(runScript(session, "SELECT id FROM created; SELECT id FROM altered"))
+                    .containsExactly("1", "2");
         }
     }
 }

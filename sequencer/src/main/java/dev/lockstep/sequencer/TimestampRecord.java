@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param catalog the catalog version that was committed at this timestamp, if any
  * @param checkpoint whether the workers checkpoint their state at the end of this timestamp
  * @param control the workers' decisions that take effect at this timestamp, opaque to the sequencers; usually empty
+ * @param catchUpMillis the sequencers' clock if the timestamp is catching up with it after an outage, and otherwise 0
  */
 public record TimestampRecord(
         long timestamp,
@@ -18,4 +19,5 @@ public record TimestampRecord(
         List<InputEntry> entries,
         @Nullable StoredCatalog catalog,
         boolean checkpoint,
-        @Tag(6) byte[] control) {}
+        @Tag(6) byte[] control,
+        @Tag(7) long catchUpMillis) {}

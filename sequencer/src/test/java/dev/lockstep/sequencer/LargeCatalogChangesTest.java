@@ -40,7 +40,7 @@ class LargeCatalogChangesTest {
             CatalogChange change =
                     new CatalogChange(1, version, version == 0 ? difference : new byte[0], false, null, 0, false);
             state.applyCommand(Command.CODEC.encode(
-                    new Command.CommitTimestamp(1, List.of(), change, false, 1_000, new byte[0], 1L)));
+                    new Command.CommitTimestamp(1, List.of(), change, false, 1_000, new byte[0], 1L, 0)));
         }
         List<byte[]> snapshot = state.takeSnapshot();
         SequencerState restored = new SequencerState();

@@ -166,7 +166,9 @@ public final class MissedUpdates {
         for (int index = 0; index < wordColumns.size(); index++) {
             Column column = table.columns().get(wordColumns.get(index));
             long word = group.words().getWord(index, row);
-            String value = word == Words.NULL ? describeNull(shape, wordColumns.get(index)) : TextOutput.format(word, column.type(), pool);
+            String value = word == Words.NULL
+                    ? describeNull(shape, wordColumns.get(index))
+                    : TextOutput.format(word, column.type(), pool);
             (index < table.primaryKey().size() ? key : change)
                     .add(column.name() + (index < firstAddendIndex ? " = " : " += ") + value);
         }
@@ -183,7 +185,8 @@ public final class MissedUpdates {
     /** In an update by a rule, NULL stands for a key with too many decimal places, which the rule's predicate names. */
     private static String describeNull(ChangeShape shape, int column) {
         if (shape.getKind() == ChangeKind.UPDATE_BY_RULE) {
-            for (Expression conjunct : Expressions.splitConjuncts(shape.getRule().predicate())) {
+            for (Expression conjunct :
+                    Expressions.splitConjuncts(shape.getRule().predicate())) {
                 if (conjunct instanceof Expression.Call call
                         && Expressions.getReferencedColumns(call).get(column)
                         && call.arguments().getLast() instanceof Expression.Literal(BigDecimal key, DataType _)) {

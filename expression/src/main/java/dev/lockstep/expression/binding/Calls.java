@@ -198,7 +198,9 @@ public final class Calls {
             throw OverloadResolver.createUndefinedError(function.getDisplayName(), types);
         }
         if (types.contains(DataType.PADDED_TEXT) && !types.contains(DataType.TEXT)) {
-            return operands.stream().map(operand -> bind(ScalarFunction.RTRIM, operand)).toList();
+            return operands.stream()
+                    .map(operand -> bind(ScalarFunction.RTRIM, operand))
+                    .toList();
         }
         List<Expression> resolved = Coercions.resolveUnknownOperands(operands, function.getDisplayName());
         DataType common = findComparisonType(resolved, function.getDisplayName());

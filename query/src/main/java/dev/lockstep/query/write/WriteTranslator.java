@@ -139,7 +139,8 @@ public record WriteTranslator(PendingWrites writes, LongSupplier nowTimestamp) {
             DataType type = table.columns().get(column).type();
             if (Statement.KeySelection.exceedsScale(key.get(index), type)) {
                 words.set(index, new Literal(null, type));
-                equalities.add(Calls.bind(ScalarFunction.EQUAL, new Expression.ColumnReference(column, type), key.get(index)));
+                equalities.add(
+                        Calls.bind(ScalarFunction.EQUAL, new Expression.ColumnReference(column, type), key.get(index)));
             }
         }
         if (equalities.isEmpty()) {
@@ -147,7 +148,9 @@ public record WriteTranslator(PendingWrites writes, LongSupplier nowTimestamp) {
         }
         // No row matches, so only the assigned columns matter.
         List<RowRule.Assignment> columns = assignments.stream()
-                .map(assignment -> new RowRule.Assignment(assignment.columnIndex(), new Literal(null, assignment.value().type())))
+                .map(assignment -> new RowRule.Assignment(
+                        assignment.columnIndex(),
+                        new Literal(null, assignment.value().type())))
                 .toList();
         addChange(table, ChangeShape.forUpdateByRule(table, new RowRule(columns, Expressions.and(equalities))), words);
         return true;

@@ -186,14 +186,16 @@ public final class TimestampIssuer {
         long previousTimestamp = state.getLatestTimestamp();
         long elapsedMillis = getNowMillis() - pacer.getLastIssueMillis();
         long pacedTimestamp = Pacer.chooseTimestamp(previousTimestamp, wallMillis, elapsedMillis);
+        long timestamp = state.getHistory().chooseTimestamp(previousTimestamp, pacedTimestamp, wallMillis);
         CommitTimestamp command = new CommitTimestamp(
-                state.getHistory().chooseTimestamp(previousTimestamp, pacedTimestamp, wallMillis),
+                timestamp,
                 selected,
                 change,
                 isCheckpointRequested,
                 configuration.retention().toMillis(),
                 previousTimestamp == 0 ? initialControl : nextControl,
-                elapsedMillis);
+                elapsedMillis,
+                Pacer.isCatchingUp(timestamp, wallMillis) ? wallMillis : 0);
         nextControl = NO_CONTROL;
         isCheckpointRequested = false;
         isCommitting = true;

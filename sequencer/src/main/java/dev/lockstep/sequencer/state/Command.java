@@ -18,6 +18,7 @@ public sealed interface Command {
      * Creates the next timestamp record, at {@code timestamp} or just after the previous record.
      *
      * @param elapsedMillis the leader's monotonic time since its previous timestamp; null before file format version 6
+     * @param catchUpMillis see {@link dev.lockstep.sequencer.TimestampRecord}
      */
     record CommitTimestamp(
             long timestamp,
@@ -26,7 +27,8 @@ public sealed interface Command {
             boolean checkpoint,
             long retentionMillis,
             @Tag(6) byte[] control,
-            @Tag(7) @Nullable Long elapsedMillis)
+            @Tag(7) @Nullable Long elapsedMillis,
+            @Tag(8) long catchUpMillis)
             implements Command {}
 
     /** Replaces the workers' register if it has {@code expectedVersion} and no added blob may be garbage. */

@@ -161,7 +161,8 @@ public final class SequencerState implements ReplicatedStateMachine {
                     record.entries(),
                     catalog,
                     record.checkpoint(),
-                    record.control()));
+                    record.control(),
+                    record.catchUpMillis()));
             sizeBytes += (long) ESTIMATED_ENTRY_BYTES * record.entries().size()
                     + (catalog == null ? 0 : catalog.bytes().length);
         }
@@ -310,7 +311,8 @@ public final class SequencerState implements ReplicatedStateMachine {
                         admission.getAcceptedEntries(),
                         reference,
                         commit.checkpoint(),
-                        commit.control()),
+                        commit.control(),
+                        commit.catchUpMillis()),
                 uptimeMillis);
         batchInterval.recordTimestamp(
                 timestamp - previousTimestamp, !commit.submissions().isEmpty());

@@ -35,7 +35,8 @@ final class WholeCatalogUpgrade {
                         commit.checkpoint(),
                         commit.retentionMillis(),
                         commit.control(),
-                        commit.elapsedMillis()));
+                        commit.elapsedMillis(),
+                        commit.catchUpMillis()));
     }
 
     static byte[] upgradeSnapshotChunk(byte[] chunk) {

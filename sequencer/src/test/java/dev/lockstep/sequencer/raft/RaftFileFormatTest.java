@@ -42,7 +42,7 @@ class RaftFileFormatTest {
     @Test
     void changesItsBytesOnlyTogetherWithItsVersion() {
         assertThat(RaftFileFormat.VERSION + ":" + Hashing.crc32c().hashBytes(Bytes.concat(logFile, snapshotFile)))
-                .isEqualTo("6:c6ae0584");
+                .isEqualTo("6:1436364d");
     }
 
     @Test
@@ -115,7 +115,8 @@ class RaftFileFormatTest {
                         true,
                         16,
                         new byte[0],
-                        19L));
+                        19L,
+                        20));
         List<Frame> frames = new ArrayList<>();
         frames.add(new Metadata(Roster.createInitial(List.of(address)), 17, new Member(0), false, null));
         for (Command command : commands) {

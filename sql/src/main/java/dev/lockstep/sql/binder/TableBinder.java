@@ -93,7 +93,8 @@ final class TableBinder {
         }
         SqlTimeZone zone = current != null && !namesColumn
                 ? current.zone()
-                : findNamedZone(catalogTable.declaredDefaults().get(columnIndex)).orElse(sessionZone);
+                : findNamedZone(catalogTable.declaredDefaults().get(columnIndex))
+                        .orElse(sessionZone);
         return new TableRetention(columnIndex, period, kind == TypeKind.TIMESTAMP ? zone : null);
     }
 
@@ -107,11 +108,14 @@ final class TableBinder {
                 && call.arguments().getFirst() instanceof Expression.Literal zone) {
             return switch (zone.value()) {
                 case String name -> Optional.of(TimeZoneNames.getZone(name));
-                case Interval offset -> Optional.of(TimeZoneNames.getFixedZone(offset.microseconds() / DateTimes.MICROS_PER_SECOND));
+                case Interval offset ->
+                    Optional.of(TimeZoneNames.getFixedZone(offset.microseconds() / DateTimes.MICROS_PER_SECOND));
                 case null, default -> Optional.empty();
             };
         }
-        return value.getChildren().stream().flatMap(child -> findNamedZone(child).stream()).findFirst();
+        return value.getChildren().stream()
+                .flatMap(child -> findNamedZone(child).stream())
+                .findFirst();
     }
 
     /** Keys compare by identity, so a type in which different values can be equal cannot be part of one. */

@@ -53,7 +53,8 @@ final class DeferredErrors {
                 case Join _ -> node;
                 default ->
                     LogicalPlans.replaceInputs(
-                            node, node.getInputs().stream().map(this::rewriteQuery).toList());
+                            node,
+                            node.getInputs().stream().map(this::rewriteQuery).toList());
             };
             rewrittenNodes.put(node, rewritten);
         }
@@ -66,7 +67,8 @@ final class DeferredErrors {
         while (source instanceof Project) {
             source = source.getInputs().getFirst();
         }
-        LogicalPlan input = source instanceof LogicalPlan.Aggregate aggregate && aggregate.groupKeys().isEmpty()
+        LogicalPlan input = source instanceof LogicalPlan.Aggregate aggregate
+                        && aggregate.groupKeys().isEmpty()
                 ? rewriteQuery(filter.input())
                 : filter.input();
         boolean hasJoin = LogicalPlans.listNodes(input).stream().anyMatch(Join.class::isInstance);
@@ -93,7 +95,8 @@ final class DeferredErrors {
                 && conjunct instanceof Call call
                 && call.function().isComparison()
                 && call.arguments().stream()
-                        .noneMatch(operand -> Expressions.getReferencedColumns(operand).isEmpty());
+                        .noneMatch(operand ->
+                                Expressions.getReferencedColumns(operand).isEmpty());
         return Expressions.isFallible(conjunct)
                 && !mayJoin
                 && !Expressions.containsNow(conjunct)

@@ -69,7 +69,9 @@ final class ExpressionBinder {
 
     Expression bind(ExpressionSyntax syntax) {
         Spellings spellings = scope.level().findSpellings();
-        Expression bound = scope.context().bindNested(() -> spellings == null ? bindNode(syntax) : spellings.recordBinding(syntax, () -> bindNode(syntax)));
+        Expression bound = scope.context()
+                .bindNested(() ->
+                        spellings == null ? bindNode(syntax) : spellings.recordBinding(syntax, () -> bindNode(syntax)));
         scope.context().getParameterUses().recordOperandTypes(bound);
         return bound;
     }

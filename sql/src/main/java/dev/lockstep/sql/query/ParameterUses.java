@@ -151,7 +151,8 @@ public final class ParameterUses {
     /** Like {@link #recordOperandTypes}, for the types that the clauses of a query give. */
     void recordTypes(LogicalPlan plan) {
         if (hasUntypedUse) {
-            LogicalPlans.listNodes(plan).forEach(node -> LogicalPlans.getExpressions(node).forEach(this::recordOperandTypes));
+            LogicalPlans.listNodes(plan)
+                    .forEach(node -> LogicalPlans.getExpressions(node).forEach(this::recordOperandTypes));
         }
     }
 

@@ -63,7 +63,10 @@ final class SubqueryGuard {
         }
         return switch (scope.context().getDefinition(reference)) {
             case SubqueryValue subquery ->
-                guardSubquery(reference, subquery.plan(), plan -> new SubqueryValue(scope.level(), subquery.joinKind(), plan));
+                guardSubquery(
+                        reference,
+                        subquery.plan(),
+                        plan -> new SubqueryValue(scope.level(), subquery.joinKind(), plan));
             case Existence existence ->
                 guardSubquery(reference, existence.plan(), plan -> new Existence(scope.level(), plan));
             case Guarded inner ->
@@ -111,7 +114,9 @@ final class SubqueryGuard {
         Expression value = scope.context().createVariable(define.apply(subquery.getRows()), reference.type());
         List<When> checks = subquery.getErrors().stream()
                 .map(error -> new When(
-                        scope.context().createVariable(new SubqueryValue(scope.level(), JoinKind.INNER, error), DataType.BOOLEAN),
+                        scope.context()
+                                .createVariable(
+                                        new SubqueryValue(scope.level(), JoinKind.INNER, error), DataType.BOOLEAN),
                         value))
                 .toList();
         return new Case(checks, value, reference.type());

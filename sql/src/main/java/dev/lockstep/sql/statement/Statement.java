@@ -69,7 +69,9 @@ public sealed interface Statement {
             return type.isFixedPoint()
                     && value.value() instanceof BigDecimal number
                     && number.scale() > Math.max(0, type.scale())
-                    && number.setScale(Math.max(0, type.scale()), RoundingMode.DOWN).compareTo(number) != 0;
+                    && number.setScale(Math.max(0, type.scale()), RoundingMode.DOWN)
+                                    .compareTo(number)
+                            != 0;
         }
     }
 

@@ -227,7 +227,12 @@ public final class StepDriver {
     private static StepInput decodeInput(
             Input input, @Nullable Catalog catalog, int shardIndex, ControlRecord control) {
         return new StepInput(
-                input.record().timestamp(), selectSegments(input, shardIndex), catalog, control, input.partCount());
+                input.record().timestamp(),
+                selectSegments(input, shardIndex),
+                catalog,
+                control,
+                input.partCount(),
+                input.record().catchUpMillis());
     }
 
     private static List<InputSegment> selectSegments(Input input, int shardIndex) {
