@@ -1,4 +1,4 @@
-# W53: an untyped parameter took its type from a later use
+# W52: an untyped parameter took its type from a later use
 
 **Found by** an independent model-run test of the fix of W41.
 
