@@ -108,7 +108,7 @@ public final class ViewRewinder {
             }
         }
         pool.sweep();
-        while (pool.getSizeBytes() + getEntryBytes() > maxSizeBytes && canShrinkRange()) {
+        while (getSizeBytes() > maxSizeBytes && canShrinkRange()) {
             shrinkRange();
             pool.sweep();
         }
@@ -150,6 +150,11 @@ public final class ViewRewinder {
         fromHash = toHash;
         toHash = HASH_LIMIT;
         return fromHash < HASH_LIMIT;
+    }
+
+    /** Returns the heap that the changed rows take. */
+    public long getSizeBytes() {
+        return pool.getSizeBytes() + getEntryBytes();
     }
 
     private long getEntryBytes() {

@@ -91,22 +91,25 @@ final class RewindingScan implements RowScan {
                     .thenApply(advanced -> {
                         intervals =
                                 advanced.stream().filter(Interval::hasRemaining).toList();
-                        return new Result(List.of(), false);
+                        return createPartialResult(List.of());
                     });
         }
         if (!isLaterScanComplete) {
             return laterScan.fetchPages().thenApply(later -> {
                 isLaterScanComplete = later.isLast();
-                return new Result(
-                        later.pages().stream().map(rewinder::rewindPage).toList(), false);
+                return createPartialResult(later.pages().stream().map(rewinder::rewindPage).toList());
             });
         }
         ReadPage removed = rewinder.pollRemovedRows();
         if (removed != null) {
-            return CompletableFuture.completedFuture(new Result(List.of(removed), false));
+            return CompletableFuture.completedFuture(createPartialResult(List.of(removed)));
         }
         laterScan = null;
         return CompletableFuture.completedFuture(new Result(List.of(), !rewinder.startNextPass()));
+    }
+
+    private Result createPartialResult(List<ReadPage> pages) {
+        return new Result(pages, false, rewinder.getSizeBytes());
     }
 
     /** Adds the deltas of one page of {@code interval}, and returns the rest of it. */

@@ -35,6 +35,7 @@ public final class ScanSource implements RowSource {
     private final Deque<ReadPage> pages = new ArrayDeque<>();
     private @Nullable CompletableFuture<RowScan.Result> nextResult;
     private long pageBytes = FIRST_FETCH_BYTES;
+    private long retainedBytes;
     private int growthFactor = ReadPage.GROWTH_AFTER_FIRST_PAGE;
 
     public ScanSource(
@@ -48,7 +49,7 @@ public final class ScanSource implements RowSource {
         this.pool = pool;
         rows = new Batch(request.columns().size());
         long filterBytes = ExpressionCosts.estimateSizeBytes(request.filter());
-        meter.addHeapGauge(() -> filterBytes + pageBytes + rows.getCapacityBytes());
+        meter.addHeapGauge(() -> filterBytes + pageBytes + retainedBytes + rows.getCapacityBytes());
         meter.updateReservations();
         if (filterBytes <= MAX_SENT_FILTER_BYTES) {
             localFilter = null;
@@ -108,6 +109,7 @@ public final class ScanSource implements RowSource {
                 .mapToLong(ReadPage::getSizeBytes)
                 .map(sizeBytes -> sizeBytes + (result.isLast() ? 0 : estimateNextPageBytes(sizeBytes)))
                 .sum();
+        retainedBytes = result.retainedBytes();
         growthFactor = 1;
         meter.updateReservations();
         nextResult = result.isLast() ? null : scan.fetchPages();
