@@ -37,6 +37,10 @@ public record PostgresDatabase(ConnectorContext context) {
         return SqlText.quoteIdentifier(context.getOption("schema")) + "." + SqlText.quoteIdentifier(tableName);
     }
 
+    public Connection connect() throws SQLException {
+        return connect(createDataSource());
+    }
+
     /** Connects, and ends the connector's other sessions: a paused gateway's would keep their locks and slot. */
     public Connection connectExclusively() throws SQLException {
         return connectExclusively(getInstanceName(), Stream.empty());

@@ -2,6 +2,7 @@ package dev.lockstep.connectors.runtime;
 
 import com.google.common.base.Throwables;
 import com.google.common.collect.Comparators;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lockstep.connectors.runtime.ConnectorContext.State;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.plan.catalog.CatalogConnector;
@@ -20,6 +21,8 @@ public final class ConnectorTask {
     private static final Duration TRANSIENT_RETRY_DELAY = Duration.ofMillis(500);
     private static final Duration MIN_PERMANENT_RETRY_DELAY = Duration.ofSeconds(5);
     private static final Duration MAX_PERMANENT_RETRY_DELAY = Duration.ofMinutes(5);
+    private static final Duration MAX_RELEASE_RETRY_DELAY = Duration.ofMinutes(1);
+    private static final Duration RELEASE_TIMEOUT = Duration.ofDays(1);
 
     /** Connection failures, rollbacks, lack of resources, objects in use, shutdowns and I/O errors. */
     private static final String TRANSIENT_SQL_STATES = "(08|40|53|57|58)...|55006|55P03";
@@ -107,16 +110,31 @@ public final class ConnectorTask {
         return isTransient ? TRANSIENT_RETRY_DELAY : permanentRetryDelay;
     }
 
+    /** Retries transient failures with a growing delay. The catalog no longer has the connector, so no other gateway can take over. */
     private void releaseResources() {
         Thread.interrupted();
-        try {
-            connector.releaseResources();
-        } catch (SQLException | RuntimeException failure) {
-            LOGGER.warn(
-                    "{} with instance_id={} was dropped, but its replication slot or history hold may remain: {}",
-                    context.getDefinition(),
-                    context.getOption("instance_id"),
-                    context.redactSecrets(describeFailure(failure)));
+        IntervalTimer timeout = new IntervalTimer(RELEASE_TIMEOUT);
+        Duration retryDelay = TRANSIENT_RETRY_DELAY;
+        for (boolean isRetry = false; ; isRetry = true) {
+            try {
+                connector.releaseResources(isRetry);
+                return;
+            } catch (SQLException | RuntimeException failure) {
+                boolean isFinal = !isTransient(failure) || timeout.restartIfElapsed();
+                if (isFinal || !isRetry) {
+                    LOGGER.warn(
+                            "{} with instance_id={} was dropped, but its replication slot or history hold may remain{}: {}",
+                            context.getDefinition(),
+                            context.getOption("instance_id"),
+                            isFinal ? "" : " until a retry succeeds",
+                            context.redactSecrets(describeFailure(failure)));
+                }
+                if (isFinal) {
+                    return;
+                }
+            }
+            Uninterruptibles.sleepUninterruptibly(retryDelay);
+            retryDelay = Comparators.min(retryDelay.multipliedBy(2), MAX_RELEASE_RETRY_DELAY);
         }
     }
 

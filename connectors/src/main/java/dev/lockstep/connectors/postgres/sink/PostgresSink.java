@@ -73,7 +73,7 @@ public final class PostgresSink implements Connector {
     }
 
     @Override
-    public void releaseResources() {
+    public void releaseResources(boolean isRetry) {
         cluster.releaseHistory(context.getDefinition().id());
     }
 

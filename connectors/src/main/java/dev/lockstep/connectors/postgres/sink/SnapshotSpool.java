@@ -8,7 +8,7 @@ import java.sql.SQLException;
 
 /**
  * Takes a snapshot at the feed's pace, into a temporary file if it is large. The workers keep a timestamp readable for
- * about a minute, which is less than the database may need for it.
+ * 10 minutes at most, which is less than the database may need for it.
  */
 final class SnapshotSpool implements AutoCloseable {
     private static final int MAX_MEMORY_BYTES = 1 << 20;

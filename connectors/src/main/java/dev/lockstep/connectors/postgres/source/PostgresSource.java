@@ -73,10 +73,15 @@ public final class PostgresSource implements Connector {
         }
     }
 
+    /** A retry ends no session and leaves a slot that is in use: this cluster may be a copy whose original streams from it. */
     @Override
-    public void releaseResources() throws SQLException {
-        try (Connection connection = database.connectExclusively()) {
-            new ReplicationSlots(connection, database.getInstanceName()).dropSlotsBelow(Long.MAX_VALUE);
+    public void releaseResources(boolean isRetry) throws SQLException {
+        try (Connection connection = isRetry ? database.connect() : database.connectExclusively()) {
+            ReplicationSlots slots = new ReplicationSlots(connection, database.getInstanceName());
+            if (isRetry && slots.hasActiveSlot()) {
+                throw ConnectorException.createPermanent("the slot is in use by another session");
+            }
+            slots.dropSlotsBelow(Long.MAX_VALUE);
         }
     }
 

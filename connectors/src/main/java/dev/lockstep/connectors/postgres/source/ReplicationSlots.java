@@ -68,6 +68,15 @@ record ReplicationSlots(Connection connection, String instanceName) {
                 WHERE generation IS NOT NULL""", row -> row.getLong(1), "^" + instanceName + "_(\\d+)$");
     }
 
+    boolean hasActiveSlot() throws SQLException {
+        return queryRows(
+                        connection,
+                        "SELECT EXISTS (SELECT FROM pg_replication_slots WHERE active AND starts_with(slot_name, ?))",
+                        row -> row.getBoolean(1),
+                        instanceName + "_")
+                .getFirst();
+    }
+
     void dropSlotsBelow(long generation) throws SQLException {
         dropSlots(listGenerations().stream().filter(other -> other < generation).toList());
     }
