@@ -66,7 +66,8 @@ class ScanMemoryTest {
         runScript(EmbeddedBackend.USER_NAME, "CREATE TABLE loans (id bigint); CREATE TABLE cards (id bigint)");
 
         assertThatNoException()
-                .isThrownBy(() -> runScript(EmbeddedBackend.USER_NAME, "TABLE accounts UNION TABLE loans UNION TABLE cards"));
+                .isThrownBy(() ->
+                        runScript(EmbeddedBackend.USER_NAME, "TABLE accounts UNION TABLE loans UNION TABLE cards"));
     }
 
     private void runScript(String userName, String script) {

@@ -97,7 +97,8 @@ final class RewindingScan implements RowScan {
         if (!isLaterScanComplete) {
             return laterScan.fetchPages().thenApply(later -> {
                 isLaterScanComplete = later.isLast();
-                return createPartialResult(later.pages().stream().map(rewinder::rewindPage).toList());
+                return createPartialResult(
+                        later.pages().stream().map(rewinder::rewindPage).toList());
             });
         }
         ReadPage removed = rewinder.pollRemovedRows();

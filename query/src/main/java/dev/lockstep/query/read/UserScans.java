@@ -25,7 +25,9 @@ final class UserScans {
                 throw redactFailure(LockstepException.from(failure));
             }
             return new RowScan.Result(
-                    result.pages().stream().map(UserScans::redactPage).toList(), result.isLast(), result.retainedBytes());
+                    result.pages().stream().map(UserScans::redactPage).toList(),
+                    result.isLast(),
+                    result.retainedBytes());
         });
     }
 
