@@ -12,11 +12,12 @@ A gap is ordered against requests by the revision of the task that finds it.
 
 ## Fix
 
-A task saves a gap only if the newest catalog still has its definition. Otherwise its successor finds the gap again.
+A gap commits only under a catalog that still has its task's definition. Otherwise the successor finds the gap again. A first fix read the
+catalog before the commit, which left the interval between the two.
 
 ## Cost
 
-One read of the catalog for each gap.
+None.
 
 ## Tests
 

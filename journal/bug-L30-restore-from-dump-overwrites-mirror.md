@@ -6,9 +6,10 @@
 
 **Cause.** The source saw the table missing, which requires a snapshot, and the snapshot never compared the table with the saved one.
 
-**Fix.** A snapshot that no `RESNAPSHOT` has requested checks the system identifier and the tables' OIDs before it deletes a row.
+**Fix.** A snapshot that no `RESNAPSHOT` has requested checks the system identifier, the end of the log and the tables' OIDs before it deletes a row.
 
 **Cost.** A table that is dropped and created again always needs `RESNAPSHOT`; before, that depended on whether the source saw it missing. A restore that
-keeps the tables (`--data-only`) is ordinary writing, and a physical restore while the source already awaits a snapshot is not detected.
+keeps the tables (`--data-only`) is ordinary writing, and a physical restore while the source already awaits a snapshot is detected only until the new log passes the position,
+since the slot that would repeat the transactions is gone.
 
-**Test.** `UpstreamFailureTest.stopsAfterARestoreFromADumpDuringWhichTheTableWasMissing`.
+**Test.** `UpstreamFailureTest.stopsAfterARestoreFromADumpDuringWhichTheTableWasMissing` and `stopsAfterARestoreWhileItAwaitsASnapshot`.

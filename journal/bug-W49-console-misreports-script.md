@@ -10,4 +10,6 @@
 
 **Cost.** The page does not show the timestamp of each query of a script, or which counts were rolled back.
 
+The reproduction script expects an "As of" label for the script, and fails its set-up without one.
+
 **Test.** `faults.test.js`: "claims no timestamp for rows that a later statement changes...".

@@ -103,13 +103,6 @@ public final class ConnectorContext {
         }
     }
 
-    /** Throws if the connector has been altered or dropped. It waits for the newest catalog. */
-    public void checkUnaltered() {
-        if (!definition.equals(cluster.fetchCatalog().findConnector(definition.name()))) {
-            throw ConnectorException.createTransient("the connector was altered or dropped");
-        }
-    }
-
     public void reportSnapshotStart() {
         status = new Status(State.SNAPSHOTTING, null, status.lastError(), status.currentAsOf());
     }

@@ -166,7 +166,7 @@ public final class SourceState {
      */
     public ConnectorException saveGap(String cause) {
         // An ACCEPT GAP or RESNAPSHOT of a later revision precedes this gap, but would count as the decision on it.
-        context.checkUnaltered();
+        writer.requireUnaltered(source);
         String message = "%s; to continue, run ALTER SOURCE %s %s"
                 .formatted(
                         cause, SqlText.quoteIdentifier(source.name()), source.isMirror() ? "RESNAPSHOT" : "ACCEPT GAP");

@@ -9,10 +9,14 @@ import dev.lockstep.change.ChangeSegmentBuilder;
 import dev.lockstep.connectors.runtime.ConnectorContext;
 import dev.lockstep.connectors.runtime.Drafts;
 import dev.lockstep.connectors.runtime.GatewayAccess;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.gateway.ingest.IngestStream;
 import dev.lockstep.gateway.ingest.ValidSegment;
 import dev.lockstep.gateway.read.SourceFreshness;
+import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.catalog.CatalogConnector;
 import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.plan.catalog.ConnectorTable;
 import java.time.Duration;
@@ -25,6 +29,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,6 +65,9 @@ public final class SourceWriter implements AutoCloseable {
     private final ChangeDraft positionDraft;
     private final IngestStream stream;
     private Runnable sendCheck = () -> {};
+
+    /** What must hold in the catalog under which a segment is saved. */
+    private Consumer<Catalog> catalogCheck = _ -> {};
 
     private long lastSequence;
     private long chunkChangeCount;
@@ -122,7 +130,26 @@ public final class SourceWriter implements AutoCloseable {
 
     /** Makes the open transaction and all later ones fail if the table has a retention when they are saved. */
     public void requireNoRetention(int tableId) {
-        nonExpiringTableIds.add(tableId);
+        if (nonExpiringTableIds.add(tableId)) {
+            catalogCheck = catalogCheck.andThen(catalog -> {
+                CatalogTable table = catalog.getTable(tableId);
+                if (table.retention() != null) {
+                    throw LockstepException.format(
+                            ErrorCode.UNAVAILABLE,
+                            "table \"%s\" has got a retention since its changes were prepared",
+                            table.name());
+                }
+            });
+        }
+    }
+
+    /** Makes the unsent transactions and all later ones fail if the source differs from definition when they are saved. */
+    public void requireUnaltered(CatalogConnector definition) {
+        catalogCheck = catalogCheck.andThen(catalog -> {
+            if (!definition.equals(catalog.findConnector(definition.name()))) {
+                throw new LockstepException(ErrorCode.UNAVAILABLE, "the connector was altered or dropped");
+            }
+        });
     }
 
     /** Returns a position as of the last committed transaction, which may not be saved yet. */
@@ -280,7 +307,7 @@ public final class SourceWriter implements AutoCloseable {
         // The cached catalog may not show the drop yet, so the segment is also checked against the one of its commit.
         return context == null
                 ? validSegment
-                : validSegment.withSource(sourceId).withNonExpiringTables(nonExpiringTableIds);
+                : validSegment.withSource(sourceId).withCatalogCheck(catalogCheck);
     }
 
     private void checkActive() {

@@ -5,16 +5,17 @@ import dev.lockstep.change.TransactionHashes;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.log.BlobSlice;
+import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.Grant;
 import dev.lockstep.sequencer.EntryOutcome;
 import dev.lockstep.sequencer.InputEntry;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One segment of a stream, or one transaction of several chunks, from its upload until its acknowledgment. */
@@ -42,7 +43,9 @@ final class PendingEntry {
     @Nullable
     Integer sourceId;
 
-    final Set<Integer> nonExpiringTableIds = new HashSet<>();
+    /** That of the last chunk. */
+    @Nullable
+    Consumer<Catalog> catalogCheck;
 
     /** The oldest catalog version under which the tables and grants of a chunk were checked. */
     long checkedVersion = Long.MAX_VALUE;
@@ -84,7 +87,7 @@ final class PendingEntry {
         tables.addAll(segment.tables());
         userName = segment.userName();
         sourceId = segment.sourceId() == null ? sourceId : segment.sourceId();
-        nonExpiringTableIds.addAll(segment.nonExpiringTableIds());
+        catalogCheck = segment.catalogCheck();
         checkedVersion = Math.min(checkedVersion, segment.checkedVersion());
         if (!requiredGrants.containsAll(segment.requiredGrants())) {
             requiredGrants =

@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  * @param checkedVersion the catalog version under which that was checked, or 0
  * @param requiredGrants the other grants that the user must still hold at the commit
  * @param sourceId the source that must still exist at the commit, or null
- * @param nonExpiringTableIds the tables that must have no retention at the commit
+ * @param catalogCheck prevents the commit by throwing a LockstepException for its catalog, on the event loop; or null
  */
 public record ValidSegment(
         byte[] bytes,
@@ -49,7 +49,7 @@ public record ValidSegment(
         long checkedVersion,
         Set<Grant> requiredGrants,
         @Nullable Integer sourceId,
-        Set<Integer> nonExpiringTableIds) {
+        @Nullable Consumer<Catalog> catalogCheck) {
     /** Validators keep their buffers. They are pooled, not thread-local, because HTTP requests run on virtual threads. */
     private static final Queue<SegmentValidator> IDLE_VALIDATORS = new ArrayBlockingQueue<>(16);
 
@@ -59,25 +59,25 @@ public record ValidSegment(
     private static final long INDEX_ENTRY_BYTES = 16;
 
     public ValidSegment(byte[] bytes, int transactionCount, List<TableDefinition> tables) {
-        this(bytes, transactionCount, tables, estimateRowBytes(bytes, tables), null, 0, Set.of(), null, Set.of());
+        this(bytes, transactionCount, tables, estimateRowBytes(bytes, tables), null, 0, Set.of(), null, null);
     }
 
     /** Returns a segment that commits only while the user may write its tables and holds grants. */
     public ValidSegment withUser(String name, Set<Grant> grants) {
         return new ValidSegment(
-                bytes, transactionCount, tables, rowBytes, name, 0, Set.copyOf(grants), sourceId, nonExpiringTableIds);
+                bytes, transactionCount, tables, rowBytes, name, 0, Set.copyOf(grants), sourceId, catalogCheck);
     }
 
     /** Returns a segment that commits only while the source with this id exists. */
     public ValidSegment withSource(int id) {
         return new ValidSegment(
-                bytes, transactionCount, tables, rowBytes, userName, 0, requiredGrants, id, nonExpiringTableIds);
+                bytes, transactionCount, tables, rowBytes, userName, 0, requiredGrants, id, catalogCheck);
     }
 
-    /** Returns a segment that commits only while these tables have no retention. */
-    public ValidSegment withNonExpiringTables(Set<Integer> tableIds) {
+    /** Returns a segment that commits only under a catalog that check accepts. */
+    public ValidSegment withCatalogCheck(Consumer<Catalog> check) {
         return new ValidSegment(
-                bytes, transactionCount, tables, rowBytes, userName, 0, requiredGrants, sourceId, Set.copyOf(tableIds));
+                bytes, transactionCount, tables, rowBytes, userName, 0, requiredGrants, sourceId, check);
     }
 
     /** Validates a client's segment on the calling thread, against the tables and the user's grants in catalog. */
@@ -116,7 +116,7 @@ public record ValidSegment(
                 catalog.getVersion(),
                 Set.of(),
                 null,
-                Set.of());
+                null);
     }
 
     static ValidSegment validate(
@@ -126,7 +126,7 @@ public record ValidSegment(
                 summary.tableIds().stream().sorted().map(tables::apply).toList();
         long rowBytes = estimateRowBytes(validator.getChanges(), written);
         return new ValidSegment(
-                segment.getBytes(), summary.transactionCount(), written, rowBytes, null, 0, Set.of(), null, Set.of());
+                segment.getBytes(), summary.transactionCount(), written, rowBytes, null, 0, Set.of(), null, null);
     }
 
     private static long estimateRowBytes(byte[] segment, List<TableDefinition> tables) {
@@ -175,17 +175,13 @@ public record ValidSegment(
                         throw LockstepException.format(
                                 ErrorCode.UNDEFINED_TABLE, "table \"%s\" was dropped", table.name());
                     }
-                    if (entry.nonExpiringTableIds.contains(table.id())
-                            && catalog.getTable(table.id()).retention() != null) {
-                        throw LockstepException.format(
-                                ErrorCode.UNAVAILABLE,
-                                "table \"%s\" has got a retention since its changes were prepared",
-                                table.name());
-                    }
                     if (userName != null) {
                         getWritableTable(catalog, userName, table.name());
                     }
                 });
+        if (entry.catalogCheck != null) {
+            entry.catalogCheck.accept(catalog);
+        }
         if (user != null) {
             // Dropping a relation removes the grants on it, which does not revoke what was read from it.
             entry.requiredGrants.stream()

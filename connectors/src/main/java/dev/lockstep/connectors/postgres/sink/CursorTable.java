@@ -22,6 +22,13 @@ final class CursorTable {
     /** A running sink advances its cursor several times in this interval. */
     static final Duration OWNER_TIMEOUT = PostgresSink.IDLE_COMMIT_INTERVAL.multipliedBy(4);
 
+    /** Finds a session that has claimed the rows. One that has been idle for longer may belong to a machine that is gone. */
+    private static final String OWNER_SESSIONS_QUERY = """
+            SELECT FROM pg_locks l JOIN pg_stat_activity a USING (pid)
+            WHERE locktype = 'advisory' AND classid = hashtext(?)::oid AND objid = hashtext(?)::oid AND objsubid = 2
+                AND datname = current_database()
+                AND (state = 'active' OR state_change > now() - interval '5 minutes') IS NOT FALSE""";
+
     private final ConnectorContext context;
     private final Connection connection;
     private final String name;
@@ -51,9 +58,10 @@ final class CursorTable {
     /**
      * Locks the sink's rows and returns its cursor. It takes over the rows of an earlier sink of the same cluster and name,
      * without their cursor. It takes those of a discarded history or a copy of the cluster only if they have not changed for
-     * {@link #OWNER_TIMEOUT}.
+     * {@link #OWNER_TIMEOUT}, and their owner is not connected: a large change keeps a cursor still for longer.
      */
     long claimTables() throws SQLException, InterruptedException {
+        String sinkName = context.getDefinition().name();
         List<Claim> claims = lockClaims();
         if (claims.stream().anyMatch(this::isForeign)) {
             connection.rollback();
@@ -63,7 +71,13 @@ final class CursorTable {
                         "a copy of the cluster is running the sink: its rows in %s have changed within %d s",
                         name, OWNER_TIMEOUT.toSeconds());
             }
+            if (!queryRows(connection, OWNER_SESSIONS_QUERY, _ -> true, name, sinkName)
+                    .isEmpty()) {
+                throw ConnectorException.createTransient(
+                        "a copy of the cluster is running the sink: the owner of its rows in %s is connected", name);
+            }
         }
+        queryRows(connection, "SELECT pg_advisory_lock_shared(hashtext(?), hashtext(?))", _ -> true, name, sinkName);
         Set<Long> cursors = new HashSet<>();
         for (Claim claim : claims) {
             cursors.add(identity.continues(claim.owner) && !isForeign(claim) ? claim.cursor : NO_CURSOR);

@@ -23,6 +23,11 @@ final class HistoryVerifier {
         this.writer = writer;
         this.confirmedLsn = confirmedLsn;
         savedLsn = Positions.getValue(writer, Positions.LSN);
+        checkLogEnd(savedLsn, probe);
+    }
+
+    /** Throws if the upstream's log ends before savedLsn. */
+    static void checkLogEnd(long savedLsn, Probe probe) {
         if (probe.flushedLsn() < savedLsn) {
             // A standby accepts connections before it has replayed as far as before its crash.
             if (probe.isStandby()) {
@@ -30,7 +35,7 @@ final class HistoryVerifier {
                         "the standby has replayed its log through lsn=%s, but the source has applied it through lsn=%s",
                         Positions.formatLsn(probe.flushedLsn()), Positions.formatLsn(savedLsn));
             }
-            throw createFailure();
+            throw createFailure(savedLsn);
         }
     }
 
@@ -84,12 +89,12 @@ final class HistoryVerifier {
                         : repeatedEndLsn == appliedEndLsn
                                 && repeatedCommitTime == Positions.getValue(writer, Positions.LAST_COMMIT_TIME));
         if (!isSameHistory) {
-            throw createFailure();
+            throw createFailure(savedLsn);
         }
         isVerified = true;
     }
 
-    private DivergenceException createFailure() {
+    private static DivergenceException createFailure(long savedLsn) {
         return DivergenceException.createGap(
                 "the upstream was restored or has failed over: its log lacks or differs from what was applied through lsn=%s",
                 Positions.formatLsn(savedLsn));

@@ -90,6 +90,7 @@ record InitialSnapshot(
             long systemIdentifier = ReplicationSlots.fetchSystemIdentifier(replication);
             if (isAutomatic()) {
                 HistoryVerifier.checkIdentity(writer, systemIdentifier);
+                HistoryVerifier.checkLogEnd(Positions.getValue(writer, Positions.LSN), Probe.fetchProbe(connection));
             }
             List<Long> obsoleteGenerations = slots.listGenerations();
             long generation = writer.getSequence();

@@ -57,4 +57,30 @@ final class ClusterCopyTest extends SinkFixture {
 
         waitUntil(() -> assertThat(queryTarget(otherSessionsQuery)).isNotEmpty().doesNotContain(oldPid));
     }
+
+    @Test
+    void waitsWhileACopyOfTheClusterIsConnectedWithoutAdvancingTheCursor() throws SQLException {
+        createViewAndSink(CLUSTER, "1");
+        waitForValue("1");
+
+        // This session takes the advisory lock that the sink's has, as a copy's would.
+        executeInTarget("""
+                BEGIN;
+                LOCK TABLE lockstep_cursors;
+                DO 'BEGIN PERFORM pg_advisory_lock_shared(classid::int, objid::int) FROM pg_locks JOIN pg_database d ON d.oid = database
+                    WHERE locktype = ''advisory'' AND datname = current_database(); END';
+                UPDATE $v SET value = 7;
+                UPDATE lockstep_cursors SET instance_id = regexp_replace(instance_id, '[^/]*$', '12345');
+                COMMIT""");
+
+        waitUntil(() -> assertThat(
+                        CLUSTER.queryRows(expandName("SELECT last_error FROM lockstep.connectors WHERE name = '$v'")))
+                .singleElement()
+                .asString()
+                .contains("is connected"));
+        assertThat(queryTarget("SELECT value FROM $v")).containsExactly("7");
+
+        queryTarget("SELECT pg_advisory_unlock_all()");
+        waitForValue("1");
+    }
 }

@@ -79,6 +79,24 @@ final class UpstreamFailureTest extends MirrorFixture {
     }
 
     @Test
+    void stopsAfterARestoreWhileItAwaitsASnapshot() throws Exception {
+        useOwnServer();
+        startMirror();
+        server.saveBackup();
+        server.restart();
+        executeUpstream("SELECT pg_switch_wal()", "INSERT INTO $t VALUES (2, 5)");
+        waitForEquality();
+        executeUpstream("ALTER TABLE $t RENAME amount TO cents");
+        waitForState("failed", "has no published column");
+
+        server.restoreBackup();
+        server.restart();
+        executeLocally("ALTER SOURCE $t RETRY");
+
+        assertGapLastsUntilSnapshot("the upstream was restored");
+    }
+
+    @Test
     void takesASnapshotForAChangeOfTheCatalogAfterACrash() throws Exception {
         useOwnServer();
         startMirror();
