@@ -4,7 +4,6 @@ import static dev.lockstep.cli.LockstepCommand.CHECKOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import dev.lockstep.testing.KnownBug;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -87,7 +86,6 @@ final class AsOfAfterRestartIT {
     }
 
     @Test
-    @KnownBug(id = "R6", failure = "\"staging\" does not exist")
     void readsADroppedTable() throws Exception {
         assertThat(readAsOf("SELECT count(*) FROM staging")).isZero();
     }

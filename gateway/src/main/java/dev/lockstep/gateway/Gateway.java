@@ -235,6 +235,17 @@ public final class Gateway implements Backend {
 
     @Override
     public CompletableFuture<Snapshot> acquireSnapshot(ReadOptions options) {
+        CompletableFuture<Snapshot> chosen = chooseSnapshot(options);
+        return options.asOfTimestamp() == null ? chosen : chosen.thenCompose(this::addDroppedTables);
+    }
+
+    private CompletableFuture<Snapshot> addDroppedTables(Snapshot asOf) {
+        return ingest.loadDroppedTables(asOf.catalog())
+                .thenApply(dropped ->
+                        new Snapshot(asOf.timestamp(), dropped.restoreTables(asOf.catalog(), asOf.timestamp()), true));
+    }
+
+    private CompletableFuture<Snapshot> chooseSnapshot(ReadOptions options) {
         return EventLoopCalls.callOnEventLoop(environment, () -> {
             long ageMillis = catalogs.getAgeMillis();
             if (ageMillis <= CatalogCache.MAX_AGE_MILLIS) {

@@ -79,8 +79,9 @@ class AtomicDdlTest {
     @ParameterizedTest
     @ValueSource(strings = {"(id int PRIMARY KEY)", "(id int)"})
     void refusesAsOfBeforeATableWasRecreated(String columns) {
+        runScript(writer, "DROP TABLE @ CASCADE; CREATE TABLE @_other (id int); INSERT INTO @_other VALUES (1)");
         long timestamp = writer.getLastCommitTimestamp();
-        runScript(writer, "DROP TABLE @ CASCADE; CREATE TABLE @ " + columns);
+        runScript(writer, "CREATE TABLE @ " + columns);
 
         assertThatThrownBy(() -> runScript(writer, "SELECT id FROM @ AS OF " + timestamp))
                 .hasMessageContaining("was created after");

@@ -91,7 +91,26 @@ final class SessionBinder {
 
     StatementDescription describe(
             @Nullable PendingCatalog pendingCatalog, ParsedStatement parsed, List<DataType> types) {
-        return resolve(pendingCatalog, catalog -> Binder.describe(catalog, parsed, types));
+        try {
+            return resolve(pendingCatalog, catalog -> Binder.describe(catalog, parsed, types));
+        } catch (LockstepException failure) {
+            Long timestamp = pendingCatalog == null ? findAsOfTimestamp(parsed, List.of()) : null;
+            if (timestamp == null) {
+                throw failure;
+            }
+            Snapshot snapshot = waiter.await(backend.acquireSnapshot(new ReadOptions(timestamp, null, 0)));
+            return Binder.describe(snapshot.catalog(), parsed, types);
+        }
+    }
+
+    /** Returns the AS OF of a statement that may name dropped tables, or null if it has none or {@code values} do not give it. */
+    @Nullable
+    Long findAsOfTimestamp(ParsedStatement parsed, List<Literal> values) {
+        try {
+            return Binder.findAsOfTimestamp(parsed.syntax(), values, settings.getTimeZone());
+        } catch (LockstepException _) {
+            return null;
+        }
     }
 
     /** A pending catalog has the grants of the time when it was opened, so the newest ones are checked as well. */

@@ -26,13 +26,17 @@ record SnapshotBinder(
         List<Literal> values) {
     /** Binds against the newest catalog, or for a query that DDL has since invalidated, against that of the snapshot. */
     Statement bindStatement() {
+        return bindStatement(null);
+    }
+
+    /** Like {@link #bindStatement()}, for a request whose queries read at {@code asOfTimestamp} unless they have their own. */
+    Statement bindStatement(@Nullable Long asOfTimestamp) {
         transaction.refreshCatalog(parsed);
         try {
             return binder.bind(transaction.findPendingCatalog(), parsed, values);
         } catch (LockstepException failure) {
-            Snapshot snapshot = transaction.findSnapshot();
-            Statement earlier =
-                    snapshot == null || transaction.findPendingCatalog() != null ? null : tryBindAt(snapshot);
+            Snapshot snapshot = transaction.findPendingCatalog() == null ? findSnapshot(asOfTimestamp) : null;
+            Statement earlier = snapshot == null ? null : tryBindAt(snapshot);
             if (earlier == null || findQuery(earlier) == null) {
                 throw failure;
             }
@@ -61,6 +65,9 @@ record SnapshotBinder(
             Statement rebound = statement;
             if (pendingCatalog != null) {
                 checkPendingQuery(query, pendingCatalog, snapshot);
+            } else if (snapshot.isAsOf() && version >= boundVersion) {
+                // Its catalog also has the tables that were dropped since.
+                rebound = binder.bindAtSnapshot(snapshot, parsed, values);
             } else if (version < boundVersion) {
                 rebound = tryBindAt(snapshot);
             } else if (version != binder.getLastCatalogVersion() || version != boundVersion) {
@@ -138,6 +145,15 @@ record SnapshotBinder(
             transaction.checkCommitted(relationId);
             pendingCatalog.checkUnchanged(relationId, snapshot.catalog());
         }
+    }
+
+    /** Returns the transaction's snapshot, which an AS OF acquires if there is none yet. */
+    private @Nullable Snapshot findSnapshot(@Nullable Long asOfTimestamp) {
+        Long ownTimestamp = binder.findAsOfTimestamp(parsed, values);
+        Long timestamp = ownTimestamp != null ? ownTimestamp : asOfTimestamp;
+        return transaction.findSnapshot() != null || timestamp == null
+                ? transaction.findSnapshot()
+                : transaction.acquireSnapshot(new ReadOptions(timestamp, null, 0));
     }
 
     private @Nullable Statement tryBindAt(Snapshot snapshot) {

@@ -419,7 +419,7 @@ public final class SqlSession {
         if (statements.size() == 1) {
             SnapshotBinder snapshotBinder =
                     new SnapshotBinder(backend, waiter, binder, openTransaction(), statements.getFirst(), List.of());
-            if (snapshotBinder.bindStatement() instanceof Select select) {
+            if (snapshotBinder.bindStatement(options.asOfTimestamp()) instanceof Select select) {
                 return (Select) snapshotBinder.rebindQuery(select, options, mayReplaceSnapshot);
             }
         }

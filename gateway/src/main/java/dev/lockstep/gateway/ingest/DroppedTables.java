@@ -10,13 +10,14 @@ import dev.lockstep.plan.catalog.CatalogRelation;
 import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.sequencer.RemovedTables;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The tables that were dropped while the sequencers still retain transactions for them, so that the retry of such a
- * transaction can be parsed and compared. Immutable.
+ * transaction can be parsed and compared, and AS OF can read them. Immutable.
  *
  * @param catalogVersion the version up to which every dropped table is included
  * @param lastTimestamp the timestamp of the newest drop that is included, or 0
@@ -42,6 +43,20 @@ public record DroppedTables(
                 .map(Entry::table)
                 .findFirst()
                 .orElse(null);
+    }
+
+    /** Returns {@code catalog} with the tables that were dropped after {@code timestamp}, which take back their names but not their grants. */
+    public Catalog restoreTables(Catalog catalog, long timestamp) {
+        List<CatalogTable> tables = entriesByName.keySet().stream()
+                .map(name -> findTable(name, timestamp + 1))
+                .filter(Objects::nonNull)
+                .toList();
+        if (tables.isEmpty()) {
+            return catalog;
+        }
+        Catalog.Builder restored = catalog.buildNextVersion();
+        tables.forEach(restored::putRelation);
+        return restored.build().withVersion(catalog.getVersion());
     }
 
     /** Returns the retained tables with those of removed, which was read after newCatalogVersion was committed. */

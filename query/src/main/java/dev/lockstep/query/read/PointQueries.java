@@ -16,6 +16,7 @@ import dev.lockstep.expression.Expression.ColumnReference;
 import dev.lockstep.expression.Expression.Literal;
 import dev.lockstep.expression.ScalarFunction;
 import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.catalog.CatalogRelation;
 import dev.lockstep.plan.catalog.CatalogUser;
 import dev.lockstep.plan.catalog.CatalogView;
 import dev.lockstep.plan.logical.LogicalPlan;
@@ -99,7 +100,12 @@ public final class PointQueries {
         if (snapshot.catalog().getVersion() != template.key.catalogVersion) {
             return CompletableFuture.completedFuture(Optional.empty());
         }
-        if (!(snapshot.catalog().getRelation(template.relationId) instanceof CatalogView)) {
+        CatalogRelation relation = snapshot.catalog().getRelation(template.relationId);
+        // As of an earlier timestamp, the name may mean a table that has been dropped since.
+        if (snapshot.catalog().getRelation(relation.name()).id() != relation.id()) {
+            return CompletableFuture.completedFuture(Optional.empty());
+        }
+        if (!(relation instanceof CatalogView)) {
             return scanRows(template, value, snapshot);
         }
         return backend.isCatalogActive(snapshot.catalog().getCreationVersion(template.relationId), snapshot.timestamp())

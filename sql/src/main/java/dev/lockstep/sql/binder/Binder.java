@@ -76,6 +76,21 @@ public final class Binder {
                 .bindTopLevel(parsed);
     }
 
+    /** Returns the AS OF of a query, a cursor or a COPY TO without resolving its relations, or null if it has none. */
+    public static @Nullable Long findAsOfTimestamp(
+            StatementSyntax syntax, List<Literal> parameterValues, SqlTimeZone zone) {
+        List<Expression> parameters =
+                parameterValues.stream().map(Constants::fromParameterValue).toList();
+        return switch (syntax) {
+            case QueryStatement query ->
+                new RowExpressionBinder(new BindingContext(Catalog.EMPTY, parameters, zone))
+                        .evaluateTimestamp(query.asOf(), "AS OF");
+            case DeclareSyntax declare -> findAsOfTimestamp(declare.source(), parameterValues, zone);
+            case CopyToSyntax copy -> findAsOfTimestamp(copy.source(), parameterValues, zone);
+            default -> null;
+        };
+    }
+
     /** Infers the types of the parameters that {@code declaredTypes} omits or gives as UNKNOWN, and of the result. */
     public static StatementDescription describe(Catalog catalog, ParsedStatement parsed, List<DataType> declaredTypes) {
         List<DataType> paddedTypes = new ArrayList<>(declaredTypes);
