@@ -8,7 +8,7 @@ gateway's heap of 1 GB full, and failed with the permanent `54000` that every lo
 **Cause.** Each reconstruction of a view could keep a sixteenth of the heap, in no account. Apart from that, the limits of queries (4/9, and an eighth more for small ones), feeds (1/4) and
 ingest (1/4) leave nothing for the recent history, the HTTP input and the estimates' errors.
 
-**Fix, in part.** A scan reports the heap that it retains with each result, and its query reserves that within its user's share.
+**Fix, in part.** A scan reports the heap that it retains with each result, and its query reserves that within its user's share. The same cursors now get `53000` at that share.
 
 **Not fixed.** The sum of the limits. It takes at least two users' queries, the feeds and the uploads near their limits at once, which no test has produced; that the gateway can then exit is inferred.
 Lowering a limit would refuse queries, feeds or changes of 30 MiB that work today. One account for all three needs a rule for which of them yields, and was not attempted.

@@ -263,6 +263,11 @@ public final class Gateway implements Backend {
     }
 
     @Override
+    public CompletableFuture<Long> findReadTimestamp(long timeMillis) {
+        return EventLoopCalls.callOnEventLoop(environment, () -> cursors.findReadTimestamp(timeMillis));
+    }
+
+    @Override
     public CompletableFuture<Void> awaitRecentCatalog() {
         return catalogs.awaitRecentCatalog();
     }

@@ -62,6 +62,11 @@ public interface Backend {
     /** Chooses the timestamp of a read. */
     CompletableFuture<Snapshot> acquireSnapshot(ReadOptions options);
 
+    /** Returns the last timestamp at or before the time that a client chose with {@code AS OF}. */
+    default CompletableFuture<Long> findReadTimestamp(long timeMillis) {
+        return CompletableFuture.completedFuture(timeMillis);
+    }
+
     /** Returns the current time, given a strict timestamp. After an outage, timestamps lag behind it for a while. */
     default long getTimeMillis(long strictTimestamp) {
         return strictTimestamp;

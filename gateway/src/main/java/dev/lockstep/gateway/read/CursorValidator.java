@@ -28,7 +28,7 @@ public final class CursorValidator {
     /** The output checksum at each of {@link #timestamps}. */
     private final List<OutputChecksum> checksums = new ArrayList<>();
 
-    private final Map<Long, CompletableFuture<Boolean>> pendingLookups = new HashMap<>();
+    private final Map<Long, CompletableFuture<Long>> pendingLookups = new HashMap<>();
 
     public CursorValidator(Timeline timeline, ViewStates viewStates) {
         this.timeline = timeline;
@@ -68,25 +68,40 @@ public final class CursorValidator {
 
     /** Fails with CURSOR_EXPIRED unless cursor, which is not above a strict timestamp, is a timestamp. */
     public CompletableFuture<Void> checkCursor(long cursor) {
-        return timeline.awaitTimestamp(cursor)
-                .thenCompose(_ -> isTimestamp(cursor))
-                .thenAccept(isTimestamp -> {
-                    if (!isTimestamp) {
-                        throw createForeignCursorError(cursor);
-                    }
-                });
+        return findLastTimestamp(cursor).thenAccept(timestamp -> {
+            if (timestamp != cursor) {
+                throw createForeignCursorError(cursor);
+            }
+        });
     }
 
-    private CompletableFuture<Boolean> isTimestamp(long cursor) {
-        if (!timestamps.isEmpty() && cursor >= timestamps.getLong(0)) {
-            return completedFuture(findIndex(cursor) >= 0);
-        }
-        CompletableFuture<Boolean> lookup = pendingLookups.computeIfAbsent(cursor, this::searchHistory);
-        return lookup.whenComplete((_, _) -> pendingLookups.remove(cursor, lookup));
+    /** Returns the timestamp that a read {@code AS OF timeMillis} sees. Fails with TIMESTAMP_COMPACTED beyond the history. */
+    public CompletableFuture<Long> findReadTimestamp(long timeMillis) {
+        return findLastTimestamp(timeMillis).handle((timestamp, failure) -> {
+            if (failure != null && LockstepException.from(failure).getCode() != ErrorCode.CURSOR_EXPIRED) {
+                throw LockstepException.from(failure);
+            }
+            if (failure != null || timestamp == 0) {
+                throw ViewStates.createCompactedError(timeMillis);
+            }
+            return timestamp;
+        });
     }
 
-    private CompletableFuture<Boolean> searchHistory(long cursor) {
-        return viewStates.readPage(cursor, 1).thenApply(page -> page.getFirst().previousTimestamp() == cursor);
+    /** Returns the last timestamp at or before {@code timeMillis}, or 0. Fails with CURSOR_EXPIRED beyond the history. */
+    private CompletableFuture<Long> findLastTimestamp(long timeMillis) {
+        return timeline.awaitTimestamp(timeMillis).thenCompose(_ -> {
+            if (!timestamps.isEmpty() && timeMillis >= timestamps.getLong(0)) {
+                int index = findIndex(timeMillis);
+                return completedFuture(timestamps.getLong(index >= 0 ? index : -index - 2));
+            }
+            CompletableFuture<Long> lookup = pendingLookups.computeIfAbsent(timeMillis, this::searchHistory);
+            return lookup.whenComplete((_, _) -> pendingLookups.remove(timeMillis, lookup));
+        });
+    }
+
+    private CompletableFuture<Long> searchHistory(long timeMillis) {
+        return viewStates.readPage(timeMillis, 1).thenApply(page -> page.getFirst().previousTimestamp());
     }
 
     private int findIndex(long timestamp) {

@@ -29,6 +29,9 @@ public final class QueryRunner {
     private final QueryMeter meter;
     private final ValuePool pool = new ValuePool();
 
+    /** The value of {@code now()}. A time that the client chose may lie between two timestamps, and has the rows of the earlier one. */
+    private long nowTimestamp;
+
     public QueryRunner(Backend backend, Waiter waiter, Snapshot snapshot) {
         this.backend = backend;
         this.waiter = waiter;
@@ -40,13 +43,20 @@ public final class QueryRunner {
     public static boolean needsSnapshot(Select select) {
         return select.asOfTimestamp() != null
                 || !LogicalPlans.getScannedRelationIds(select.plan()).isEmpty()
-                || LogicalPlans.listNodes(select.plan()).stream()
-                        .flatMap(node -> LogicalPlans.getExpressions(node).stream())
-                        .anyMatch(Expressions::containsNow);
+                || containsNow(select);
+    }
+
+    private static boolean containsNow(Select select) {
+        return LogicalPlans.listNodes(select.plan()).stream()
+                .flatMap(node -> LogicalPlans.getExpressions(node).stream())
+                .anyMatch(Expressions::containsNow);
     }
 
     /** Starts the query. Its memory stays reserved until the cursor is exhausted or closed. */
     public RowCursor run(Select select) {
+        nowTimestamp = snapshot.isAsOf() && containsNow(select)
+                ? waiter.await(backend.findReadTimestamp(snapshot.timestamp()))
+                : snapshot.timestamp();
         meter.addHeapGauge(pool::getSizeBytes);
         ExpandingCursor cursor = meter.runComputation(() -> openCursor(select));
         meter.addHeapGauge(cursor::getSizeBytes);
@@ -88,8 +98,8 @@ public final class QueryRunner {
     }
 
     private Batch evaluatePlan(LogicalPlan plan) {
-        QueryPlan queryPlan = Optimizer.planQuery(snapshot.catalog(), plan, snapshot.timestamp());
-        try (var executor = new QueryExecutor(queryPlan.plan(), snapshot.timestamp(), pool)) {
+        QueryPlan queryPlan = Optimizer.planQuery(snapshot.catalog(), plan, nowTimestamp);
+        try (var executor = new QueryExecutor(queryPlan.plan(), nowTimestamp, pool)) {
             meter.setExecutor(executor);
             for (int index = 0; index < queryPlan.scans().size(); index++) {
                 ScanRequest request = queryPlan.scans().get(index);
@@ -118,6 +128,6 @@ public final class QueryRunner {
     }
 
     private Expression bindNow(Expression expression) {
-        return Expressions.bindNow(expression, snapshot.timestamp());
+        return Expressions.bindNow(expression, nowTimestamp);
     }
 }
