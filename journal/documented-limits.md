@@ -6,11 +6,11 @@ A bug's id refers to `bug-ID-*.md`, which says how much of it is fixed, and the 
 
 ## Caveats that broke a promise, and had no id
 
-| No. | Limit | Promise | Bug |
-|---|---|---|---|
-| 7 | `AS OF` accepts a number that is no timestamp. The query's `now()` was that number, while views and retentions were at the timestamp before it. | All queries of one read agree | W54 |
-| 25 | A gateway's memory limits add up to more than its heap, and the reconstruction of a view for `AS OF` was in no account | No query stops a node; other users' load is a retryable error | H37 |
-| 36 | `DROP SOURCE` leaves the replication slot if the upstream or the source's gateway is down | `DROP SOURCE` drops the slot | R43 |
+| No. | Limit | Promise | Bug | State |
+|---|---|---|---|---|
+| 7 | `AS OF` accepts a number that is no timestamp. The query's `now()` was that number, while views and retentions were at the timestamp before it. | All queries of one read agree | W54 | Fixed |
+| 25 | A gateway's memory limits add up to more than its heap, and the reconstruction of a view for `AS OF` was in no account | No query stops a node; other users' load is a retryable error | H37 | The reconstruction is fixed; the sum is a known issue |
+| 36 | `DROP SOURCE` leaves the replication slot if the upstream or the source's gateway is down | `DROP SOURCE` drops the slot | R43 | Fixed for an upstream's outage; else a known issue |
 
 ## Limits that are as promised
 
@@ -81,7 +81,7 @@ A bug's id refers to `bug-ID-*.md`, which says how much of it is fixed, and the 
 | 44 | Scanning writes stall all views | H18, R17 | Their number is bounded; one scan's stall is a known issue |
 | 46, 47 | `AS OF` after a restore is refused for large changes | R6 | Fixed |
 | 48, 98, 99 | `AS OF` after a restore is slow, so `verify` fails at high rates | T2 | Known issue |
-| 49 | `AS OF` cannot read a dropped relation | R6 | Known issue |
+| 49 | `AS OF` cannot read a dropped relation | R6 | Partly a known issue |
 | 50 | Another client's snapshot expires a bare cursor | R4 | Known issue |
 | 51 | Asynchronous commits understate staleness | W16 | Fixed |
 | 56, 62 | Views are suspended at a limit; a rebuild makes them unavailable and expires their cursors | R2, R16 | Known issues. A rebuild is how an upgrade or a new time zone database keeps results right. |

@@ -33,7 +33,8 @@ class AsOfBetweenTimestampsTest {
                     .as("the query as of time=%d", time)
                     .isEqualTo(expectedRows);
             // A plain scan is filtered on the workers, without a plan.
-            long rowCount = readAsOf("SELECT 1 FROM %1$s WHERE expiry <= now()", time).size();
+            long rowCount =
+                    readAsOf("SELECT 1 FROM %1$s WHERE expiry <= now()", time).size();
             assertThat(expectedRows).as("the scan as of time=%d", time).containsExactly(List.of(rowCount));
         }
     }
@@ -44,7 +45,8 @@ class AsOfBetweenTimestampsTest {
         Gateway laterGateway = cluster.startGateway(table);
 
         for (long time = timestamp; time < timestamp + 20; time++) {
-            long expectedTimestamp = cluster.gateways.getFirst().findReadTimestamp(time).join();
+            long expectedTimestamp =
+                    cluster.gateways.getFirst().findReadTimestamp(time).join();
             assertThat(expectedTimestamp).isBetween(timestamp, time);
             assertThat(laterGateway.findReadTimestamp(time).join()).isEqualTo(expectedTimestamp);
         }
@@ -56,7 +58,9 @@ class AsOfBetweenTimestampsTest {
     }
 
     private List<List<Object>> readAsOf(String query, long time) {
-        return cluster.administrator.query(query.formatted(table) + " AS OF " + time).toList();
+        return cluster.administrator
+                .query(query.formatted(table) + " AS OF " + time)
+                .toList();
     }
 
     private long execute(String sql) {

@@ -101,7 +101,9 @@ public final class CursorValidator {
     }
 
     private CompletableFuture<Long> searchHistory(long timeMillis) {
-        return viewStates.readPage(timeMillis, 1).thenApply(page -> page.getFirst().previousTimestamp());
+        return viewStates
+                .readPage(timeMillis, 1)
+                .thenApply(page -> page.getFirst().previousTimestamp());
     }
 
     private int findIndex(long timestamp) {
