@@ -1,5 +1,9 @@
 package dev.lockstep.query;
 
+import dev.lockstep.core.TypeKind;
+import com.google.common.collect.Multisets;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.ImmutableMultiset;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
@@ -27,15 +31,32 @@ import java.util.stream.Stream;
  * needs it. Constants that were read in the zone show only whether a candidate is right.
  */
 final class ZoneInference {
+    private static final Set<TypeKind> TIME_KINDS = Set.of(TypeKind.DATE, TypeKind.TIMESTAMP, TypeKind.TIMESTAMPTZ);
+
     /**
      * What a zone leaves in a plan, and what the corrections of the binder leave unchanged.
      *
      * @param hasUnzonedNode whether a cast or call needs a zone and names none
      */
-    private record Traces(Set<Expression> constants, boolean hasUnzonedNode) {
+    private record Traces(Multiset<Expression> constants, boolean hasUnzonedNode) {
         /** Returns whether {@code other} has these traces, and perhaps more that a correction has added. */
         boolean isKeptIn(Traces other) {
             return other.constants.containsAll(constants) && (other.hasUnzonedNode || !hasUnzonedNode);
+        }
+
+        /**
+         * Also compares how often each date or time occurs, and allows no new one. A wrong zone can keep all constants, if the text
+         * writes an instant both with and without an offset.
+         */
+        boolean isKeptWithSameTimesIn(Traces other) {
+            Multiset<Expression> times = getTimes();
+            Multiset<Expression> otherTimes = other.getTimes();
+            return isKeptIn(other) && Multisets.containsOccurrences(otherTimes, times) && times.containsAll(otherTimes);
+        }
+
+        private Multiset<Expression> getTimes() {
+            return Multisets.filter(
+                    constants, constant -> TIME_KINDS.contains(constant.type().kind()));
         }
 
         static Traces of(LogicalPlan plan) {
@@ -44,7 +65,7 @@ final class ZoneInference {
                             .filter(node -> node instanceof Literal(Object value, DataType _)
                                     && value != null
                                     && !(value instanceof Boolean))
-                            .collect(Collectors.toSet()),
+                            .collect(ImmutableMultiset.toImmutableMultiset()),
                     streamNodes(plan).anyMatch(SessionZones::needsZone));
         }
     }
@@ -59,20 +80,29 @@ final class ZoneInference {
                 .distinct()
                 .map(binder)
                 .toList();
-        List<CatalogView> matches = candidates.stream()
-                .filter(bound -> stored.isKeptIn(Traces.of(bound.plan())))
-                .toList();
-        Set<List<Object>> storedUses = collectZoneUses(storedPlan);
         return candidates.stream()
                 .filter(bound -> bound.plan().equals(storedPlan))
                 .findFirst()
-                .or(() -> findOnlyPlan(matches, _ -> true))
+                .or(() -> findByTraces(storedPlan, candidates, stored::isKeptWithSameTimesIn, binder))
+                .or(() -> findByTraces(storedPlan, candidates, stored::isKeptIn, binder))
+                .orElseThrow(() ->
+                        new LockstepException(ErrorCode.FEATURE_NOT_SUPPORTED, "the view's time zone is unknown"));
+    }
+
+    private static Optional<CatalogView> findByTraces(
+            LogicalPlan storedPlan,
+            List<CatalogView> candidates,
+            Predicate<Traces> isMatch,
+            Function<SqlTimeZone, CatalogView> binder) {
+        List<CatalogView> matches = candidates.stream()
+                .filter(bound -> isMatch.test(Traces.of(bound.plan())))
+                .toList();
+        Set<List<Object>> storedUses = collectZoneUses(storedPlan);
+        return findOnlyPlan(matches, _ -> true)
                 // The text names zones too, which only their uses tell from the session's.
                 .or(() -> findOnlyPlan(matches, plan -> collectZoneUses(plan).equals(storedUses)))
                 .or(() -> findOnlyPlan(matches, plan -> collectZoneUses(plan).containsAll(storedUses)))
-                .or(() -> matches.isEmpty() ? findByConstants(stored, binder) : Optional.empty())
-                .orElseThrow(() ->
-                        new LockstepException(ErrorCode.FEATURE_NOT_SUPPORTED, "the view's time zone is unknown"));
+                .or(() -> matches.isEmpty() ? findByConstants(isMatch, binder) : Optional.empty());
     }
 
     private static Optional<CatalogView> findOnlyPlan(List<CatalogView> candidates, Predicate<LogicalPlan> isMatch) {
@@ -85,10 +115,10 @@ final class ZoneInference {
     }
 
     /** If the zone shows only in constants, every zone that yields them gives the same plan. */
-    private static Optional<CatalogView> findByConstants(Traces stored, Function<SqlTimeZone, CatalogView> binder) {
+    private static Optional<CatalogView> findByConstants(Predicate<Traces> isMatch, Function<SqlTimeZone, CatalogView> binder) {
         return streamAllZones()
                 .map(binder)
-                .filter(bound -> stored.isKeptIn(Traces.of(bound.plan()))
+                .filter(bound -> isMatch.test(Traces.of(bound.plan()))
                         && streamNamedZones(bound.plan()).noneMatch(zone -> zone.equals(bound.zone())))
                 .findFirst();
     }

@@ -88,6 +88,18 @@ final class ViewUpgradeTest {
                 .isEqualTo(expectedOutcome);
     }
 
+    /** In each condition, the constants of the view's zone are among those of UTC, which selects another row. */
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', quoteCharacter = '"', textBlock = """
+            Europe/Rome; at >= '2026-03-02' AND at <> '2026-03-02 00:00+01';                                1
+            Europe/Rome; at >= '2026-03-02' AND at <> '2026-03-02 00:00+01' AND at <> '2026-03-02 00:00+00'; 1
+            UTC;         at >= '2026-03-02' AND at <> '2026-03-02 00:00+01' AND at <> '2026-03-02 00:00+00'; 2
+            Europe/Rome; at >= '2026-03-02' AND at <> '2026-03-02 00:00+01' AND at AT TIME ZONE 'Asia/Tokyo' IS NOT NULL; 1
+            """)
+    void infersTheZoneOfAnInstantThatIsAlsoWrittenWithAnOffset(String zoneName, String condition, String expectedRow) {
+        bindsAViewAgainOnlyInItsOwnZone(zoneName, condition, expectedRow);
+    }
+
     @Test
     void bindsTheReadersOfAnInputWhoseEncodingChanges() {
         runScript(session, """
