@@ -164,11 +164,16 @@ public final class FailureArbiter {
                                 || listPeers(topology, proposal).count() < replicaCount - 1));
     }
 
-    /** A worker with other semantics could never join if its proposal needed the agreement of its peer. */
+    /**
+     * A worker with other semantics could never join if its proposal needed the agreement of its peer. A retiring layout decides
+     * nothing: its failure would have a lower id than the serving layout's earlier ones, and a shard that has logged those ignores it.
+     */
     private boolean isRejected(Topology topology, Proposal proposal) {
         Request request = proposal.request;
         if (request.proposal.failure().cause().isOutdated()) {
-            return topology.getLayouts().stream().noneMatch(layout -> layout.generation() == request.generation);
+            Layout pending = topology.pending();
+            return !topology.isServing(request.generation)
+                    && (pending == null || pending.generation() != request.generation);
         }
         if (isPendingFailure(topology, request)) {
             return getLayout(topology, proposal).findGroup(proposal.worker) < 0
