@@ -53,6 +53,7 @@ final class TestCluster {
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
     private static final AtomicInteger NAME_COUNTER = new AtomicInteger();
     private static final Map<Gateway, RequestTickets> TICKETS = new ConcurrentHashMap<>();
+    private static final Map<Gateway, NodeEnvironment> ENVIRONMENTS = new ConcurrentHashMap<>();
     private static TestCluster shared;
 
     final Path directory;
@@ -119,6 +120,17 @@ final class TestCluster {
         }
     }
 
+    /** Keeps {@code gateway} from exchanging messages with the other nodes until {@code condition} holds. Its client sockets continue. */
+    static void blockEventLoopUntil(Gateway gateway, BooleanSupplier condition) {
+        CompletableFuture<Void> release = new CompletableFuture<>();
+        ENVIRONMENTS.get(gateway).getScheduler().execute(release::join);
+        try {
+            waitUntil(condition);
+        } finally {
+            release.complete(null);
+        }
+    }
+
     static GatewayServer startServer(Gateway gateway, SslContext sslContext, int maxConnectionCount) {
         InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
         return GatewayServer.start(
@@ -137,7 +149,8 @@ final class TestCluster {
 
     /** Starts a gateway that has seen nothing of the cluster's past. */
     Gateway startGateway(String name) throws IOException {
-        Gateway gateway = startNode(startEnvironment(name), messenger -> {
+        NodeEnvironment environment = startEnvironment(name);
+        Gateway gateway = startNode(environment, messenger -> {
             metrics.add(messenger.getEnvironment().getMetrics());
             SequencerClient client = new SequencerClient(messenger, sequencers, describeNode(name, NodeRole.GATEWAY));
             Gateway started =
@@ -145,6 +158,7 @@ final class TestCluster {
             TICKETS.put(started, new RequestTickets(messenger, client));
             return started;
         });
+        ENVIRONMENTS.put(gateway, environment);
         waitUntil(gateway::isServing);
         return gateway;
     }

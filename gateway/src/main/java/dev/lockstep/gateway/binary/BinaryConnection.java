@@ -1,5 +1,6 @@
 package dev.lockstep.gateway.binary;
 
+import dev.lockstep.gateway.read.CatalogCache;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.client.connection.Connection;
@@ -286,6 +287,14 @@ final class BinaryConnection extends ChannelDuplexHandler implements ProducerSes
                 && channel.isWritable()) {
             outageReportMillis = 0;
             sendMessage(new Message.Heartbeat(outageMillis));
+        }
+        // The feed may have a backlog, which its user must not receive after a revocation that this gateway has missed.
+        if (state == State.STREAMING
+                && producer == null
+                && outageMillis > CatalogCache.MAX_AGE_MILLIS
+                && !context.gateway().awaitRecentCatalog().isDone()) {
+            failConnection(new LockstepException(
+                    ErrorCode.UNAVAILABLE, "the gateway does not reach the sequencers, so its grants may be outdated"));
         }
         if (state.compareTo(State.AUTHENTICATED) < 0
                 && (unauthenticatedMillis += Ticker.TICK_MILLIS) > AUTHENTICATION_TIMEOUT_MILLIS) {
