@@ -202,7 +202,7 @@ public final class ShardControl {
         stepCount++;
         shard.timer().beginStep();
         if (limiter != null) {
-            limiter.beginStep();
+            limiter.beginStep(input.catchUpMillis() != 0);
         }
         ControlRecord control = input.control();
         backfillStep = control.backfill();

@@ -44,6 +44,7 @@ final class ReplicatedEngine implements AutoCloseable {
     private ShardConfiguration configuration;
     private final @Nullable ShardSupervisor supervisor;
     private ControlRecord control = ControlRecord.NONE;
+    private long catchUpMillis;
 
     ReplicatedEngine(ShardConfiguration configuration, Random random) {
         this(configuration, random, null);
@@ -62,6 +63,10 @@ final class ReplicatedEngine implements AutoCloseable {
         }
     }
 
+    void setCatchUpMillis(long millis) {
+        catchUpMillis = millis;
+    }
+
     void setNextControl(ControlRecord nextControl) {
         control = nextControl;
     }
@@ -75,7 +80,7 @@ final class ReplicatedEngine implements AutoCloseable {
                 assigned.add(new InputSegment(order, segments.get(order), 0));
             }
             for (List<Shard> shards : replicas) {
-                shards.get(index).beginStep(new StepInput(timestamp, assigned, catalog, control));
+                shards.get(index).beginStep(new StepInput(timestamp, assigned, catalog, control, 1, catchUpMillis));
             }
         }
         runStages();

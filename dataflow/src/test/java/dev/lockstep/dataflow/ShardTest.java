@@ -159,6 +159,25 @@ final class ShardTest {
         }
     }
 
+    /** Each timestamp covers {@code intervalFactor} times the duration of the previous step, in which all shards run in turn. */
+    @ParameterizedTest
+    @CsvSource({"true, 1.2, false", "true, 0.01, true", "false, 1.2, true"})
+    void suspendsAViewInACatchUpOnlyIfItIsSlowerThanTheClock(
+            boolean isCatchingUp, double intervalFactor, boolean isSuspended) {
+        TestSupervisor supervisor = new TestSupervisor();
+        try (ReplicatedEngine engine = startSlowJoin(supervisor, 300_000)) {
+            engine.setCatchUpMillis(isCatchingUp ? Integer.MAX_VALUE : 0);
+            List<Integer> failedViewIds = List.of();
+            for (int index = 0; index < 20 && failedViewIds.isEmpty(); index++) {
+                long startNanos = supervisor.getNanos();
+                insertRows(OTHERS, 3 * index, 3 * index + 3, id -> 0);
+                failedViewIds = listFailedViews(step(engine, null));
+                timestamp += (long) (intervalFactor * (double) (supervisor.getNanos() - startNanos) / 1e6);
+            }
+            assertThat(failedViewIds).isEqualTo(isSuspended ? List.of(JOIN_VIEW) : List.of());
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void operatorThatCannotBeBuiltFailsItsViewAlone(boolean isTooWide) {

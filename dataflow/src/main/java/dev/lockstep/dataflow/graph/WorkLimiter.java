@@ -1,5 +1,6 @@
 package dev.lockstep.dataflow.graph;
 
+import java.util.concurrent.TimeUnit;
 import com.google.common.collect.Iterables;
 import dev.lockstep.dataflow.control.ShardSupervisor;
 import dev.lockstep.dataflow.runtime.OperatorTimer;
@@ -48,6 +49,9 @@ public final class WorkLimiter {
 
     private static final double SCORE_DECAY_MILLIS = 10_000;
 
+    /** The share of the interval that a catch-up step covers which a view may take. It is below 1, so that the catch-up ends. */
+    private static final double MAX_CATCH_UP_CPU_SHARE = 0.75;
+
     private record SlowStep(long timestamp, long durationMillis, double score, int count) {
         SlowStep createNext(long nextTimestamp, long nextDurationMillis) {
             if (nextTimestamp == timestamp) {
@@ -74,6 +78,8 @@ public final class WorkLimiter {
     private long startNanos;
     private long startCpuNanos;
     private long nextCheckNanos;
+    private long previousTimestamp;
+    private long catchUpAllowanceNanos;
     private long tableRowCount;
     private long backfilledTableRowCount;
 
@@ -84,7 +90,11 @@ public final class WorkLimiter {
         this.proposer = proposer;
     }
 
-    public void beginStep() {
+    /** @param isCatchingUp whether the timestamp skips part of an outage, and so admits and expires the rows of seconds at once */
+    public void beginStep(boolean isCatchingUp) {
+        long intervalNanos = TimeUnit.MILLISECONDS.toNanos(getTimestamp() - previousTimestamp);
+        catchUpAllowanceNanos = isCatchingUp ? (long) (MAX_CATCH_UP_CPU_SHARE * (double) intervalNanos) : 0;
+        previousTimestamp = getTimestamp();
         startNanos = supervisor.getNanos();
         startCpuNanos = supervisor.getThreadCpuNanos();
         nextCheckNanos = MAX_DROPPED_NANOS;
@@ -184,7 +194,8 @@ public final class WorkLimiter {
 
     private void suspendSlowViews(Map<StreamOperator, Long> nanosBySink, double cpuShare) {
         // The changes of all shards may meet on this one.
-        long allowanceNanos = NANOS_PER_ROW * tableRowCount * shard.shardCount();
+        long allowanceNanos =
+                Math.max(NANOS_PER_ROW * tableRowCount * shard.shardCount(), catchUpAllowanceNanos - MAX_EXCESS_NANOS);
         List<StreamOperator> suspended = new ArrayList<>();
         int slowCount = 0;
         for (Map.Entry<StreamOperator, Long> sink : nanosBySink.entrySet()) {
