@@ -143,10 +143,9 @@ final class BlockBuffer {
 
     private void encodeRows() {
         ByteWriter writer = encoder.writer();
+        boolean isOneBlock = handleBytes <= 2 * MAX_BLOCK_HANDLE_BYTES || sharesValues();
         for (int from = 0, to; from < rowCount; from = to) {
-            to = handleBytes <= 2 * MAX_BLOCK_HANDLE_BYTES
-                    ? rowCount
-                    : Handles.findSizeLimit(columns, from, rowCount, MAX_BLOCK_HANDLE_BYTES, pool);
+            to = isOneBlock ? rowCount : Handles.findSizeLimit(columns, from, rowCount, MAX_BLOCK_HANDLE_BYTES, pool);
             writer.clear();
             for (long[] words : columns) {
                 encoder.codec().encode(words, from, to - from, pool, writer);
@@ -154,6 +153,14 @@ final class BlockBuffer {
             addBlock(new RowBlock(kind, columnMask, to - from, writer.toByteArray()));
         }
         clearRows();
+    }
+
+    private boolean sharesValues() {
+        SharedValues values = new SharedValues(encoder.codec(), pool);
+        for (long[] words : columns) {
+            values.addColumn(words, rowCount);
+        }
+        return values.fitsOneBlock();
     }
 
     private void clearRows() {

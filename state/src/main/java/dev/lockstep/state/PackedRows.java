@@ -105,19 +105,33 @@ final class PackedRows {
         for (long handleBytes = 0; offset < toRow * width && handleBytes < MAX_BLOCK_HANDLE_BYTES; offset++) {
             handleBytes += Words.isHandle(words[offset]) ? pool.getByteCount(words[offset]) : 0;
         }
-        return Math.ceilDiv(offset, width);
+        int endRow = Math.ceilDiv(offset, width);
+        return endRow == toRow || sharesValues(words, fromRow, toRow) ? toRow : endRow;
+    }
+
+    private boolean sharesValues(long[] words, int fromRow, int toRow) {
+        SharedValues values = new SharedValues(codec, pool);
+        for (int columnIndex = 0; columnIndex < width; columnIndex++) {
+            values.addColumn(copyColumn(words, fromRow, toRow, columnIndex), toRow - fromRow);
+        }
+        return values.fitsOneBlock();
+    }
+
+    /** Returns a scratch array that starts with one column of the rows. */
+    private long[] copyColumn(long[] words, int fromRow, int toRow, int columnIndex) {
+        long[] columnWords = getColumn();
+        for (int index = 0, offset = fromRow * width + columnIndex; index < toRow - fromRow; index++, offset += width) {
+            columnWords[index] = words[offset];
+        }
+        return columnWords;
     }
 
     private Block encodeBlock(long[] words, int fromRow, int toRow) {
         int count = toRow - fromRow;
-        long[] columnWords = getColumn();
         int firstColumnBytes = 0;
         bytes.clear();
         for (int columnIndex = 0; columnIndex < width; columnIndex++) {
-            for (int index = 0, offset = fromRow * width + columnIndex; index < count; index++, offset += width) {
-                columnWords[index] = words[offset];
-            }
-            codec.encode(columnWords, 0, count, pool, bytes);
+            codec.encode(copyColumn(words, fromRow, toRow, columnIndex), 0, count, pool, bytes);
             firstColumnBytes = columnIndex == 0 ? bytes.getSize() : firstColumnBytes;
         }
         sizeBytes += bytes.getSize();
