@@ -40,6 +40,12 @@ final class BenchIT {
     }
 
     @Test
+    void refusesAWorkloadWithoutMaterializedViews() {
+        assertThatThrownBy(() -> runWithViews(DEBIT, "CREATE VIEW plain AS TABLE entries"))
+                .hasMessageContaining("the workload has no materialized view");
+    }
+
+    @Test
     void failsWhenAnInvariantIsViolated() {
         assertThatThrownBy(() -> runWithChanges(DEBIT)).hasMessageContaining("FAILED: invariant_balanced has the row");
     }
@@ -84,12 +90,18 @@ final class BenchIT {
     }
 
     private JsonNode runWithChanges(String changes, String invariantName) throws IOException, InterruptedException {
-        Path schema =
-                Files.writeString(directory.resolve("schema.sql"), "CREATE TABLE entries (book text, amount integer);");
-        Path views = Files.writeString(directory.resolve("views.sql"), """
+        return runWithViews(changes, """
             CREATE MATERIALIZED VIEW books AS SELECT book, sum(amount) FROM entries GROUP BY book;
             CREATE MATERIALIZED VIEW %s AS SELECT sum(amount) FROM entries HAVING sum(amount) <> 0;
             """.formatted(invariantName));
+    }
+
+    /** No change gives {@code booked_at}, so the check of the table must compute its default. */
+    private JsonNode runWithViews(String changes, String viewsSql) throws IOException, InterruptedException {
+        Path schema = Files.writeString(
+                directory.resolve("schema.sql"),
+                "CREATE TABLE entries (book text, amount integer, booked_at timestamptz DEFAULT now());");
+        Path views = Files.writeString(directory.resolve("views.sql"), viewsSql);
         Path traffic = Files.writeString(directory.resolve("traffic.jsonl"), "{\"changes\":[" + changes + "]}\r\n\r\n");
         return CHECKOUT.runForJson(
                 "bench --allow-shortfall --history 2s --rate 500 --duration 2s --warm-up 1s --subscribers 20 --schema %s --views %s --transactions %s"

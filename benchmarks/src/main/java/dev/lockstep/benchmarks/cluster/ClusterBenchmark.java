@@ -1,5 +1,7 @@
 package dev.lockstep.benchmarks.cluster;
 
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.core.ErrorCode;
 import static dev.lockstep.benchmarks.cluster.RunClock.NANOS_PER_SECOND;
 
 import dev.lockstep.benchmarks.workload.Workload;
@@ -36,6 +38,12 @@ public final class ClusterBenchmark {
     }
 
     public RunReport run(ClientConfiguration configuration) throws InterruptedException {
+        // This also refuses any statement but DDL, before the cluster is changed.
+        if (WorkloadCatalog.listMaterializedViews(workload).isEmpty()) {
+            throw new LockstepException(
+                    ErrorCode.INVALID_REQUEST,
+                    "the workload has no materialized view, whose feed is needed to measure the latency");
+        }
         int feedThreadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 6);
         ClientConfiguration base = configuration.withRequestTimeout(QUERY_TIMEOUT);
         // Separate event loops keep the decoding of feeds from delaying sends and acknowledgments.

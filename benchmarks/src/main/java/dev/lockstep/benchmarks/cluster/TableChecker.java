@@ -57,7 +57,7 @@ final class TableChecker implements AutoCloseable {
         this.client = client;
         this.failures = failures;
         for (CatalogTable table : tables) {
-            TableSample sample = new TableSample(client.getTable(table.name()), table.retention());
+            TableSample sample = new TableSample(client.getTable(table.name()), table);
             Rows rows;
             do {
                 String limit = sample.getKeys().canNarrow() ? " LIMIT " + TableSample.MAX_ROW_COUNT : "";
@@ -160,15 +160,19 @@ final class TableChecker implements AutoCloseable {
         private final List<Integer> wordColumns;
         private final int keyWordIndex;
 
+        /** Whether the sampled column takes a default, which is unknown before the commit. */
+        private final boolean hasDefaultKey;
+
         GroupReader(ChangeList.Group group) {
             this.group = group;
             sample = requireNonNull(samplesByTableId.get(group.shape().getTableId()));
             wordColumns = group.shape().getWordColumns(sample.getTable());
             keyWordIndex = wordColumns.indexOf(sample.getKeys().columnIndex());
+            hasDefaultKey = group.shape().getSetColumns().contains(sample.getKeys().columnIndex());
         }
 
         void addIfSampled(int row, List<Change> changes) {
-            if (sample.getKeys().contains(getValue(keyWordIndex, row))) {
+            if (hasDefaultKey || sample.getKeys().contains(getValue(keyWordIndex, row))) {
                 List<@Nullable Object> values = new ArrayList<>(wordColumns.size());
                 for (int wordIndex = 0; wordIndex < wordColumns.size(); wordIndex++) {
                     values.add(getValue(wordIndex, row));

@@ -1,5 +1,11 @@
 package dev.lockstep.benchmarks.cluster;
 
+import dev.lockstep.plan.catalog.CatalogTable;
+import dev.lockstep.expression.evaluation.Evaluator;
+import dev.lockstep.expression.Expressions;
+import dev.lockstep.expression.Expression;
+import dev.lockstep.core.Values;
+import dev.lockstep.core.ValuePool;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import dev.lockstep.change.ChangeShape;
@@ -22,13 +28,17 @@ final class TableSample {
 
     private final TableDefinition table;
     private final @Nullable TableRetention retention;
+    private final List<Expression> defaults;
+    private final ValuePool pool = new ValuePool();
     private final Map<List<@Nullable Object>, List<@Nullable Object>> rowsByKey = new HashMap<>();
     private final List<List<@Nullable Object>> keylessRows = new ArrayList<>();
     private KeySample keys;
 
-    TableSample(TableDefinition table, @Nullable TableRetention retention) {
+    /** @param table the cluster's table, whose id differs from that of {@code declared} */
+    TableSample(TableDefinition table, CatalogTable declared) {
         this.table = table;
-        this.retention = retention;
+        this.retention = declared.retention();
+        this.defaults = declared.defaults();
         this.keys = KeySample.selectAll(table);
     }
 
@@ -72,7 +82,7 @@ final class TableSample {
     /** Applies a change, whose {@code values} are its words. */
     void applyChange(ChangeShape shape, List<@Nullable Object> values, long timestamp) {
         switch (shape.getKind()) {
-            case INSERT -> insertRow(values);
+            case INSERT -> insertRow(fillDefaults(shape, values, timestamp));
             case DELETE -> rowsByKey.remove(values);
             case UPDATE -> updateRow(shape, values, timestamp);
             default -> throw new IllegalArgumentException("a workload cannot send kind=" + shape.getKind());
@@ -84,6 +94,16 @@ final class TableSample {
         rows.addAll(rowsByKey.values());
         rows.elementSet().removeIf(row -> isExpired(row, timestamp));
         return rows;
+    }
+
+    /** An insert has a placeholder in each of its set columns, whose default depends on the commit timestamp. */
+    private List<@Nullable Object> fillDefaults(ChangeShape shape, List<@Nullable Object> row, long timestamp) {
+        for (int column : shape.getSetColumns()) {
+            long word = Evaluator.evaluateConstant(Expressions.bindNow(defaults.get(column), timestamp), pool);
+            row.set(column, Values.toObject(word, table.columns().get(column).type(), pool));
+            pool.sweep();
+        }
+        return row;
     }
 
     private void updateRow(ChangeShape shape, List<@Nullable Object> values, long timestamp) {
