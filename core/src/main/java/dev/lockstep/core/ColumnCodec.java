@@ -1,7 +1,7 @@
 package dev.lockstep.core;
 
-import org.jspecify.annotations.Nullable;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes a column of words of any type, with handles written by content. The reader must know the count. The first

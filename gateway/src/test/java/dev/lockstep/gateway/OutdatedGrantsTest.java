@@ -46,9 +46,12 @@ class OutdatedGrantsTest {
             TestCluster.waitUntil(() -> subscription.getCursor() != null);
 
             TestCluster.blockEventLoopUntil(
-                    gateway, () -> reconnectCauses.stream().anyMatch(cause -> cause.contains("grants may be outdated")));
+                    gateway,
+                    () -> reconnectCauses.stream().anyMatch(cause -> cause.contains("grants may be outdated")));
 
-            long timestamp = cluster.administrator.execute("INSERT INTO %s VALUES (1, 5)".formatted(table)).timestamp();
+            long timestamp = cluster.administrator
+                    .execute("INSERT INTO %s VALUES (1, 5)".formatted(table))
+                    .timestamp();
             TestCluster.waitUntil(() -> subscription.getCursor() >= timestamp);
             assertThat(snapshotCount).hasValue(1);
         }

@@ -1,12 +1,12 @@
 package dev.lockstep.query;
 
-import dev.lockstep.core.TypeKind;
-import com.google.common.collect.Multisets;
-import com.google.common.collect.Multiset;
 import com.google.common.collect.ImmutableMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.Multisets;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.core.TypeKind;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.Call;
 import dev.lockstep.expression.Expression.Literal;
@@ -115,7 +115,8 @@ final class ZoneInference {
     }
 
     /** If the zone shows only in constants, every zone that yields them gives the same plan. */
-    private static Optional<CatalogView> findByConstants(Predicate<Traces> isMatch, Function<SqlTimeZone, CatalogView> binder) {
+    private static Optional<CatalogView> findByConstants(
+            Predicate<Traces> isMatch, Function<SqlTimeZone, CatalogView> binder) {
         return streamAllZones()
                 .map(binder)
                 .filter(bound -> isMatch.test(Traces.of(bound.plan()))

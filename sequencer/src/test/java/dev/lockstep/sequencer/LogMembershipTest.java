@@ -142,6 +142,26 @@ class LogMembershipTest {
         drainNode(leaving);
     }
 
+    /** A departed node does not count as down, so only the search for lost blobs refuses the second drain. */
+    @Test
+    void refusesTheDrainOfADeadNodeThatSharesItsBlobsWithDepartedNodes() {
+        TestCluster small = new TestCluster(1, 2);
+        List<SimulatedNode> originals = List.copyOf(small.logMachines);
+        small.simulation.runFor(SILENCE);
+        BlobId blob = small.writeBlob(BlobKind.CHECKPOINT);
+        small.waitFor(small.getLeader().compareAndSetWorkerState(new WorkerState(1, new byte[0], 0, List.of(blob))));
+        originals.forEach(SimulatedNode::kill);
+        IntStream.range(0, 3).forEach(_ -> small.addLogNode());
+        small.simulation.runFor(SILENCE);
+
+        for (SimulatedNode original : originals) {
+            small.waitFor(small.client.drainLogNode(original.getAddress()));
+            small.simulation.runFor(SILENCE);
+            assertThat(small.waitForFailure(small.client.drainLogNode(original.getAddress())))
+                    .isEqualTo(ErrorCode.INVALID_REQUEST);
+        }
+    }
+
     @Test
     void reportsNoAttributesOfANodeThatIsDown() {
         SimulatedNode follower = cluster.getFollowerMachines().getFirst();

@@ -1,13 +1,13 @@
 package dev.lockstep.benchmarks.cluster;
 
-import dev.lockstep.core.LockstepException;
-import dev.lockstep.core.ErrorCode;
 import static dev.lockstep.benchmarks.cluster.RunClock.NANOS_PER_SECOND;
 
 import dev.lockstep.benchmarks.workload.Workload;
 import dev.lockstep.benchmarks.workload.WorkloadCatalog;
 import dev.lockstep.client.ClientConfiguration;
 import dev.lockstep.client.LockstepClient;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

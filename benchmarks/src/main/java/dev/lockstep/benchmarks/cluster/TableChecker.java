@@ -168,7 +168,8 @@ final class TableChecker implements AutoCloseable {
             sample = requireNonNull(samplesByTableId.get(group.shape().getTableId()));
             wordColumns = group.shape().getWordColumns(sample.getTable());
             keyWordIndex = wordColumns.indexOf(sample.getKeys().columnIndex());
-            hasDefaultKey = group.shape().getSetColumns().contains(sample.getKeys().columnIndex());
+            hasDefaultKey =
+                    group.shape().getSetColumns().contains(sample.getKeys().columnIndex());
         }
 
         void addIfSampled(int row, List<Change> changes) {

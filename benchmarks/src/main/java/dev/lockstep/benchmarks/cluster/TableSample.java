@@ -1,15 +1,15 @@
 package dev.lockstep.benchmarks.cluster;
 
-import dev.lockstep.plan.catalog.CatalogTable;
-import dev.lockstep.expression.evaluation.Evaluator;
-import dev.lockstep.expression.Expressions;
-import dev.lockstep.expression.Expression;
-import dev.lockstep.core.Values;
-import dev.lockstep.core.ValuePool;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import dev.lockstep.change.ChangeShape;
 import dev.lockstep.core.TableDefinition;
+import dev.lockstep.core.ValuePool;
+import dev.lockstep.core.Values;
+import dev.lockstep.expression.Expression;
+import dev.lockstep.expression.Expressions;
+import dev.lockstep.expression.evaluation.Evaluator;
+import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.plan.catalog.TableRetention;
 import java.math.BigDecimal;
 import java.time.Instant;

@@ -1,6 +1,5 @@
 package dev.lockstep.dataflow.graph;
 
-import java.util.concurrent.TimeUnit;
 import com.google.common.collect.Iterables;
 import dev.lockstep.dataflow.control.ShardSupervisor;
 import dev.lockstep.dataflow.runtime.OperatorTimer;
@@ -13,6 +12,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Suggests suspending the views that hold back a timestamp. It counts only the thread's CPU time, and allows time in proportion

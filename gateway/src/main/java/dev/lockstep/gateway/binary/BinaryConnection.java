@@ -1,6 +1,5 @@
 package dev.lockstep.gateway.binary;
 
-import dev.lockstep.gateway.read.CatalogCache;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.client.connection.Connection;
@@ -12,6 +11,7 @@ import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.gateway.access.Authenticator;
 import dev.lockstep.gateway.connection.ConnectionContext;
+import dev.lockstep.gateway.read.CatalogCache;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogUser;
 import dev.lockstep.plan.catalog.ScramVerifier;
