@@ -21,6 +21,7 @@ by evaluating only the number and the conditions of any `CASE` around it. Measur
 differs between replicas.
 
 Still open: a pattern's cost is not a function of its length, and a count that is itself expensive to compute is not evaluated ahead.
+An expensive predicate counts every row, matching or not, so the count also misses rows that have just begun to match.
 
 **Cost.** Batches with many scans of a large table get `54000`. A transaction with over 32 scans of one table makes one more round trip.
 

@@ -8,8 +8,8 @@
 trims both sides.
 
 **Fix.** The parameter has the type `PADDED_TEXT`, and such a comparison trims both operands. Refusing the type, as for `N'...'`, would have broken programs
-whose values have no trailing spaces. `CASE` and `COALESCE` over it and a `varchar` still yield text, and it is returned without its padding.
+whose values have no trailing spaces. Still open: `CASE`, `COALESCE`, arrays and set operations lose the type, and it is returned without its padding.
 
-**Cost.** Such a comparison with a `varchar` key scans, as in PostgreSQL.
+**Cost.** Such a comparison with a `varchar` key scans, as in PostgreSQL ([R51](bug-R51-bpchar-key-scans.md)).
 
-**Test.** `ParameterTypesTest.comparesABpcharWithoutTrailingSpaces`.
+**Test.** `ParameterTypesTest.comparesABpcharWithoutTrailingSpaces`; `comparesABpcharBelowCoalesceWithoutTrailingSpaces` is an expected failure.

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.sql.system.PostgresType;
+import dev.lockstep.testing.KnownBug;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -137,6 +138,36 @@ final class ParameterTypesTest {
             ResultSet rows = statement.executeQuery();
             rows.next();
             assertThat(rows.getInt(1)).isEqualTo(expectedCount);
+        }
+    }
+
+    @Test
+    @KnownBug(id = "W50", failure = "(?s).*the matches of the nested parameter.*")
+    void comparesABpcharBelowCoalesceWithoutTrailingSpaces() throws SQLException {
+        runWithBpchar("DELETE FROM rates WHERE code = coalesce(?, 'USD')", "EUR");
+
+        assertThat(server.queryRows("SELECT code FROM rates"))
+                .as("the matches of the nested parameter")
+                .isEmpty();
+    }
+
+    @Test
+    @KnownBug(id = "R51", failure = "(?s).*the missed updates.*")
+    void recordsAnAbsentBpcharKey() throws SQLException {
+        runWithBpchar("UPDATE rates SET rate = 1 WHERE code = ?", "USD");
+
+        assertThat(server.queryRows("SELECT key FROM lockstep.missed_updates"))
+                .as("the missed updates")
+                .containsExactly("code = USD");
+    }
+
+    private void runWithBpchar(String sql, String value) throws SQLException {
+        server.executeScript(
+                "CREATE TABLE rates (code varchar(8) PRIMARY KEY, rate integer); INSERT INTO rates VALUES ('EUR '), ('EUR')");
+        try (Connection connection = server.connect("");
+                PreparedStatement statement = connection.prepareStatement(sql)) {
+            statement.setObject(1, value, Types.CHAR);
+            statement.execute();
         }
     }
 

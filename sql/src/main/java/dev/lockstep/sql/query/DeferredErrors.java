@@ -89,16 +89,18 @@ final class DeferredErrors {
                 candidates, new Case(List.of(new When(fails, Expressions.FALSE)), condition, DataType.BOOLEAN));
     }
 
-    /** A possible join condition and a bound of {@code now()} must keep their form, or the planner could not index them. */
-    private static boolean isDeferrable(Expression conjunct, boolean hasJoin) {
-        boolean mayJoin = hasJoin
-                && conjunct instanceof Call call
-                && call.function().isComparison()
+    private static boolean comparesColumns(Expression node) {
+        return node instanceof Call call
+                && (call.function().isComparison() || call.function() == ScalarFunction.IS_NOT_DISTINCT_FROM)
                 && call.arguments().stream()
                         .noneMatch(operand ->
                                 Expressions.getReferencedColumns(operand).isEmpty());
+    }
+
+    /** A possible join condition and a bound of {@code now()} must keep their form, or the planner could not index them. */
+    private static boolean isDeferrable(Expression conjunct, boolean hasJoin) {
         return Expressions.isFallible(conjunct)
-                && !mayJoin
+                && !(hasJoin && Expressions.containsNode(conjunct, DeferredErrors::comparesColumns))
                 && !Expressions.containsNow(conjunct)
                 && !Expressions.containsNode(
                         conjunct, node -> node instanceof Call call && call.function() == ScalarFunction.IS_ERROR);
