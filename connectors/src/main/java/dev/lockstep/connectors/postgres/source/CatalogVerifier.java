@@ -1,5 +1,6 @@
 package dev.lockstep.connectors.postgres.source;
 
+import com.google.common.collect.Maps;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -198,6 +199,17 @@ final class CatalogVerifier {
         verifiedProbe = probe;
         verifiedSequence = writer.getSequence();
         return true;
+    }
+
+    /**
+     * Adds the changed values to the open transaction, which the caller commits next. A later attempt could not repeat a verification
+     * that rests on that transaction's changes.
+     */
+    void putTableValues() {
+        if (!hasUnverifiedRewrites()) {
+            Maps.filterEntries(uncommittedValues, entry -> !entry.getValue().equals(writer.getPosition(entry.getKey())))
+                    .forEach(writer::putPosition);
+        }
     }
 
     /** Commits the values that harmless statements have changed. No transaction may be open. */

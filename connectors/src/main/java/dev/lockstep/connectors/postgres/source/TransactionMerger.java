@@ -112,6 +112,7 @@ final class TransactionMerger {
         boundary = null;
         hasUnmergedCommit = false;
         if (deferredCommit != null) {
+            catalog.putTableValues();
             commitDeferred(deferredCommit);
         }
         if (boundaryVersions != Positions.getValue(writer, Positions.CLASS_VERSIONS)) {
