@@ -133,8 +133,7 @@ final class AcceptedGapTest extends KafkaFixture {
     }
 
     private void setLogsWhileStopped(Log... logs) {
-        execute("ALTER SOURCE $t SET (security_protocol = ssl, sslrootcert = '/absent.pem')");
-        waitUntil(() -> assertThat(queryStatus("state")).isIn("retrying", "failed"));
+        stopSource();
         setLogs(logs);
         execute("ALTER SOURCE $t RESET (security_protocol, sslrootcert)");
     }

@@ -47,6 +47,14 @@ abstract class KafkaFixture {
                 .containsExactly(expectedState));
     }
 
+    /** Makes every attempt fail before it connects or writes. */
+    void stopSource() {
+        execute("ALTER SOURCE $t SET (security_protocol = ssl, sslrootcert = '/absent.pem')");
+        waitUntil(() -> assertThat(
+                        CLUSTER.queryRows("SELECT state FROM lockstep.connectors WHERE name = '%s'".formatted(name)))
+                .containsAnyOf("retrying", "failed"));
+    }
+
     List<String> listRecords(int recordCount) {
         return IntStream.range(0, recordCount)
                 .mapToObj(id ->

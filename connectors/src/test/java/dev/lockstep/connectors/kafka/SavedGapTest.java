@@ -87,6 +87,8 @@ final class SavedGapTest extends KafkaFixture {
 
     @Test
     void savesNoGapUnderAnOutdatedRevision() {
+        // A running source would take the writer's sequence number first.
+        stopSource();
         ConnectorContext outdated = new ConnectorContext(
                 CLUSTER.getAccess(),
                 CLUSTER.getCatalog().findConnector(name),

@@ -1,10 +1,10 @@
 package dev.lockstep.connectors.postgres.source;
 
-import com.google.common.collect.Maps;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
 import dev.lockstep.connectors.postgres.PostgresDatabase;
 import dev.lockstep.connectors.postgres.source.Positions.TableValue;
