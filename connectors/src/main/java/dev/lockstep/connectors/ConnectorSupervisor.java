@@ -34,11 +34,11 @@ import org.slf4j.LoggerFactory;
 public final class ConnectorSupervisor {
     private static final Logger LOGGER = LoggerFactory.getLogger(ConnectorSupervisor.class);
     private static final Duration INTERVAL = Duration.ofMillis(500);
-    private static final long LEASE_MILLIS = 4000;
 
     private final GatewayAccess cluster;
     private final String gatewayName;
     private final StatusTable statusTable;
+    private final LeaseExpiry leaseExpiry = new LeaseExpiry();
     private final Map<Integer, ConnectorTask> tasksById = new HashMap<>();
 
     /** A catalog version that has neither connectors nor remains of dropped ones. */
@@ -76,6 +76,7 @@ public final class ConnectorSupervisor {
 
     private void reconcileTasks() {
         StatusTable.Leases leases = statusTable.readLeases();
+        leaseExpiry.observeLeases(leases, TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
         // The catalog is fetched after the leases, so a lease without a connector belongs to a dropped one.
         Catalog catalog = cluster.fetchCatalog();
         cluster.gateway()
@@ -139,7 +140,7 @@ public final class ConnectorSupervisor {
         if (leases.isHeldBy(connector.id(), gatewayName)) {
             ConnectorTask task = tasksById.computeIfAbsent(connector.id(), _ -> startTask(connector, initialStatus));
             statusTable.addStatus(connector, leases.timestamp(), task.getStatus());
-        } else if (leases.isExpired(connector.id(), LEASE_MILLIS)) {
+        } else if (leaseExpiry.isExpired(connector.id())) {
             statusTable.addStatus(connector, leases.timestamp(), initialStatus);
         }
     }

@@ -23,16 +23,11 @@ import org.jspecify.annotations.Nullable;
 final class StatusTable {
     record Lease(String gatewayName, long heartbeatTimestamp, ConnectorContext.Status status) {}
 
-    /** The leases at one timestamp. Their age is measured in timestamps, so the gateways' clocks do not matter. */
+    /** The leases at one timestamp. */
     record Leases(long timestamp, Map<Integer, Lease> byConnectorId) {
         boolean isHeldBy(int connectorId, String gatewayName) {
             Lease lease = byConnectorId.get(connectorId);
             return lease != null && lease.gatewayName().equals(gatewayName);
-        }
-
-        boolean isExpired(int connectorId, long leaseMillis) {
-            Lease lease = byConnectorId.get(connectorId);
-            return lease == null || timestamp - lease.heartbeatTimestamp() > leaseMillis;
         }
 
         /** Returns the status with which a connector starts on a gateway: it keeps the last position and lag. */
