@@ -121,7 +121,8 @@ final class Replica implements ReplicaSupervisor.Listener {
                 blobs,
                 context.historyFilter(),
                 configuration.historyBufferBytes(),
-                this::startNextStep);
+                new FeedHistory.Callbacks(
+                        this::startNextStep, supervisor::isDropped, context.coordinator()::releaseBlobs));
         publisher = new OutputPublisher(
                 messenger, groupIndex, () -> context.coordinator().reportDivergence(layout.generation()));
         reads = new ReadService(environment.getClock(), threads, start);
@@ -243,6 +244,7 @@ final class Replica implements ReplicaSupervisor.Listener {
             records.close();
             exchange.discardMessages();
             checkpointer.close();
+            history.close();
             threads.forEach(thread -> thread.close(context.idleExecutors()::add));
         }
     }
@@ -305,7 +307,7 @@ final class Replica implements ReplicaSupervisor.Listener {
             return;
         }
         progress.handleInput(next.timestamp(), next.previousTimestamp());
-        if (!driver.isIdle() || isYielding || history.isFull() || exchange.isFull()) {
+        if (!driver.isIdle() || isYielding || history.isFull(!next.entries().isEmpty()) || exchange.isFull()) {
             return;
         }
         driver.startStep(inputs.takeInput(), supervisor.getControl(next, catalog.getVersion()));

@@ -1,19 +1,29 @@
 package dev.lockstep.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lockstep.change.ChangeShape;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TextWords;
-import dev.lockstep.testing.KnownBug;
+import dev.lockstep.dataflow.output.ViewDelta;
 import dev.lockstep.transport.simulation.SimulatedDisk;
 import dev.lockstep.transport.simulation.SimulatedNode;
 import dev.lockstep.worker.coordinator.CoordinatorConfiguration;
+import dev.lockstep.worker.output.CompletedTimestamp;
+import dev.lockstep.worker.output.ViewSelection;
+import dev.lockstep.worker.storage.BlobAccess;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class FullLogDisksTest {
@@ -22,6 +32,12 @@ class FullLogDisksTest {
 
     /** Above the reserve, there is space for about half of the rows' checkpoint. */
     private static final long FREE_BYTES = (32 + 6) << 20;
+
+    /** The history of {@link #COPY_COUNT} views exceeds this, less any reserve. */
+    private static final long HISTORY_FREE_BYTES = (96 + 18) << 20;
+
+    private static final int COPY_COUNT = 8;
+    private static final int STALL_SECONDS = 20;
 
     @ParameterizedTest
     @ValueSource(ints = {2, 4})
@@ -52,36 +68,169 @@ class FullLogDisksTest {
         }
     }
 
-    @Test
-    @KnownBug(id = "H35", failure = "the checkpoint after the views are dropped")
-    void checkpointsAgainAfterViewsWhoseHistoryDoesNotFitAreDropped() {
-        try (TestCluster cluster = new TestCluster(1, 2)) {
-            cluster.changeCatalog("CREATE TABLE documents (id bigint PRIMARY KEY, body text)");
-            cluster.getClient().stopTraffic();
-            insertDocuments(cluster);
-            cluster.changeCatalog("CREATE MATERIALIZED VIEW first AS SELECT id, body FROM documents");
-            cluster.changeCatalog("CREATE MATERIALIZED VIEW second AS SELECT body, id FROM documents");
-            cluster.runForSeconds(15);
-            cluster.getWorkers().forEach(worker -> worker.setComputeDelay(Duration.ofMillis(100)));
-            cluster.waitFor(cluster.getClient()
-                    .submitChanges((catalog, builder) -> builder.addChange(ChangeShape.forTruncate(
-                            catalog.getTable("documents").definition()))));
-            List<SimulatedDisk> disks = listLogDisks(cluster);
-            disks.forEach(disk -> disk.setCapacityBytes(disk.getUsedBytes() + FREE_BYTES));
-            cluster.getWorkers().forEach(worker -> worker.setComputeDelay(Duration.ofMillis(1)));
-            long timestamp = cluster.getClient().getPublishedTimestamp();
-            cluster.runForSeconds(10);
-            cluster.changeCatalog("DROP TABLE documents CASCADE");
-            cluster.runForSeconds(60);
-            long checkpointTimestamp = cluster.getStatus().checkpointTimestamp();
+    @ParameterizedTest
+    @CsvSource({"2, false", "4, false", "2, true"})
+    void checkpointsAgainAfterViewsWhoseHistoryDoesNotFitAreDropped(int workerCount, boolean restartsWorkers) {
+        try (TestCluster cluster = new TestCluster(1, workerCount)) {
+            long cursor = overflowHistory(cluster, "10 minutes");
+            int droppedViewId = cluster.getClient().getViewId("copy0");
+            if (restartsWorkers) {
+                restartWorkers(cluster);
+            }
 
-            disks.forEach(disk -> disk.setCapacityBytes(1L << 30));
-            cluster.waitUntil(status -> status.checkpointTimestamp() > timestamp + 70_000);
+            dropCopies(cluster);
 
-            assertThat(checkpointTimestamp)
-                    .as("the checkpoint after the views are dropped")
-                    .isGreaterThan(timestamp + 10_000);
+            waitForCheckpoint(cluster);
+            restartWorkers(cluster);
+            assertHistoryExpired(cluster, droppedViewId, cursor);
+            assertThat(countDeltaRows(cluster, cluster.getClient().getViewId("prefixes"), cursor))
+                    .isEqualTo(ROW_COUNT);
+            cluster.verifyResults();
         }
+    }
+
+    @Test
+    void freesThePartlyUploadedHistoryOfDroppedViews() {
+        try (TestCluster cluster = new TestCluster(1, 2)) {
+            overflowHistory(cluster, "5 minutes");
+            long usedBytes = listLogDisks(cluster).getFirst().getUsedBytes();
+
+            dropCopies(cluster);
+
+            waitForCheckpoint(cluster);
+            cluster.runForSeconds(30);
+            assertThat(listLogDisks(cluster).getFirst().getUsedBytes()).isLessThan(usedBytes - BlobAccess.PIECE_BYTES);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100, 1000", "100, 4", "600, 1000"})
+    void checkpointsAgainOnceTheHistoryThatDoesNotFitHasExpired(int retentionSeconds, long bufferMegabytes) {
+        try (TestCluster cluster = createCluster(bufferMegabytes)) {
+            long cursor = overflowHistory(cluster, retentionSeconds + " seconds");
+            int viewId = cluster.getClient().getViewId("copy0");
+            cluster.runForSeconds(retentionSeconds - STALL_SECONDS - 10);
+            assertThat(countDeltaRows(cluster, viewId, cursor)).isEqualTo(ROW_COUNT);
+
+            waitForCheckpoint(cluster);
+
+            assertHistoryExpired(cluster, viewId, cursor);
+        }
+    }
+
+    @Test
+    void seesADropBehindInputForWhichTheHistoryBufferHasNoRoom() {
+        try (TestCluster cluster = createCluster(4)) {
+            loadDocuments(cluster, "10 minutes");
+            cluster.getWorkers().forEach(SimulatedNode::kill);
+            truncateDocuments(cluster);
+            truncateDocuments(cluster);
+            limitFreeBytes(cluster, HISTORY_FREE_BYTES);
+            cluster.getWorkers().forEach(SimulatedNode::start);
+            cluster.runForSeconds(STALL_SECONDS);
+
+            dropCopies(cluster);
+
+            waitForCheckpoint(cluster);
+            cluster.verifyResults();
+        }
+    }
+
+    @Test
+    void deletesExpiredHistoryThatLeavesNoRoomForACheckpoint() {
+        CoordinatorConfiguration coordinator =
+                CoordinatorConfiguration.DEFAULT.withCheckpointInterval(Duration.ofSeconds(40));
+        try (TestCluster cluster = new TestCluster(1, 2, TestCluster.WORKER, coordinator)) {
+            loadDocuments(cluster, "5 seconds");
+            truncateDocuments(cluster);
+            dropCopies(cluster);
+            insertDocuments(cluster);
+            cluster.runForSeconds(2);
+
+            limitFreeBytes(cluster, FREE_BYTES);
+
+            waitForCheckpoint(cluster);
+        }
+    }
+
+    private static TestCluster createCluster(long historyBufferMegabytes) {
+        WorkerConfiguration worker = TestCluster.WORKER.withBufferBytes(
+                TestCluster.WORKER.exchangeRetentionBytes(), historyBufferMegabytes << 20);
+        return new TestCluster(1, 2, worker, TestCluster.COORDINATOR);
+    }
+
+    /** Checkpoints a table with {@link #COPY_COUNT} views of all its text, and one view of a sixtieth. */
+    private static void loadDocuments(TestCluster cluster, String copyRetention) {
+        cluster.changeCatalog("CREATE TABLE documents (id bigint PRIMARY KEY, body text)");
+        cluster.getClient().stopTraffic();
+        insertDocuments(cluster);
+        cluster.changeCatalog("CREATE MATERIALIZED VIEW prefixes AS SELECT id, left(body, 1600) AS prefix FROM documents");
+        for (int index = 0; index < COPY_COUNT; index++) {
+            cluster.changeCatalog(
+                    "CREATE MATERIALIZED VIEW copy%d WITH (history_retention = '%s') AS SELECT id, body FROM documents"
+                            .formatted(index, copyRetention));
+        }
+        waitForCheckpoint(cluster);
+    }
+
+    /** Stops the checkpoints by a timestamp whose history does not fit, and returns a cursor before it. */
+    private static long overflowHistory(TestCluster cluster, String copyRetention) {
+        loadDocuments(cluster, copyRetention);
+        long cursor = cluster.getClient().getPublishedTimestamp();
+        cluster.getWorkers().forEach(worker -> worker.setComputeDelay(Duration.ofMillis(100)));
+        truncateDocuments(cluster);
+        long timestamp = cluster.getClient().getPublishedTimestamp();
+        limitFreeBytes(cluster, HISTORY_FREE_BYTES);
+        cluster.getWorkers().forEach(worker -> worker.setComputeDelay(Duration.ofMillis(1)));
+        cluster.runForSeconds(STALL_SECONDS);
+        assertThat(cluster.getStatus().checkpointTimestamp()).isLessThanOrEqualTo(timestamp);
+        return cursor;
+    }
+
+    private static void truncateDocuments(TestCluster cluster) {
+        cluster.waitFor(cluster.getClient()
+                .submitChanges((catalog, builder) -> builder.addChange(
+                        ChangeShape.forTruncate(catalog.getTable("documents").definition()))));
+    }
+
+    private static void dropCopies(TestCluster cluster) {
+        cluster.changeCatalog(IntStream.range(0, COPY_COUNT)
+                .mapToObj("DROP MATERIALIZED VIEW copy%d;"::formatted)
+                .collect(Collectors.joining()));
+    }
+
+    private static void restartWorkers(TestCluster cluster) {
+        cluster.getWorkers().forEach(SimulatedNode::kill);
+        cluster.getWorkers().forEach(SimulatedNode::start);
+        cluster.runForSeconds(15);
+    }
+
+    private static void limitFreeBytes(TestCluster cluster, long freeBytes) {
+        listLogDisks(cluster).forEach(disk -> disk.setCapacityBytes(disk.getUsedBytes() + freeBytes));
+    }
+
+    private static void waitForCheckpoint(TestCluster cluster) {
+        long timestamp = cluster.getClient().getPublishedTimestamp();
+        cluster.waitUntil(status -> status.checkpointTimestamp() > timestamp);
+    }
+
+    /** Reads the history of {@code viewId} after {@code cursor} up to its first deltas, and returns their row count. */
+    private static int countDeltaRows(TestCluster cluster, int viewId, long cursor) {
+        List<CompletedTimestamp> page = cluster.waitFor(
+                cluster.getClient().getWorkers().readHistory(ViewSelection.ofViews(Set.of(viewId)), cursor, 64 << 20));
+        int rowCount = page.stream()
+                .flatMap(completed -> completed.deltas().stream())
+                .mapToInt(ViewDelta::rowCount)
+                .sum();
+        return rowCount > 0
+                ? rowCount
+                : countDeltaRows(cluster, viewId, page.getLast().timestamp());
+    }
+
+    private static void assertHistoryExpired(TestCluster cluster, int viewId, long cursor) {
+        assertThatThrownBy(() -> countDeltaRows(cluster, viewId, cursor))
+                .satisfies(failure ->
+                        assertThat(LockstepException.from(failure).getCode()).isEqualTo(ErrorCode.CURSOR_EXPIRED));
     }
 
     private static List<SimulatedDisk> listLogDisks(TestCluster cluster) {

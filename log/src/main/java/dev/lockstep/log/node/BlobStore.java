@@ -45,6 +45,9 @@ final class BlobStore {
     /** The reserve grows with the store, as a checkpoint does. */
     private static final int STORED_BYTES_PER_RESERVED_BYTE = 4;
 
+    /** Feed history leaves room for the checkpoint without which nothing expires. */
+    private static final long HISTORY_RESERVED_BYTES = 96 << 20;
+
     private static final long BULK_RESERVED_BYTES = 32 << 20;
 
     /** A small checkpoint, as after a DROP TABLE, must fit even if a failed one has left its blobs behind. */
@@ -236,7 +239,10 @@ final class BlobStore {
         if (kind == BlobKind.INPUT) {
             return Math.max(reserveForStoreBytes, MIN_LIVE_RESERVED_BYTES + uncoveredInputBytes);
         }
-        return !kind.isCopy() && sizeBytes <= MAX_SMALL_BLOB_BYTES ? SMALL_BULK_RESERVED_BYTES : BULK_RESERVED_BYTES;
+        if (!kind.isCopy() && sizeBytes <= MAX_SMALL_BLOB_BYTES) {
+            return SMALL_BULK_RESERVED_BYTES;
+        }
+        return kind == BlobKind.HISTORY ? HISTORY_RESERVED_BYTES : BULK_RESERVED_BYTES;
     }
 
     private long getPendingBytes() {

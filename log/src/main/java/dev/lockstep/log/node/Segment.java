@@ -124,13 +124,15 @@ final class Segment {
 
     /**
      * If its blobs expire in order, a segment that the fence is still crossing will empty by itself. A segment that may hold
-     * passwords is rewritten once the fence has passed it, since its checkpoints have been released by then.
+     * passwords is rewritten once the fence has passed it, since its checkpoints have been released by then. Released history
+     * may have filled the disk and so stopped the fence, so a small remainder beside it is moved at once.
      */
     boolean isWorthCompacting(GarbageFence fence) {
         boolean isBehindFence = newestBlobMillis < fence.uptimeMillis();
+        boolean isHistoryRemainder = kind == BlobKind.HISTORY && liveBytes < sizeBytes / 16;
         return isSealed
                 && (kind.isExpiringInOrder()
-                        ? isMostlyGarbage() && isBehindFence
+                        ? (isMostlyGarbage() && isBehindFence) || isHistoryRemainder
                         : isMostlyGarbage() || (mayHoldPasswords() && isBehindFence));
     }
 

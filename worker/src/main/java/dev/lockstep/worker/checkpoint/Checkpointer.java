@@ -84,6 +84,7 @@ public final class Checkpointer implements AutoCloseable {
             access.close();
             isAbandoned = true;
             var _ = coordinator.abandonCheckpoint(timestamp, writtenBlobs);
+            source.history.handleAbandonedCheckpoint();
         }
 
         void start(UploadSchedule upload) {

@@ -107,6 +107,11 @@ public final class CoordinatorClient {
         return callLeader(ABANDON_CHECKPOINT, new AbandonedCheckpoint(timestamp, writtenBlobs));
     }
 
+    /** Has {@code blobs} deleted, except those that a committed checkpoint lists. Timestamp 0 abandons no checkpoint. */
+    public void releaseBlobs(List<BlobId> blobs) {
+        var _ = abandonCheckpoint(0, blobs);
+    }
+
     public CompletableFuture<FailureArbiter.Verdict> proposeFailure(long generation, FailureProposal proposal) {
         return callLeader(PROPOSE_FAILURE, new FailureArbiter.Request(generation, proposal));
     }

@@ -3,6 +3,8 @@ package dev.lockstep.worker.history;
 import com.google.common.collect.Iterables;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.log.BlobId;
+import dev.lockstep.log.BlobKind;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.transport.Clock;
 import dev.lockstep.worker.output.CompletedTimestamp;
@@ -18,6 +20,8 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,12 +31,25 @@ import org.jspecify.annotations.Nullable;
  * far as its budget allows, until a checkpoint lists the same timestamps. After a change of the group count, a group
  * also serves the chunks of some former groups, which cover the same timestamps for other shards.
  *
- * <p>Retention is measured in {@link ServiceTime}.
+ * <p>Retention is measured in {@link ServiceTime}. Expired history normally ends with the next checkpoint. While the log nodes' disks
+ * are full it is discarded without one, because a checkpoint waits for the uploads and needs space itself.
  */
-public final class FeedHistory {
+public final class FeedHistory implements AutoCloseable {
     private static final long CHUNK_BYTES = 4 << 20;
     private static final int MAX_PARALLEL_CHUNK_COUNT = 8;
     private static final long RECENT_MILLIS = 45_000;
+
+    /** A refused remainder of up to this size may use the space that log nodes keep for checkpoints. */
+    private static final long MAX_RESERVE_USE_BYTES = 32 << 20;
+
+    /**
+     * The history's calls to its replica.
+     *
+     * @param uploadListener runs when {@link #isFull} may have become false
+     * @param hasPendingDrop whether a view's drop is committed at a timestamp that the replica has not completed
+     * @param blobReleaser has the given blobs deleted, except those that a committed checkpoint lists
+     */
+    public record Callbacks(Runnable uploadListener, IntPredicate hasPendingDrop, Consumer<List<BlobId>> blobReleaser) {}
 
     private record UploadWaiter(long timestamp, Runnable listener) {}
 
@@ -40,7 +57,7 @@ public final class FeedHistory {
     private final BlobAccess blobs;
     private final HistoryFilter filter;
     private final long budgetBytes;
-    private final Runnable uploadListener;
+    private final Callbacks callbacks;
     private final List<HistoryChunk> chunks = new ArrayList<>();
     private final Deque<HistoryChunk> recentChunks = new ArrayDeque<>();
     private final List<CompletedTimestamp> openTimestamps = new ArrayList<>();
@@ -52,16 +69,24 @@ public final class FeedHistory {
     private long openDurationMillis;
     private long unsavedBytes;
     private boolean isWriter;
-    private boolean isUploading;
+    private boolean areDisksFull;
+
+    /** The chunks up to this timestamp are in the manifest of a checkpoint that may yet be committed. */
+    private long describedTimestamp;
+
+    /** The chunks up to this timestamp are uploaded as {@link BlobKind#CHECKPOINT}; see {@link #MAX_RESERVE_USE_BYTES}. */
+    private long reserveUseTimestamp;
+
+    private @Nullable SectionUpload upload;
     private @Nullable UploadWaiter waiter;
 
-    /** Keeps about {@code budgetBytes} of unsaved chunks, and runs {@code uploadListener} after each upload. */
-    public FeedHistory(Clock clock, BlobAccess blobs, HistoryFilter filter, long budgetBytes, Runnable uploadListener) {
+    /** Keeps about {@code budgetBytes} of unsaved chunks. */
+    public FeedHistory(Clock clock, BlobAccess blobs, HistoryFilter filter, long budgetBytes, Callbacks callbacks) {
         this.serviceTime = new ServiceTime(clock);
         this.blobs = blobs;
         this.filter = filter;
         this.budgetBytes = budgetBytes;
-        this.uploadListener = uploadListener;
+        this.callbacks = callbacks;
     }
 
     public void setPolicy(RetentionPolicy newPolicy) {
@@ -77,9 +102,16 @@ public final class FeedHistory {
         return unsavedBytes;
     }
 
-    /** Returns whether uploads have fallen so far behind that no further timestamp may be computed. */
-    public boolean isFull() {
-        return unsavedBytes > 2 * budgetBytes;
+    /**
+     * Returns whether uploads have fallen so far behind that the next timestamp may not be computed. If the disks are full, one large
+     * chunk does not stop the timestamps without input, since only they let it expire.
+     */
+    public boolean isFull(boolean hasInput) {
+        long excessBytes = unsavedBytes - 2 * budgetBytes;
+        return excessBytes > 0
+                && (hasInput
+                        || !areDisksFull
+                        || chunks.stream().allMatch(chunk -> chunk.getMemoryBytes() < excessBytes));
     }
 
     /** Adds the next timestamp, which has the deltas of all views. */
@@ -111,8 +143,24 @@ public final class FeedHistory {
     public void saveManifest(Consumer<HistoryManifest> receiver) {
         long timestamp = completedTimestamp;
         long checkpointServiceMillis = serviceMillis;
+        describedTimestamp = 0;
         waiter = new UploadWaiter(timestamp, () -> receiver.accept(describeChunks(timestamp, checkpointServiceMillis)));
         uploadNextSection();
+    }
+
+    /** Frees space for the next checkpoint after one has been abandoned for the lack of it. */
+    public void handleAbandonedCheckpoint() {
+        waiter = null;
+        describedTimestamp = 0;
+        discardExpired();
+        resumeUploads();
+    }
+
+    @Override
+    public void close() {
+        if (upload != null) {
+            upload.cancelUpload();
+        }
     }
 
     /** Replaces the history up to {@code timestamp} by that of a complete checkpoint. */
@@ -266,15 +314,61 @@ public final class FeedHistory {
         UploadWaiter current = waiter;
         if (current != null && current.timestamp < oldestTimestamp) {
             waiter = null;
+            describedTimestamp = current.timestamp;
             current.listener.run();
         }
-        if (oldest != null && !isUploading && (isWriter || waiter != null || unsavedBytes > budgetBytes)) {
-            isUploading = true;
-            oldest.upload(blobs, () -> {
-                isUploading = false;
-                uploadNextSection();
-                uploadListener.run();
+        if (oldest != null && upload == null && (isWriter || waiter != null || unsavedBytes > budgetBytes)) {
+            BlobKind kind = oldestTimestamp <= reserveUseTimestamp ? BlobKind.CHECKPOINT : BlobKind.HISTORY;
+            upload = new SectionUpload(oldest, kind, blobs, this::handleFullDisks);
+            upload.startUpload(() -> {
+                upload = null;
+                areDisksFull = false;
+                resumeUploads();
             });
+        }
+    }
+
+    private void resumeUploads() {
+        uploadNextSection();
+        callbacks.uploadListener.run();
+    }
+
+    private void handleFullDisks() {
+        areDisksFull = true;
+        discardExpired();
+        if (chunks.stream().mapToLong(HistoryChunk::getMemoryBytes).sum() <= MAX_RESERVE_USE_BYTES) {
+            reserveUseTimestamp = completedTimestamp;
+            cancelUploadIf(current -> current.getKind() == BlobKind.HISTORY);
+        }
+        resumeUploads();
+    }
+
+    /** Discards what no cursor may need any more, in memory and on the log nodes. */
+    private void discardExpired() {
+        List<BlobId> unusedBlobs = new ArrayList<>();
+        for (int index = 0; index < chunks.size(); index++) {
+            HistoryChunk chunk = chunks.get(index);
+            if (chunk.throughTimestamp() > describedTimestamp) {
+                chunks.set(index, chunk.discardExpired(serviceMillis, policy, callbacks.hasPendingDrop, unusedBlobs));
+                if (chunks.get(index).getMemoryBytes() < chunk.getMemoryBytes()) {
+                    recentChunks.clear();
+                }
+            }
+        }
+        releaseBlobs(unusedBlobs);
+        cancelUploadIf(current -> chunks.stream().noneMatch(chunk -> chunk.sections().contains(current.getSection())));
+    }
+
+    private void cancelUploadIf(Predicate<SectionUpload> condition) {
+        if (upload != null && condition.test(upload)) {
+            releaseBlobs(upload.cancelUpload());
+            upload = null;
+        }
+    }
+
+    private void releaseBlobs(List<BlobId> unusedBlobs) {
+        if (!unusedBlobs.isEmpty()) {
+            callbacks.blobReleaser.accept(unusedBlobs);
         }
     }
 }

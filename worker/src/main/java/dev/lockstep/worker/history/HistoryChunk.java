@@ -2,6 +2,7 @@ package dev.lockstep.worker.history;
 
 import com.google.common.collect.Iterables;
 import dev.lockstep.core.ByteReader;
+import dev.lockstep.log.BlobId;
 import dev.lockstep.worker.history.SectionCodec.Block;
 import dev.lockstep.worker.history.SectionCodec.Header;
 import dev.lockstep.worker.output.CompletedTimestamp;
@@ -81,6 +82,37 @@ record HistoryChunk(
     /** Describes this chunk for a checkpoint at {@code serviceMillis}, without the sections that have expired. */
     HistoryManifest.Chunk describe(long serviceMillis, RetentionPolicy policy) {
         long ageMillis = serviceMillis - endServiceMillis;
+        Set<HistorySection> needed = findNeededSections(ageMillis, policy);
+        List<HistoryManifest.Section> stored = sections.stream()
+                .map(section -> section.describe(needed.contains(section)))
+                .toList();
+        return new HistoryManifest.Chunk(
+                afterTimestamp, throughTimestamp, durationMillis, ageMillis, viewIdLimit, stored);
+    }
+
+    /**
+     * Returns this chunk without its expired sections, whose blobs are added to {@code unusedBlobs}, and without the unsaved deltas of
+     * views that are dropped or past their retention. Unchanged sections keep their identity.
+     */
+    HistoryChunk discardExpired(
+            long serviceMillis, RetentionPolicy policy, IntPredicate hasPendingDrop, List<BlobId> unusedBlobs) {
+        long ageMillis = serviceMillis - endServiceMillis;
+        Set<HistorySection> needed = findNeededSections(ageMillis, policy);
+        IntPredicate isDiscarded = hasPendingDrop.or(viewId -> policy.isDiscardable(viewId, throughTimestamp, ageMillis));
+        List<HistorySection> remaining = new ArrayList<>();
+        for (HistorySection section : sections) {
+            if (section.isExpired() || needed.contains(section)) {
+                remaining.addAll(section.discardViews(isDiscarded));
+            } else {
+                unusedBlobs.addAll(section.getBlobs());
+                remaining.add(HistorySection.createExpired(section.getViews()));
+            }
+        }
+        return new HistoryChunk(
+                afterTimestamp, throughTimestamp, durationMillis, endServiceMillis, viewIdLimit, remaining);
+    }
+
+    private Set<HistorySection> findNeededSections(long ageMillis, RetentionPolicy policy) {
         Set<HistorySection> needed = new HashSet<>();
         if (ageMillis <= RetentionPolicy.DEFAULT_RETENTION_MILLIS) {
             needed.add(sections.getLast());
@@ -90,11 +122,7 @@ record HistoryChunk(
                 needed.add(getSection(viewId));
             }
         }
-        List<HistoryManifest.Section> stored = sections.stream()
-                .map(section -> section.describe(needed.contains(section)))
-                .toList();
-        return new HistoryManifest.Chunk(
-                afterTimestamp, throughTimestamp, durationMillis, ageMillis, viewIdLimit, stored);
+        return needed;
     }
 
     /** Returns a lower bound on the age of the first timestamp after {@code cursor}, whatever outages the chunk spans. */

@@ -8,13 +8,16 @@ import dev.lockstep.core.ByteReader;
 import dev.lockstep.log.BlobId;
 import dev.lockstep.log.BlobKind;
 import dev.lockstep.log.BlobSlice;
+import dev.lockstep.worker.history.SectionCodec.Block;
 import dev.lockstep.worker.history.SectionCodec.EncodedSection;
+import dev.lockstep.worker.history.SectionCodec.Header;
 import dev.lockstep.worker.output.ViewSet;
 import dev.lockstep.worker.rpc.Futures;
 import dev.lockstep.worker.storage.BlobAccess;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The bytes of one {@link SectionCodec section}: in memory until they are uploaded, and in the blob store afterward. */
@@ -39,6 +42,34 @@ final class HistorySection {
         this.blobs = stored.blobs();
     }
 
+    static HistorySection createExpired(ViewSet views) {
+        return new HistorySection(new HistoryManifest.Section(views, 0, List.of(), 0));
+    }
+
+    /**
+     * Returns the sections that replace this one if its unsaved bytes have deltas of {@code isDiscarded} views. An expired section
+     * for those views comes first, so that their readers fail instead of finding no deltas.
+     */
+    List<HistorySection> discardViews(IntPredicate isDiscarded) {
+        if (bytes == null) {
+            return List.of(this);
+        }
+        Header header = SectionCodec.decodeHeader(new ByteReader(bytes, 0, headerBytes));
+        ViewSet discarded = ViewSet.of(header.blocks().stream()
+                .map(Block::viewId)
+                .filter(isDiscarded::test)
+                .toList());
+        if (discarded.ids().length == 0) {
+            return List.of(this);
+        }
+        List<Block> remaining = header.blocks().stream()
+                .filter(block -> !discarded.contains(block.viewId()))
+                .toList();
+        return List.of(
+                createExpired(discarded),
+                new HistorySection(views, SectionCodec.copyBlocks(bytes, header.timestamps(), remaining)));
+    }
+
     /** Returns a section that shares this one's bytes, which must not be uploaded yet, and keeps them. */
     HistorySection copyInMemory() {
         return new HistorySection(views, new EncodedSection(requireNonNull(bytes), headerBytes));
@@ -46,6 +77,10 @@ final class HistorySection {
 
     ViewSet getViews() {
         return views;
+    }
+
+    List<BlobId> getBlobs() {
+        return blobs;
     }
 
     boolean isExpired() {
@@ -63,8 +98,8 @@ final class HistorySection {
     }
 
     /** Uploads the bytes, frees the memory and runs {@code listener}. Call it once. */
-    void upload(BlobAccess access, Runnable listener) {
-        access.writePieces(requireNonNull(bytes), BlobKind.HISTORY, pieces -> {
+    void upload(BlobAccess access, BlobKind kind, Runnable listener) {
+        access.writePieces(requireNonNull(bytes), kind, pieces -> {
             blobs.addAll(pieces);
             bytes = null;
             listener.run();

@@ -2,6 +2,7 @@ package dev.lockstep.worker.history;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.ImmutableMap;
+import dev.lockstep.dataflow.write.WriteOutcome;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogView;
 import dev.lockstep.state.StateStore;
@@ -22,7 +23,7 @@ public final class RetentionPolicy {
     /** Bounds the history that a dead sink keeps on the log nodes. The sink then takes a new snapshot. */
     static final long MAX_HOLD_MILLIS = Duration.ofHours(1).toMillis();
 
-    private final int viewIdLimit;
+    private final Catalog catalog;
     private final Collection<HistoryHold> holds;
 
     /** Computed when it is first needed, because most policies are replaced before that while DDL runs. */
@@ -31,7 +32,7 @@ public final class RetentionPolicy {
     private record RetentionClass(long retentionMillis, boolean isHeld) {}
 
     private RetentionPolicy(Catalog catalog, Collection<HistoryHold> holds) {
-        this.viewIdLimit = catalog.getNextId();
+        this.catalog = catalog;
         this.holds = holds;
         this.retentions = Suppliers.memoize(() -> catalog.getMaterializedViews().stream()
                 .collect(ImmutableMap.toImmutableMap(
@@ -49,7 +50,7 @@ public final class RetentionPolicy {
 
     /** Returns an id above that of every view that has been active. */
     int getViewIdLimit() {
-        return viewIdLimit;
+        return catalog.getNextId();
     }
 
     /** Returns whether the deltas of {@code viewId} up to {@code timestamp}, which is {@code ageMillis} old, are kept. */
@@ -64,6 +65,13 @@ public final class RetentionPolicy {
     /** Returns whether those deltas are retained, or an {@code AS OF} read may need them after a restore. */
     boolean isStored(int viewId, long timestamp, long ageMillis) {
         return ageMillis <= StateStore.HISTORY_MILLIS || isRetained(viewId, timestamp, ageMillis);
+    }
+
+    /** Returns whether those deltas need not be stored, or belong to a view that the active catalog has dropped. */
+    boolean isDiscardable(int viewId, long timestamp, long ageMillis) {
+        boolean isDropped =
+                viewId != WriteOutcome.VIEW_ID && viewId < getViewIdLimit() && catalog.findRelation(viewId) == null;
+        return isDropped || !isStored(viewId, timestamp, ageMillis);
     }
 
     /** Groups the views that are held or have their own retention by when they expire. */

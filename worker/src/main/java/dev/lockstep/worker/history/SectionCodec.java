@@ -1,5 +1,6 @@
 package dev.lockstep.worker.history;
 
+import com.google.common.collect.Maps;
 import dev.lockstep.core.ByteReader;
 import dev.lockstep.core.ByteWriter;
 import dev.lockstep.dataflow.output.OutputChecksum;
@@ -9,6 +10,7 @@ import dev.lockstep.worker.output.CompletedTimestamp;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -85,20 +87,39 @@ final class SectionCodec {
                 }
             }
         }
+        Map<Integer, Integer> lengthsByView = Maps.transformValues(
+                entriesByView,
+                entries -> entries.stream().mapToInt(Entry::getSizeBytes).sum());
+        ByteBuffer section = allocateSection(timestamps, lengthsByView);
+        int headerBytes = section.position();
+        entriesByView.values().forEach(entries -> entries.forEach(entry -> entry.writeTo(section)));
+        return new EncodedSection(section.array(), headerBytes);
+    }
+
+    /** Returns a section with the {@code timestamps} and the {@code blocks} of the section {@code source}. */
+    static EncodedSection copyBlocks(byte[] source, List<CompletedTimestamp> timestamps, List<Block> blocks) {
+        Map<Integer, Integer> lengthsByView = new LinkedHashMap<>();
+        blocks.forEach(block -> lengthsByView.put(block.viewId, block.length));
+        ByteBuffer section = allocateSection(timestamps, lengthsByView);
+        int headerBytes = section.position();
+        blocks.forEach(block -> section.put(source, block.offset, block.length));
+        return new EncodedSection(section.array(), headerBytes);
+    }
+
+    /** Returns a buffer that has the header, and is positioned at the space for the blocks. */
+    private static ByteBuffer allocateSection(List<CompletedTimestamp> timestamps, Map<Integer, Integer> lengthsByView) {
         ByteWriter header =
                 new ByteWriter().writeVarint(FORMAT_VERSION).writeList(timestamps, SectionCodec::writeTimestamp);
-        header.writeVarint(entriesByView.size());
+        header.writeVarint(lengthsByView.size());
         int blocksBytes = 0;
-        for (Map.Entry<Integer, List<Entry>> view : entriesByView.entrySet()) {
-            int blockBytes =
-                    view.getValue().stream().mapToInt(Entry::getSizeBytes).sum();
+        for (Map.Entry<Integer, Integer> view : lengthsByView.entrySet()) {
+            int blockBytes = view.getValue();
             header.writeVarint(view.getKey()).writeVarint(blockBytes);
             blocksBytes = Math.addExact(blocksBytes, blockBytes);
         }
-        ByteBuffer section = ByteBuffer.allocate(header.getSize() + blocksBytes).order(ByteOrder.LITTLE_ENDIAN);
-        section.put(header.getArray(), 0, header.getSize());
-        entriesByView.values().forEach(entries -> entries.forEach(entry -> entry.writeTo(section)));
-        return new EncodedSection(section.array(), header.getSize());
+        return ByteBuffer.allocate(header.getSize() + blocksBytes)
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .put(header.getArray(), 0, header.getSize());
     }
 
     static Header decodeHeader(ByteReader reader) {
