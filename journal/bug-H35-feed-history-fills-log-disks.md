@@ -11,7 +11,7 @@ counts the input, not its deltas.
 - Expired sections go, and the coordinator releases their blobs. Chunks in the manifest of a pending checkpoint are exempt.
 - An unsaved section is encoded again without the views that are dropped or past their retention, and its partial upload is released. An
   expired section stands for those views, so their readers get `cursor_expired` and never an empty delta. The manifest's format is unchanged.
-- A replica whose buffer is full cannot reach the `DROP`, so it uses the drops that its record stream has seen ahead. If one chunk has filled
+- A replica whose buffer is full cannot reach the `DROP`, so it scans the log ahead for drops. If one chunk has filled
   the buffer, it also computes the timestamps without input, which lets the retention pass.
 
 The blobs of a writer that has restarted are unknown. Log nodes therefore refuse large history blobs at 96 MB free instead of 32 MB. The
@@ -20,8 +20,8 @@ without waiting for the fence, because a few live blobs kept the released ones o
 
 **Cost.** A cluster with full disks has 64 MB less for history. Up to a sixteenth of the history is copied once before it expires.
 
-**What remains.** More disk space is still the only remedy in two cases. In the first, the next checkpoint needs more than 64 MB, and the
-rest of the disks holds history that a checkpoint lists or a restarted worker wrote; dropping the changed tables also ends it. In the second, the
-backlog of history exceeds a third of the worker's heap, and the worker restarts after a `DROP` that lies thousands of timestamps ahead.
+**What remains.** History that a checkpoint lists, or that a restarted worker wrote, is still deleted only after the next checkpoint. If that
+needs more than the reserve, the remedy is more space or the drop of the changed tables. A replica whose buffer is full of many chunks computes
+no timestamps, so its retention does not pass either; dropping views ends that.
 
-**Tests.** `FullLogDisksTest`, all but its first test.
+**Tests.** `FullLogDisksTest`, all but its first test. `deletesExpiredHistoryThatACheckpointLists` is expected to fail.

@@ -46,7 +46,9 @@ final class LeaseExpiryTest {
 
     private boolean isExpired(long heartbeatTimestamp, long timestamp, long nowMillis) {
         StatusTable.Lease lease = new StatusTable.Lease(
-                "other", heartbeatTimestamp, new ConnectorContext.Status(ConnectorContext.State.RUNNING, null, null, 0));
+                "other",
+                heartbeatTimestamp,
+                new ConnectorContext.Status(ConnectorContext.State.RUNNING, null, null, 0));
         expiry.observeLeases(new StatusTable.Leases(timestamp, Map.of(CONNECTOR_ID, lease)), nowMillis);
         return expiry.isExpired(CONNECTOR_ID);
     }

@@ -307,7 +307,11 @@ final class Replica implements ReplicaSupervisor.Listener {
             return;
         }
         progress.handleInput(next.timestamp(), next.previousTimestamp());
-        if (!driver.isIdle() || isYielding || history.isFull(!next.entries().isEmpty()) || exchange.isFull()) {
+        boolean isHistoryFull = history.isFull(!next.entries().isEmpty());
+        if (isHistoryFull && history.areDisksFull()) {
+            records.scanCatalogChanges();
+        }
+        if (!driver.isIdle() || isYielding || isHistoryFull || exchange.isFull()) {
             return;
         }
         driver.startStep(inputs.takeInput(), supervisor.getControl(next, catalog.getVersion()));

@@ -8,6 +8,7 @@ import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TextWords;
 import dev.lockstep.dataflow.output.ViewDelta;
+import dev.lockstep.testing.KnownBug;
 import dev.lockstep.transport.simulation.SimulatedDisk;
 import dev.lockstep.transport.simulation.SimulatedNode;
 import dev.lockstep.worker.coordinator.CoordinatorConfiguration;
@@ -38,6 +39,9 @@ class FullLogDisksTest {
 
     private static final int COPY_COUNT = 8;
     private static final int STALL_SECONDS = 20;
+    private static final String DROP_COPIES = IntStream.range(0, COPY_COUNT)
+            .mapToObj("DROP MATERIALIZED VIEW copy%d;"::formatted)
+            .collect(Collectors.joining());
 
     @ParameterizedTest
     @ValueSource(ints = {2, 4})
@@ -118,18 +122,25 @@ class FullLogDisksTest {
         }
     }
 
-    @Test
-    void seesADropBehindInputForWhichTheHistoryBufferHasNoRoom() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void seesADropBehindInputForWhichTheHistoryBufferHasNoRoom(boolean isDroppedBeforeStart) {
         try (TestCluster cluster = createCluster(4)) {
             loadDocuments(cluster, "10 minutes");
             cluster.getWorkers().forEach(SimulatedNode::kill);
             truncateDocuments(cluster);
             truncateDocuments(cluster);
             limitFreeBytes(cluster, HISTORY_FREE_BYTES);
-            cluster.getWorkers().forEach(SimulatedNode::start);
-            cluster.runForSeconds(STALL_SECONDS);
+            if (!isDroppedBeforeStart) {
+                cluster.getWorkers().forEach(SimulatedNode::start);
+            }
+            cluster.runForSeconds(250);
 
-            dropCopies(cluster);
+            cluster.waitFor(cluster.getClient().changeCatalog(DROP_COPIES));
+            if (isDroppedBeforeStart) {
+                cluster.runForSeconds(5);
+                cluster.getWorkers().forEach(SimulatedNode::start);
+            }
 
             waitForCheckpoint(cluster);
             cluster.verifyResults();
@@ -153,6 +164,28 @@ class FullLogDisksTest {
         }
     }
 
+    @Test
+    @KnownBug(id = "H35", failure = "the checkpoint after the listed history has expired")
+    void deletesExpiredHistoryThatACheckpointLists() {
+        CoordinatorConfiguration coordinator =
+                CoordinatorConfiguration.DEFAULT.withCheckpointInterval(Duration.ofSeconds(15));
+        try (TestCluster cluster = new TestCluster(1, 2, TestCluster.WORKER, coordinator)) {
+            loadDocuments(cluster, "5 seconds");
+            truncateDocuments(cluster);
+            waitForCheckpoint(cluster);
+            dropCopies(cluster);
+            insertDocuments(cluster);
+            long timestamp = cluster.getClient().getPublishedTimestamp();
+
+            limitFreeBytes(cluster, FREE_BYTES);
+            cluster.runForSeconds(120);
+
+            assertThat(cluster.getStatus().checkpointTimestamp())
+                    .as("the checkpoint after the listed history has expired")
+                    .isGreaterThan(timestamp);
+        }
+    }
+
     private static TestCluster createCluster(long historyBufferMegabytes) {
         WorkerConfiguration worker = TestCluster.WORKER.withBufferBytes(
                 TestCluster.WORKER.exchangeRetentionBytes(), historyBufferMegabytes << 20);
@@ -164,7 +197,8 @@ class FullLogDisksTest {
         cluster.changeCatalog("CREATE TABLE documents (id bigint PRIMARY KEY, body text)");
         cluster.getClient().stopTraffic();
         insertDocuments(cluster);
-        cluster.changeCatalog("CREATE MATERIALIZED VIEW prefixes AS SELECT id, left(body, 1600) AS prefix FROM documents");
+        cluster.changeCatalog(
+                "CREATE MATERIALIZED VIEW prefixes AS SELECT id, left(body, 1600) AS prefix FROM documents");
         for (int index = 0; index < COPY_COUNT; index++) {
             cluster.changeCatalog(
                     "CREATE MATERIALIZED VIEW copy%d WITH (history_retention = '%s') AS SELECT id, body FROM documents"
@@ -194,9 +228,7 @@ class FullLogDisksTest {
     }
 
     private static void dropCopies(TestCluster cluster) {
-        cluster.changeCatalog(IntStream.range(0, COPY_COUNT)
-                .mapToObj("DROP MATERIALIZED VIEW copy%d;"::formatted)
-                .collect(Collectors.joining()));
+        cluster.changeCatalog(DROP_COPIES);
     }
 
     private static void restartWorkers(TestCluster cluster) {

@@ -49,7 +49,8 @@ public final class FeedHistory implements AutoCloseable {
      * @param hasPendingDrop whether a view's drop is committed at a timestamp that the replica has not completed
      * @param blobReleaser has the given blobs deleted, except those that a committed checkpoint lists
      */
-    public record Callbacks(Runnable uploadListener, IntPredicate hasPendingDrop, Consumer<List<BlobId>> blobReleaser) {}
+    public record Callbacks(
+            Runnable uploadListener, IntPredicate hasPendingDrop, Consumer<List<BlobId>> blobReleaser) {}
 
     private record UploadWaiter(long timestamp, Runnable listener) {}
 
@@ -112,6 +113,11 @@ public final class FeedHistory implements AutoCloseable {
                 && (hasInput
                         || !areDisksFull
                         || chunks.stream().allMatch(chunk -> chunk.getMemoryBytes() < excessBytes));
+    }
+
+    /** Returns whether the log nodes have refused an upload for lack of space, and accepted none since. */
+    public boolean areDisksFull() {
+        return areDisksFull;
     }
 
     /** Adds the next timestamp, which has the deltas of all views. */
@@ -356,7 +362,8 @@ public final class FeedHistory implements AutoCloseable {
             }
         }
         releaseBlobs(unusedBlobs);
-        cancelUploadIf(current -> chunks.stream().noneMatch(chunk -> chunk.sections().contains(current.getSection())));
+        cancelUploadIf(
+                current -> chunks.stream().noneMatch(chunk -> chunk.sections().contains(current.getSection())));
     }
 
     private void cancelUploadIf(Predicate<SectionUpload> condition) {

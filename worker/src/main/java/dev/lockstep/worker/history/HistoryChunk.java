@@ -98,7 +98,8 @@ record HistoryChunk(
             long serviceMillis, RetentionPolicy policy, IntPredicate hasPendingDrop, List<BlobId> unusedBlobs) {
         long ageMillis = serviceMillis - endServiceMillis;
         Set<HistorySection> needed = findNeededSections(ageMillis, policy);
-        IntPredicate isDiscarded = hasPendingDrop.or(viewId -> policy.isDiscardable(viewId, throughTimestamp, ageMillis));
+        IntPredicate isDiscarded =
+                hasPendingDrop.or(viewId -> policy.isDiscardable(viewId, throughTimestamp, ageMillis));
         List<HistorySection> remaining = new ArrayList<>();
         for (HistorySection section : sections) {
             if (section.isExpired() || needed.contains(section)) {

@@ -107,7 +107,8 @@ final class SectionCodec {
     }
 
     /** Returns a buffer that has the header, and is positioned at the space for the blocks. */
-    private static ByteBuffer allocateSection(List<CompletedTimestamp> timestamps, Map<Integer, Integer> lengthsByView) {
+    private static ByteBuffer allocateSection(
+            List<CompletedTimestamp> timestamps, Map<Integer, Integer> lengthsByView) {
         ByteWriter header =
                 new ByteWriter().writeVarint(FORMAT_VERSION).writeList(timestamps, SectionCodec::writeTimestamp);
         header.writeVarint(lengthsByView.size());

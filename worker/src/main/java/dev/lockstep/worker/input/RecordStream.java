@@ -49,6 +49,8 @@ public final class RecordStream implements AutoCloseable {
     private boolean isLatestCatchUpStep;
     private boolean isFetching;
     private boolean isTruncated;
+    private long scannedTimestamp;
+    private boolean isScanning;
 
     /** Starts after {@code startTimestamp}, and runs {@code listener} whenever records have arrived. */
     public RecordStream(
@@ -118,6 +120,25 @@ public final class RecordStream implements AutoCloseable {
             fetchRecords();
         }
         return !isTruncated;
+    }
+
+    /** Passes the catalog changes of some further undelivered records to their listener, however far they are beyond the buffer. */
+    public void scanCatalogChanges() {
+        long afterTimestamp = Math.max(scannedTimestamp, deliveredTimestamp);
+        if (isScanning || afterTimestamp >= latestTimestamp) {
+            return;
+        }
+        isScanning = true;
+        environment.whenComplete(
+                sequencers.fetchRecords(afterTimestamp, FETCH_COUNT),
+                records -> {
+                    isScanning = false;
+                    for (TimestampRecord record : records) {
+                        scannedTimestamp = record.timestamp();
+                        Optional.ofNullable(record.catalog()).ifPresent(catalogListener);
+                    }
+                },
+                _ -> isScanning = false);
     }
 
     @Override
