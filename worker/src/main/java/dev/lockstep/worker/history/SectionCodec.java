@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 
 /**
@@ -90,25 +91,26 @@ final class SectionCodec {
         Map<Integer, Integer> lengthsByView = Maps.transformValues(
                 entriesByView,
                 entries -> entries.stream().mapToInt(Entry::getSizeBytes).sum());
-        ByteBuffer section = allocateSection(timestamps, lengthsByView);
-        int headerBytes = section.position();
-        entriesByView.values().forEach(entries -> entries.forEach(entry -> entry.writeTo(section)));
-        return new EncodedSection(section.array(), headerBytes);
+        return buildSection(
+                timestamps,
+                lengthsByView,
+                section -> entriesByView.values().forEach(entries -> entries.forEach(entry -> entry.writeTo(section))));
     }
 
     /** Returns a section with the {@code timestamps} and the {@code blocks} of the section {@code source}. */
     static EncodedSection copyBlocks(byte[] source, List<CompletedTimestamp> timestamps, List<Block> blocks) {
         Map<Integer, Integer> lengthsByView = new LinkedHashMap<>();
         blocks.forEach(block -> lengthsByView.put(block.viewId, block.length));
-        ByteBuffer section = allocateSection(timestamps, lengthsByView);
-        int headerBytes = section.position();
-        blocks.forEach(block -> section.put(source, block.offset, block.length));
-        return new EncodedSection(section.array(), headerBytes);
+        return buildSection(
+                timestamps,
+                lengthsByView,
+                section -> blocks.forEach(block -> section.put(source, block.offset, block.length)));
     }
 
-    /** Returns a buffer that has the header, and is positioned at the space for the blocks. */
-    private static ByteBuffer allocateSection(
-            List<CompletedTimestamp> timestamps, Map<Integer, Integer> lengthsByView) {
+    private static EncodedSection buildSection(
+            List<CompletedTimestamp> timestamps,
+            Map<Integer, Integer> lengthsByView,
+            Consumer<ByteBuffer> blockWriter) {
         ByteWriter header =
                 new ByteWriter().writeVarint(FORMAT_VERSION).writeList(timestamps, SectionCodec::writeTimestamp);
         header.writeVarint(lengthsByView.size());
@@ -118,9 +120,10 @@ final class SectionCodec {
             header.writeVarint(view.getKey()).writeVarint(blockBytes);
             blocksBytes = Math.addExact(blocksBytes, blockBytes);
         }
-        return ByteBuffer.allocate(header.getSize() + blocksBytes)
-                .order(ByteOrder.LITTLE_ENDIAN)
-                .put(header.getArray(), 0, header.getSize());
+        ByteBuffer section = ByteBuffer.allocate(header.getSize() + blocksBytes).order(ByteOrder.LITTLE_ENDIAN);
+        section.put(header.getArray(), 0, header.getSize());
+        blockWriter.accept(section);
+        return new EncodedSection(section.array(), header.getSize());
     }
 
     static Header decodeHeader(ByteReader reader) {
