@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** AS OF a timestamp before a relation was dropped. */
+/** AS OF a timestamp before a relation was dropped or rebuilt. */
 @Timeout(120)
 class DroppedRelationReadTest {
     private static final String RECREATE = "DROP TABLE @; CREATE TABLE @ (id bigint PRIMARY KEY, rate bigint)";
@@ -80,6 +80,22 @@ class DroppedRelationReadTest {
         execute("DROP MATERIALIZED VIEW @_total");
 
         assertThat(client.query("SELECT * FROM %s_total AS OF %d".formatted(name, timestamp))
+                        .getValue(0, 0))
+                .isEqualTo(2L);
+    }
+
+    @Test
+    @KnownBug(id = "R46", failure = "has no contents at timestamp=\\d+: it was created or rebuilt later")
+    void readsAViewThatWasRebuiltInALaterError() {
+        createTable();
+        execute("CREATE MATERIALIZED VIEW @_total AS SELECT id % 2 AS parity, sum(100 / rate) FROM @ GROUP BY 1");
+        long timestamp = execute("INSERT INTO @ VALUES (2, 20)");
+        execute("UPDATE @ SET rate = 0");
+        execute(
+                "CREATE MATERIALIZED VIEW @_details AS SELECT id % 2 AS parity, sum(100 / rate) AS share, sum(rate), count(*) FROM @ GROUP BY 1");
+        execute("UPDATE @ SET rate = 5");
+
+        assertThat(client.query("SELECT count(*) FROM %s_total AS OF %d".formatted(name, timestamp))
                         .getValue(0, 0))
                 .isEqualTo(2L);
     }

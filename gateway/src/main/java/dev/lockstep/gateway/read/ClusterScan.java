@@ -85,7 +85,7 @@ public final class ClusterScan implements RowScan {
                     if (!state.isActive() && state.error() == null) {
                         throw LockstepException.format(
                                 ErrorCode.TIMESTAMP_COMPACTED,
-                                "view \"%s\" has no contents at timestamp=%d: it was created later or was still backfilling",
+                                "view \"%s\" has no contents at timestamp=%d: it was created or rebuilt later, or was still backfilling",
                                 view.name(),
                                 request.timestamp());
                     }
