@@ -8,6 +8,7 @@ import dev.lockstep.dataflow.runtime.ResourceLimits;
 import dev.lockstep.testing.KnownBug;
 import dev.lockstep.transport.simulation.SimulatedNode;
 import dev.lockstep.worker.coordinator.WorkerClusterStatus;
+import java.time.Duration;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -20,7 +21,7 @@ class UndersizedWorkerTest {
             new ResourceLimits(Long.MAX_VALUE, Long.MAX_VALUE, 10), 1024, SemanticsVersion.CURRENT));
 
     @AutoClose
-    private final TestCluster cluster = new TestCluster(1, 2);
+    private TestCluster cluster = new TestCluster(1, 2);
 
     private long nextId;
 
@@ -54,6 +55,26 @@ class UndersizedWorkerTest {
         writeUntil(() -> cluster.getStatus().groupCount() == 2);
 
         assertThat(cluster.getStatus().groupCount()).isEqualTo(2);
+        assertThat(cluster.getClient().getPublished().errors()).isEmpty();
+        cluster.verifyResults();
+    }
+
+    @Test
+    void suspendsNoViewForGrowthWithOneReplica() {
+        cluster.close();
+        cluster = new TestCluster(1, 1, TestCluster.WORKER, TestCluster.COORDINATOR.withReplicaCount(1));
+        createView();
+        SimulatedNode added = cluster.addWorker(UNDERSIZED);
+
+        long endTimestamp = cluster.getClient().getPublishedTimestamp() + 20_000;
+        while (cluster.getClient().getPublishedTimestamp() < endTimestamp) {
+            insertRows();
+            cluster.simulation.runFor(Duration.ofMillis(30));
+        }
+        assertThat(cluster.getClient().getPublished().errors()).isEmpty();
+
+        cluster.restartWorker(added, TestCluster.WORKER);
+        cluster.waitUntil(status -> status.groupCount() == 2);
         assertThat(cluster.getClient().getPublished().errors()).isEmpty();
         cluster.verifyResults();
     }

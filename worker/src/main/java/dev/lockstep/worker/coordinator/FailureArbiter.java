@@ -156,12 +156,12 @@ public final class FailureArbiter {
                         .withViewFailure(serving.generation(), failure.toDeferred());
     }
 
-    /** A group that has lost a replica cannot show that the limit is more than one worker's. */
+    /** A group that has lost a replica, or has only one, cannot show that the limit is more than one worker's. */
     private boolean isPendingFailureRejected(Topology topology, Proposal proposal) {
         return failedGenerations.size() == 1
                 || (!topology.isDraining()
                         && (hasPeerFinished(topology, proposal)
-                                || listPeers(topology, proposal).count() < replicaCount - 1));
+                                || listPeers(topology, proposal).count() < Math.max(1, replicaCount - 1)));
     }
 
     /**
