@@ -55,6 +55,13 @@ class NestedGuardTest {
         compareGuardedView(expression);
     }
 
+    /** PostgreSQL evaluates the cheaper conjunct first, which is NULL for the failing row. */
+    @Test
+    void letsANullConjunctHideAnErrorOfAnUncorrelatedSubquery() {
+        compareGuardedView(
+                "CASE WHEN id > 0 THEN (SELECT count(*) FROM t c WHERE nullif(c.divisor, 0) * 2 > 0 AND c.id * 2 / c.divisor + 1 > 0) END");
+    }
+
     @Test
     @KnownBug(id = "R27", failure = "expected Succeeded.*actual Failed\\[sqlState=22012")
     void guardsTheJoinKeyOfAnUncorrelatedSubquery() {

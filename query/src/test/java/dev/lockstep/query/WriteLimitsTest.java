@@ -160,6 +160,21 @@ final class WriteLimitsTest {
                 .isEqualTo("54000");
     }
 
+    @Test
+    @KnownBug(id = "H40", failure = "(?s).*the outcome of the expensive update.*")
+    void refusesAStatementWhoseExpensivePredicateBeginsToMatch() {
+        runScript(backend.openSession(), """
+                CREATE TABLE jobs (body text, status text);
+                INSERT INTO jobs SELECT md5(id::text), 'new' FROM generate_series(1, 100) id""");
+        SqlSession session = InterceptedSessions.openSession(
+                backend, _ -> runScript(backend.openSession(), "UPDATE jobs SET status = 'open'"));
+
+        assertThat(findOutcome(
+                        session, "UPDATE jobs SET body = md5(repeat(body, 100000)) WHERE lower(status) = 'open'"))
+                .as("the outcome of the expensive update")
+                .isEqualTo("54000");
+    }
+
     /** Returns a session whose first commit is preceded by another session's insert. */
     private SqlSession openSessionWithConcurrentInsert(int rowCount) {
         return InterceptedSessions.openSession(

@@ -79,7 +79,10 @@ final class DeferredErrors {
             return LogicalPlans.replaceInputs(filter, List.of(input));
         }
         LogicalPlan candidates = Plans.filter(input, byDeferral.getOrDefault(false, List.of()));
-        Expression condition = Expressions.and(deferred);
+        // A NULL conjunct hides the error of another in a filter, but not in an AND.
+        Expression condition = Expressions.and(deferred.stream()
+                .map(conjunct -> new Expression.Coalesce(List.of(conjunct, Expressions.FALSE), DataType.BOOLEAN))
+                .toList());
         Expression fails = new Call(ScalarFunction.IS_ERROR, List.of(condition), DataType.BOOLEAN);
         errorRows.add(new LogicalPlan.Aggregate(
                 new Filter(candidates, fails),
