@@ -37,10 +37,8 @@ class UndersizedWorkerTest {
     @Test
     void replacesItByASpare() {
         SimulatedNode undersized = cluster.getWorkers().getFirst();
-        SimulatedNode spare = cluster.addWorker(TestCluster.WORKER.withSpare(true));
-        cluster.restartWorker(undersized, UNDERSIZED);
 
-        writeUntil(() -> !cluster.getReplicas(0).contains(undersized));
+        SimulatedNode spare = replaceBySpare(undersized);
 
         assertThat(cluster.getReplicas(0)).hasSize(2).contains(spare);
         assertThat(cluster.getClient().getPublished().errors()).isEmpty();
@@ -60,17 +58,58 @@ class UndersizedWorkerTest {
     }
 
     @Test
+    void finishesADrainWhenItIsTheOnlySuccessor() {
+        SimulatedNode peer = cluster.getWorkers().getLast();
+        SimulatedNode undersized = cluster.getWorkers().getFirst();
+        SimulatedNode leaving = replaceBySpare(undersized);
+
+        drainWhileWriting(leaving);
+
+        assertThat(cluster.getReplicas(0)).containsExactlyInAnyOrder(peer, undersized);
+        assertThat(cluster.getClient().getPublished().errors()).isEmpty();
+        cluster.verifyResults();
+    }
+
+    @Test
+    void finishesADrainOfTheLastWorkerThatComputesTheView() {
+        SimulatedNode first = cluster.getWorkers().getFirst();
+        SimulatedNode second = cluster.getWorkers().getLast();
+        SimulatedNode leaving = replaceBySpare(first);
+        cluster.restartWorker(second, UNDERSIZED);
+        writeForSeconds(15);
+
+        drainWhileWriting(leaving);
+
+        writeUntil(() -> !cluster.getClient().getPublished().errors().isEmpty());
+        assertThat(cluster.getClient().getPublished().errors()).hasSize(1);
+        cluster.waitForState(first, WorkerClusterStatus.State.SERVING);
+        cluster.waitForState(second, WorkerClusterStatus.State.SERVING);
+    }
+
+    /** A surplus replica would be unavailable as a successor in other groups. */
+    @Test
+    void releasesASuccessorThatIsUndersizedToo() {
+        SimulatedNode peer = cluster.getWorkers().getLast();
+        cluster.restartWorker(cluster.getWorkers().getFirst(), UNDERSIZED);
+        writeForSeconds(15);
+        SimulatedNode successor = cluster.addWorker(UNDERSIZED);
+        successor.setComputeDelay(Duration.ofMillis(100));
+        writeUntil(() -> cluster.getReplicas(0).contains(successor));
+
+        writeUntil(() -> cluster.getReplicas(0).size() == 2);
+
+        assertThat(cluster.getReplicas(0)).hasSize(2).contains(peer);
+        assertThat(cluster.getClient().getPublished().errors()).isEmpty();
+    }
+
+    @Test
     void suspendsNoViewForGrowthWithOneReplica() {
         cluster.close();
         cluster = new TestCluster(1, 1, TestCluster.WORKER, TestCluster.COORDINATOR.withReplicaCount(1));
         createView();
         SimulatedNode added = cluster.addWorker(UNDERSIZED);
 
-        long endTimestamp = cluster.getClient().getPublishedTimestamp() + 20_000;
-        while (cluster.getClient().getPublishedTimestamp() < endTimestamp) {
-            insertRows();
-            cluster.simulation.runFor(Duration.ofMillis(30));
-        }
+        writeForSeconds(20);
         assertThat(cluster.getClient().getPublished().errors()).isEmpty();
 
         cluster.restartWorker(added, TestCluster.WORKER);
@@ -97,6 +136,29 @@ class UndersizedWorkerTest {
         assertThat(servingCount)
                 .as("the samples in which the undersized worker serves")
                 .isGreaterThan(360);
+    }
+
+    /** Restarts {@code worker} with low limits, and returns the spare that has replaced it. */
+    private SimulatedNode replaceBySpare(SimulatedNode worker) {
+        SimulatedNode spare = cluster.addWorker(TestCluster.WORKER.withSpare(true));
+        cluster.restartWorker(worker, UNDERSIZED);
+        writeUntil(() -> !cluster.getReplicas(0).contains(worker));
+        return spare;
+    }
+
+    private void drainWhileWriting(SimulatedNode leaving) {
+        cluster.waitFor(cluster.getClient().getWorkers().getCoordinator().setDraining(leaving.getAddress(), true));
+        writeUntil(() -> !cluster.getReplicas(0).contains(leaving));
+        assertThat(cluster.getStatus().findWorker(leaving.getAddress()).state())
+                .isEqualTo(WorkerClusterStatus.State.DRAINED);
+    }
+
+    private void writeForSeconds(int seconds) {
+        long endTimestamp = cluster.getClient().getPublishedTimestamp() + seconds * 1_000L;
+        while (cluster.getClient().getPublishedTimestamp() < endTimestamp) {
+            insertRows();
+            cluster.simulation.runFor(Duration.ofMillis(30));
+        }
     }
 
     private void writeUntil(BooleanSupplier condition) {

@@ -21,7 +21,7 @@ import java.util.stream.Stream;
  *
  * <p>A worker that is dead, draining or a straggler gets an idle successor, and leaves once that has caught up; a dead
  * one leaves at once. A group that has only dead workers, when none is idle, takes one from a group that has two.
- * So does an undersized worker, if an idle one is not.
+ * So does an undersized worker, if an idle one is not. Otherwise it counts as a replica, so that a drain ends.
  * A replica that shares its zone or machine with a peer gets a successor too, if an idle worker shares less.
  */
 final class GroupRepair {
@@ -141,6 +141,30 @@ final class GroupRepair {
         if (caughtUp.size() >= replicaCount && !ReplicaPlacement.isMoreSpread(usable, caughtUp, replicaCount)) {
             group.retainAll(ReplicaPlacement.selectSpread(caughtUp, replicaCount).stream()
                     .map(WorkerStatus::address)
+                    .toList());
+        } else {
+            removeSurplus(group);
+        }
+    }
+
+    /**
+     * Removes the draining workers and the surplus undersized ones from a group that needs an undersized one to reach
+     * {@code replicaCount}. That one may never catch up, so it is awaited only if no other replica would remain caught up.
+     */
+    private void removeSurplus(List<Address> group) {
+        Predicate<Address> isCaughtUp = worker -> health.isCaughtUp(layout, worker);
+        List<Address> eligible = group.stream()
+                .filter(worker -> !health.needsReplacement(topology, worker))
+                .filter(worker -> health.findWorker(worker) != null || !health.isUndersized(worker))
+                .toList();
+        if (eligible.size() >= replicaCount
+                && eligible.stream().anyMatch(isCaughtUp)
+                && eligible.stream().allMatch(isCaughtUp.or(health::isUndersized))) {
+            group.removeAll(topology.drainingWorkers());
+            group.removeAll(eligible.stream()
+                    .filter(health::isUndersized)
+                    .sorted(Comparator.comparing(isCaughtUp::test))
+                    .limit(eligible.size() - replicaCount)
                     .toList());
         }
     }
