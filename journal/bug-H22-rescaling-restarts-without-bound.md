@@ -35,4 +35,4 @@ a record that no checkpoint covers. `RescalingProgress` ends an attempt only aft
 - A layout that is slower than the input could take over only by stalling the output or refusing writes, and a lost group has nothing to continue from. Expected failure:
   `InterruptedRescalingTest.finishesWithWorkersThatAreSlowerThanTheInput`.
 
-**Tests.** `FinalityTest.finishesDrainWhileAViewOverTheLimitIsRebuilt`, `InterruptedRescalingTest`. For the simulation, see [T1](bug-T1-simulation-exempts-limited-view.md).
+**Tests.** `FinalityTest.finishesDrainWhileAViewOverTheLimitIsRebuilt`, `InterruptedRescalingTest`, and `LongRescalingTest` for the blobs of an attempt that exceeds the retention. For the simulation, see [T1](bug-T1-simulation-exempts-limited-view.md).

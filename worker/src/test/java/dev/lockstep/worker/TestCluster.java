@@ -40,6 +40,9 @@ final class TestCluster implements AutoCloseable {
 
     private static final List<Address> SEEDS = List.of(new Address("sequencer", 1));
 
+    static final SequencerConfiguration SEQUENCER =
+            SequencerConfiguration.createDefault(SEEDS).withTimestampInterval(Duration.ofMillis(50));
+
     final Simulation simulation;
     private final Map<Address, SimulatedNode> workers = new LinkedHashMap<>();
     private final Map<Address, WorkerNode> processes = new HashMap<>();
@@ -51,13 +54,20 @@ final class TestCluster implements AutoCloseable {
         this(seed, workerCount, WORKER, COORDINATOR);
     }
 
-    /** Starts the nodes, creates the schema and starts the traffic. */
     TestCluster(long seed, int workerCount, WorkerConfiguration worker, CoordinatorConfiguration coordinator) {
+        this(seed, workerCount, worker, coordinator, SEQUENCER);
+    }
+
+    /** Starts the nodes, creates the schema and starts the traffic. */
+    TestCluster(
+            long seed,
+            int workerCount,
+            WorkerConfiguration worker,
+            CoordinatorConfiguration coordinator,
+            SequencerConfiguration configuration) {
         simulation = new Simulation(seed);
         simulation.addNode(SEEDS.getFirst(), environment -> {
             Messenger messenger = new Messenger(environment);
-            SequencerConfiguration configuration =
-                    SequencerConfiguration.createDefault(SEEDS).withTimestampInterval(Duration.ofMillis(50));
             SequencerNode sequencer =
                     new SequencerNode(messenger, configuration, describeNode("sequencer", NodeRole.SEQUENCER));
             new WorkerCoordinator(messenger, sequencer, coordinator.withInitialWorkerCount(workerCount));
