@@ -13,6 +13,9 @@ works as before.
 An `EventSource` cannot send the views' ids, because its event id is documented as a number. But that number is the timestamp of its last event, so the gateway answers `view_dropped`
 if a view was not active then. A rebuild also makes a view inactive at earlier timestamps. One that was in error there is recognized by its id in that timestamp's errors, and gets its snapshot.
 
+A later model-run reading found that an id with a fingerprint, as the error event for an expired cursor sends it, skipped this check. Its timestamp is now read too
+(`HttpReconnectTest.endsAFeedWhoseExpiredCursorHasAFingerprintAndWhoseViewIsRecreated`).
+
 **Cost.** A history read for an old id. A healthy view that is rebuilt meanwhile ends such a feed, as it ends those with a cursor. An id beyond the retained history starts a new feed.
 
 **Tests.** `ClientCallbacksTest.endsAFeedWithoutACursorWhoseViewIsDroppedDuringAFailover`; `HttpReconnectTest.endsAFeedWithoutACursorWhoseViewIsRecreated` and

@@ -23,7 +23,7 @@
 4. The refusal of an HTTP line is logged before it is reported (`FenceRequests`), with the newest timestamp and the request's catalog version. Each entry carries a timestamp
    from before its request: the one at which its connection was accepted, or last got a response with no request waiting. Under a later catalog, the sequencers answer
    `outcome_unknown` to an entry for that number whose timestamp is not above the fence's. That covers a partition, HTTP/1.0 and a proxy that holds its connection open.
-   Beyond 4,096 fences, the oldest is widened to its user instead of being forgotten.
+   Beyond 4,096 fences, the oldest is widened to its user instead of being forgotten. W56, W57 and R56 correct this fence.
 
 A fence by tickets that a gateway takes when it reads the request was designed and dropped: in case 2 the paused gateway has not read the request yet. A fence without the
 catalog condition would fail the ordinary correction of a malformed line on a pooled connection.

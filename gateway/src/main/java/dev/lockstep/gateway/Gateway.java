@@ -47,6 +47,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -79,6 +81,7 @@ public final class Gateway implements Backend {
     private final ErrorHistoryHold errorHold;
     private final StatusReporter statusReporter;
     private final PointQueries pointQueries = new PointQueries(this);
+    private final List<LongConsumer> publicationListeners = new CopyOnWriteArrayList<>();
     private volatile SecretCipher secretCipher = SecretCipher.EPHEMERAL;
 
     /** Starts the gateway. If the cluster is new, it creates the superuser with initialPassword. */
@@ -136,6 +139,15 @@ public final class Gateway implements Backend {
     /** Returns the newest timestamp that this gateway has read strictly or published. */
     public long getSeenTimestamp() {
         return Math.max(sequencer.getSeenTimestamp(), getPublishedTimestamp());
+    }
+
+    /** The listener gets each timestamp on the event loop, before any request that waits for it continues. It must not block. */
+    public void addPublicationListener(LongConsumer listener) {
+        publicationListeners.add(listener);
+    }
+
+    public void removePublicationListener(LongConsumer listener) {
+        publicationListeners.remove(listener);
     }
 
     /** Returns a strict timestamp with its catalog, without waiting for the workers. */
@@ -329,6 +341,7 @@ public final class Gateway implements Backend {
     }
 
     private void publishTimestamp(CompletedTimestamp completed) {
+        publicationListeners.forEach(listener -> listener.accept(completed.timestamp()));
         cursors.addTimestamp(completed);
         feeds.publishTimestamp(completed);
         timeline.publishTimestamp(completed);

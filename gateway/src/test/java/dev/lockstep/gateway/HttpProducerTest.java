@@ -10,6 +10,7 @@ import dev.lockstep.gateway.ingest.IngestMemory;
 import dev.lockstep.query.SqlSession;
 import dev.lockstep.testing.KnownBug;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.RepeatedTest;
@@ -267,6 +268,9 @@ class HttpProducerTest {
         new SqlSession(cluster.gateways.getFirst(), Gateway.SUPERUSER_NAME)
                 .executeScript("GRANT WRITE ON %1$s TO %1$s".formatted(table), _ -> {});
         cluster.gateways.getFirst().fetchCatalog().join();
+        // The one I/O thread finds its backlog empty while it serves a request, so later connections follow the GRANT.
+        http.get("/health");
+        http.get("/health");
     }
 
     @Test
@@ -284,6 +288,75 @@ class HttpProducerTest {
         try (HttpSocket repeated = new HttpSocket(producer)) {
             repeated.sendRequest(createPath(1), createLine(1), CLOSE_HEADER);
             assertThat(repeated.readRemaining()).contains("timestamp");
+        }
+    }
+
+    @Test
+    void doesNotApplyALaterLineOfADelayedCopyAfterTheRefusedLineIsSentAgain() throws IOException {
+        TestHttpClient producer = createUser();
+        String lines = createLine(1) + createLine(2);
+        try (HttpSocket delayed = openAcceptedSocket(producer)) {
+            assertThat(producer.post(createPath(1), lines).getError()).isEqualTo("403 permission_denied");
+            grantWrite();
+            try (HttpSocket repeated = new HttpSocket(producer)) {
+                repeated.sendRequest(createPath(1), createLine(1), CLOSE_HEADER);
+                assertThat(repeated.readRemaining()).contains("timestamp");
+            }
+
+            delayed.sendRequest(createPath(1), lines, CLOSE_HEADER);
+            assertThat(delayed.readRemaining()).contains("outcome_unknown");
+        }
+        assertThat(readIds()).containsExactly(1L);
+    }
+
+    @Test
+    void doesNotApplyACopyThatWaitsInTheBacklogOfAPausedGateway() throws IOException {
+        TestHttpClient producer = createUser();
+        CompletableFuture<Void> pause = new CompletableFuture<>();
+        CompletableFuture<Void> resumption = new CompletableFuture<>();
+        cluster.servers.get(1).getEventLoops().execute(() -> {
+            pause.complete(null);
+            resumption.join();
+        });
+        pause.join();
+        List<HttpSocket> copies = new ArrayList<>();
+        try {
+            // More connections than the event loop accepts in one iteration.
+            for (int index = 0; index < 40; index++) {
+                copies.add(new HttpSocket(cluster.createHttpClient(1).withUser(table, "secret")));
+                copies.getLast().sendRequest(createPath(1), createLine(1), CLOSE_HEADER);
+            }
+            assertThat(producer.post(createPath(1), createLine(1)).getError()).isEqualTo("403 permission_denied");
+            grantWrite();
+            cluster.gateways.get(1).fetchCatalog().join();
+            resumption.complete(null);
+
+            for (HttpSocket copy : copies) {
+                assertThat(copy.readRemaining()).contains("outcome_unknown");
+            }
+        } finally {
+            resumption.complete(null);
+            for (HttpSocket copy : copies) {
+                copy.close();
+            }
+        }
+        assertThat(readIds()).isEmpty();
+    }
+
+    @Test
+    void appliesACorrectedLineOnTheConnectionThatReportedItsRefusal() throws IOException {
+        String line = createLine(2).replace(table, table + "_new");
+        try (HttpSocket connection = new HttpSocket(http)) {
+            connection.sendHead(createPath(1), createLine(1).length() + line.length());
+            connection.sendText(createLine(1));
+            connection.readUntil("timestamp");
+            connection.sendText(line);
+            connection.readUntil("undefined_table");
+            cluster.administrator.execute("CREATE TABLE %s_new (id bigint, balance int)".formatted(table));
+
+            connection.sendRequest(createPath(2), line, CLOSE_HEADER);
+
+            assertThat(connection.readRemaining()).contains("timestamp").doesNotContain("outcome_unknown");
         }
     }
 

@@ -51,6 +51,18 @@ class HttpReconnectTest {
     }
 
     @Test
+    void endsAFeedWhoseExpiredCursorHasAFingerprintAndWhoseViewIsRecreated() throws IOException {
+        TestHttpClient resuming = dropViewOfFeedWithoutCursor();
+        cluster.administrator.execute("CREATE MATERIALIZED VIEW %s AS SELECT id FROM %s".formatted(view, table));
+
+        // The error event for an expired cursor has that cursor as its id, after a leading zero.
+        assertThat(resuming.withHeader("last-event-id", resuming.headers().get("last-event-id") + "--42")
+                        .get("/v1/subscribe?max_snapshot_rows=0&views=" + view)
+                        .body())
+                .contains("view_dropped");
+    }
+
+    @Test
     void sendsASnapshotToAFeedWithoutACursorWhoseViewIsRebuilt() throws IOException {
         TestHttpClient resuming = openFeedWithoutCursor();
         Gateway gateway = cluster.gateways.getFirst();

@@ -159,15 +159,16 @@ public final class SequencerClient {
     }
 
     /**
-     * Returns false if sequence is applied. Otherwise no request that was sent before this call applies it under a catalog after
-     * catalogVersion.
+     * Returns the fence's timestamp, or nothing if sequence is applied. No request that was sent before this call then applies
+     * sequence or a later number under a catalog after catalogVersion.
      */
-    public CompletableFuture<Boolean> fenceRequests(String producer, long sequence, long catalogVersion) {
+    public CompletableFuture<OptionalLong> fenceRequests(String producer, long sequence, long catalogVersion) {
         return channel.call(
                         SequencerProtocol.FENCE_REQUESTS,
                         () -> new Command.FenceRequests(producer, sequence, catalogVersion),
                         Policy.WRITE)
-                .thenApply(SequencerProtocol.CommandResponse::isApplied);
+                .thenApply(response ->
+                        response.isApplied() ? OptionalLong.of(response.fenceTimestamp()) : OptionalLong.empty());
     }
 
     public CompletableFuture<ProducerList> listProducers(String prefix) {

@@ -203,7 +203,11 @@ public final class SequencerNode {
 
     private void registerWriteHandlers() {
         serve(SequencerProtocol.FENCE_SEQUENCE, Leadership::commitCommand);
-        serve(SequencerProtocol.FENCE_REQUESTS, Leadership::commitCommand);
+        serve(
+                SequencerProtocol.FENCE_REQUESTS,
+                (leader, fence) -> leader.commitCommand(fence)
+                        .thenApply(response -> new SequencerProtocol.RequestFenceResponse(
+                                response.isApplied(), state.getFenceTimestamp(fence.producer()))));
         serve(
                 SequencerProtocol.RETIRE_PRODUCERS,
                 (leader, request) -> leader.commitCommand(new Command.RetireProducers(request.prefix())));

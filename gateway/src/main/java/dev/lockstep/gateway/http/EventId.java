@@ -31,7 +31,9 @@ record EventId(long timestamp, long fingerprint) {
     /** Returns the timestamp in a Last-Event-ID that is not a cursor, or 0. */
     static long findNonResumableTimestamp(HttpExchange exchange) {
         String lastEventId = getLastEventId(exchange);
-        Long timestamp = lastEventId.startsWith(NOT_RESUMABLE_PREFIX) ? Longs.tryParse(lastEventId) : null;
+        int separatorIndex = lastEventId.indexOf(SEPARATOR);
+        String timestampText = separatorIndex < 0 ? lastEventId : lastEventId.substring(0, separatorIndex);
+        Long timestamp = lastEventId.startsWith(NOT_RESUMABLE_PREFIX) ? Longs.tryParse(timestampText) : null;
         return timestamp == null ? 0 : timestamp;
     }
 

@@ -229,7 +229,7 @@ final class HttpExchange {
     private HttpResponse prepareResponse(HttpResponse response, String contentType) {
         isResponseStarted = true;
         if (!inbox.hasQueuedRequest()) {
-            producers.recordIdle();
+            producers.recordIdle(seenTimestamp.get());
         }
         if ((HttpUtil.is100ContinueExpected(request) && !body.isStarted()) || inbox.hasOverflowed()) {
             setHeader(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);

@@ -4,6 +4,7 @@ import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.gateway.Gateway;
 import dev.lockstep.gateway.RequestTickets;
+import dev.lockstep.gateway.connection.BacklogMonitor;
 import dev.lockstep.gateway.connection.BlockingWriter;
 import dev.lockstep.gateway.connection.ConnectionContext;
 import dev.lockstep.gateway.connection.PortProtocol;
@@ -47,7 +48,8 @@ public final class HttpService implements PortProtocol {
     @Override
     public void serveChannel(Channel channel) {
         HttpInbox inbox = initializePipeline(channel);
-        ProducerConnection producers = new ProducerConnection(gateway::getSeenTimestamp);
+        ProducerConnection producers =
+                new ProducerConnection(gateway::getSeenTimestamp, BacklogMonitor.getOpenTimestamp(channel));
         Thread.startVirtualThread(() -> serveConnection(channel, inbox, producers));
     }
 
@@ -61,7 +63,7 @@ public final class HttpService implements PortProtocol {
                         request,
                         inbox,
                         new LongAccumulator(Math::max, 0),
-                        new ProducerConnection(gateway::getSeenTimestamp));
+                        new ProducerConnection(gateway::getSeenTimestamp, BacklogMonitor.getOpenTimestamp(channel)));
                 exchange.setHeader(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
                 HttpRouter.sendFailure(exchange, request.uri().split("\\?", 2)[0], refusal);
             }

@@ -9,22 +9,35 @@ final class ProducerConnection {
     /** The sequence number of the line that ended each producer's previous reply with an error. */
     private final Map<String, Long> failedSequences = new ConcurrentHashMap<>();
 
+    /** The fences that the connection's own refusals have set, until idleTimestamp passes them. */
+    private final Map<String, Long> fenceTimestamps = new ConcurrentHashMap<>();
+
     private final LongSupplier timestampSource;
     private volatile long idleTimestamp;
 
-    ProducerConnection(LongSupplier timestampSource) {
+    ProducerConnection(LongSupplier timestampSource, long openTimestamp) {
         this.timestampSource = timestampSource;
-        recordIdle();
+        this.idleTimestamp = openTimestamp;
     }
 
-    /** Records that the connection's next request has not been sent yet, unless its client pipelines. */
-    void recordIdle() {
-        idleTimestamp = timestampSource.getAsLong();
+    /**
+     * Records that the connection's next request has not been sent yet, unless its client pipelines.
+     *
+     * @param seenTimestamp the connection's highest timestamp, which the gateway may not have published yet
+     */
+    void recordIdle(long seenTimestamp) {
+        idleTimestamp = Math.max(seenTimestamp, timestampSource.getAsLong());
+        fenceTimestamps.values().removeIf(timestamp -> timestamp < idleTimestamp);
     }
 
-    /** Returns the newest timestamp that the gateway knew before the current request was sent. */
-    long getIdleTimestamp() {
-        return idleTimestamp;
+    /** Records the fence of a refusal that the current response will report, and that the next request therefore follows. */
+    void recordFence(String producerId, long fenceTimestamp) {
+        fenceTimestamps.put(producerId, fenceTimestamp);
+    }
+
+    /** Returns a timestamp that exceeds only those of the producer's fences that were set before the current request was sent. */
+    long getSentAfterTimestamp(String producerId) {
+        return Math.max(idleTimestamp, fenceTimestamps.getOrDefault(producerId, -1L) + 1);
     }
 
     void recordFailure(String producerId, long sequence) {

@@ -52,7 +52,10 @@ record TransactionEndpoint(Gateway gateway) {
             Catalog catalog = gateway.fetchCatalog().join();
             if (producerId != null) {
                 stream.setSubmissionGate(new ClientProbe(exchange, reply)::checkConnected);
-                stream.setAttempt(new RequestAttempt(exchange.producers.getIdleTimestamp(), catalog.getVersion()));
+                stream.setAttempt(new RequestAttempt(
+                        exchange.producers.getSentAfterTimestamp(producerId),
+                        catalog.getVersion(),
+                        timestamp -> exchange.producers.recordFence(producerId, timestamp)));
             }
             new TransactionUpload(gateway, principal, catalog, producerId, firstSequence, exchange.body, stream, reply)
                     .readLines();

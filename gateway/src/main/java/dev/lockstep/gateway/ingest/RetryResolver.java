@@ -104,7 +104,10 @@ final class RetryResolver {
             // Without a fence the number has just been applied, so the history is read again.
             return service.sequencer
                     .fenceRequests(producerId, sequence, attempt.catalogVersion())
-                    .thenApply(isFenced -> isFenced ? List.of(new Failed(refusal)) : List.of());
+                    .thenApply(fenceTimestamp -> {
+                        fenceTimestamp.ifPresent(attempt.fenceListener());
+                        return fenceTimestamp.isPresent() ? List.of(new Failed(refusal)) : List.of();
+                    });
         }
         // No table id is used twice, so no copy can apply after its table was dropped.
         if (client == null || refusal.getCode().isRetryable() || refusal.getCode() == ErrorCode.UNDEFINED_TABLE) {

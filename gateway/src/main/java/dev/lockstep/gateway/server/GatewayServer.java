@@ -1,11 +1,13 @@
 package dev.lockstep.gateway.server;
 
+import com.google.common.annotations.VisibleForTesting;
 import dev.lockstep.client.protocol.Sockets;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.gateway.Gateway;
 import dev.lockstep.gateway.RequestTickets;
 import dev.lockstep.gateway.binary.BinaryService;
+import dev.lockstep.gateway.connection.BacklogMonitor;
 import dev.lockstep.gateway.connection.ConnectionContext;
 import dev.lockstep.gateway.connection.PortProtocol;
 import dev.lockstep.gateway.http.HttpService;
@@ -38,9 +40,11 @@ public final class GatewayServer implements AutoCloseable {
         this.eventLoops = Sockets.createEventLoops("gateway-io", options.ioThreadCount());
         ConnectionContext context = new ConnectionContext(gateway);
         try {
-            clientPort = bindPort(options.clientAddress(), new BinaryService(context));
+            clientPort = bindPort(new ServerBootstrap(), options.clientAddress(), new BinaryService(context));
             httpPort = bindPort(
-                    options.httpAddress(), new HttpService(context, options.allowedOrigins(), metricsSource, tickets));
+                    new ServerBootstrap().handler(new BacklogMonitor(gateway)),
+                    options.httpAddress(),
+                    new HttpService(context, options.allowedOrigins(), metricsSource, tickets));
         } catch (RuntimeException failure) {
             close();
             throw failure;
@@ -61,14 +65,19 @@ public final class GatewayServer implements AutoCloseable {
         return clientPort;
     }
 
+    @VisibleForTesting
+    public EventLoopGroup getEventLoops() {
+        return eventLoops;
+    }
+
     @Override
     public void close() {
         eventLoops.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
     }
 
-    private int bindPort(InetSocketAddress address, PortProtocol protocol) {
+    private int bindPort(ServerBootstrap bootstrap, InetSocketAddress address, PortProtocol protocol) {
         AtomicInteger connectionCount = new AtomicInteger();
-        ChannelFuture bound = new ServerBootstrap()
+        ChannelFuture bound = bootstrap
                 .group(eventLoops)
                 .channel(Sockets.getServerChannelClass())
                 .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)

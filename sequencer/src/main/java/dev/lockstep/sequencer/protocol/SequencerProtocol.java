@@ -93,6 +93,9 @@ public final class SequencerProtocol {
     /** Whether a command took effect. */
     public record CommandResponse(boolean isApplied) {}
 
+    /** Whether the requests are fenced. Every later fence of the producer has a timestamp above fenceTimestamp. */
+    public record RequestFenceResponse(boolean isApplied, long fenceTimestamp) {}
+
     /** Whether a draining log node may be stopped. */
     public record DrainResponse(boolean isDrained) {}
 
@@ -160,8 +163,8 @@ public final class SequencerProtocol {
             RpcType.of(210, Lane.LIVE, Address.class, DrainResponse.class);
     public static final RpcType<Command.FenceSequence, CommandResponse> FENCE_SEQUENCE =
             RpcType.of(230, Lane.LIVE, Command.FenceSequence.class, CommandResponse.class);
-    public static final RpcType<Command.FenceRequests, CommandResponse> FENCE_REQUESTS =
-            RpcType.of(239, Lane.LIVE, Command.FenceRequests.class, CommandResponse.class);
+    public static final RpcType<Command.FenceRequests, RequestFenceResponse> FENCE_REQUESTS =
+            RpcType.of(239, Lane.LIVE, Command.FenceRequests.class, RequestFenceResponse.class);
     public static final RpcType<ProducerPrefix, CommandResponse> RETIRE_PRODUCERS =
             RpcType.of(231, Lane.LIVE, ProducerPrefix.class, CommandResponse.class);
     public static final RpcType<ProducerPrefix, ProducerList> LIST_PRODUCERS =

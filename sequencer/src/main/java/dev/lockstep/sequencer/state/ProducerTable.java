@@ -100,10 +100,11 @@ final class ProducerTable {
         if (entry.getFirstAppliedSequence() != lastSequence + 1 || (entry.isChained() && !followsStream)) {
             return new EntryOutcome.Mismatch(lastSequence);
         }
-        return requestFences.isFenced(name, entry.sentAfterTimestamp(), catalogVersion)
+        return requestFences.isFenced(
+                        name, entry.sentAfterTimestamp(), catalogVersion, followsStream ? lastSequence : 0)
                 ? EntryOutcome.Refused.of(LockstepException.format(
                         ErrorCode.OUTCOME_UNKNOWN,
-                        "the request may be a delayed copy of one that was refused at sequence=%d; if it is not, send it again",
+                        "the request may be a delayed copy of one that was refused at or before sequence=%d; if it is not, send it again",
                         lastSequence + 1))
                 : null;
     }
@@ -114,7 +115,6 @@ final class ProducerTable {
             producer = addStoredProducer(
                     new StoredProducer(name, 0, new long[0], new long[0], new long[0], 0, 0, new long[0]));
         }
-        requestFences.removeFence(name);
         long maxSpanMillis = MIN_SPAN_MILLIS << Math.min(spanCount / SPAN_COUNT_PER_DOUBLING, MAX_DOUBLING_COUNT);
         spanCount += producer.addEntry(entry, timestamp, maxSpanMillis) ? 1 : 0;
     }
@@ -129,12 +129,16 @@ final class ProducerTable {
     }
 
     /** Fences the producer's earlier requests; see {@link RequestFences}. Returns false instead if it has applied sequence. */
-    boolean fenceRequests(String name, long sequence, RequestFences.Fence fence) {
+    boolean fenceRequests(String name, long sequence, long latestTimestamp, long catalogVersion) {
         if (getLastSequence(name) >= sequence) {
             return false;
         }
-        requestFences.addFence(name, fence);
+        requestFences.addFence(name, sequence, latestTimestamp, catalogVersion);
         return true;
+    }
+
+    long getFenceTimestamp(String name) {
+        return requestFences.getFenceTimestamp(name);
     }
 
     /** Replays the fence of an older log, which later ones may evict. Returns false if the producer has applied sequence. */

@@ -186,6 +186,11 @@ public final class SequencerState implements ReplicatedStateMachine {
         return producers.describeHistory(producer, found);
     }
 
+    /** See {@link RequestFences#getFenceTimestamp}. */
+    public long getFenceTimestamp(String producer) {
+        return producers.getFenceTimestamp(producer);
+    }
+
     public ProducerList listProducers(String prefix) {
         return producers.listProducers(prefix);
     }
@@ -206,9 +211,7 @@ public final class SequencerState implements ReplicatedStateMachine {
                 producers.fenceSequence(fence.producer(), fence.streamId(), fence.sequence());
             case Command.FenceRequests fence ->
                 producers.fenceRequests(
-                        fence.producer(),
-                        fence.sequence(),
-                        new RequestFences.Fence(getLatestTimestamp(), fence.catalogVersion()));
+                        fence.producer(), fence.sequence(), getLatestTimestamp(), fence.catalogVersion());
             case Command.RetireProducers(String prefix) -> producers.retirePrefix(prefix);
             case Command.ReleaseBlobs(List<BlobId> blobs) -> releaseBlobs(blobs);
             case Command.BeginEpoch epoch -> beginEpoch(epoch);

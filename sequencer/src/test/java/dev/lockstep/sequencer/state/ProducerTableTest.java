@@ -49,13 +49,18 @@ class ProducerTableTest {
     }
 
     private boolean submitRequest(String producer, long sequence, long sentAfterTimestamp, long catalogVersion) {
+        return submitRequest(producer, sequence, sentAfterTimestamp, catalogVersion, 7);
+    }
+
+    private boolean submitRequest(
+            String producer, long sequence, long sentAfterTimestamp, long catalogVersion, long streamId) {
         InputEntry entry = new InputEntry(
                 producer,
                 sequence,
                 1,
                 0,
                 createEntry(producer, sequence, 7, false).chunks(),
-                7,
+                streamId,
                 false,
                 sentAfterTimestamp);
         return new InputAdmission(table, ++timestamp, FENCE_MILLIS, 0).admitEntry(entry, catalogVersion)
@@ -65,8 +70,7 @@ class ProducerTableTest {
     @Test
     void fencesTheRequestsBeforeARefusalUnderLaterCatalogs() {
         for (String producer : List.of("user/a", "user/b")) {
-            assertThat(table.fenceRequests(producer, 1, new RequestFences.Fence(500, 3)))
-                    .isTrue();
+            assertThat(table.fenceRequests(producer, 1, 500, 3)).isTrue();
         }
         restoreFromSnapshot();
 
@@ -74,19 +78,52 @@ class ProducerTableTest {
         assertThat(submitRequest("user/a", 1, 501, 4)).isTrue();
         assertThat(submitRequest("user/a", 2, 500, 4)).isTrue();
         assertThat(submitRequest("user/b", 1, 500, 3)).isTrue();
-        assertThat(table.fenceRequests("user/b", 1, new RequestFences.Fence(500, 3)))
-                .isFalse();
+        assertThat(table.fenceRequests("user/b", 1, 500, 3)).isFalse();
+    }
+
+    @Test
+    void keepsARequestFenceForOtherStreamsAfterItsNumberIsUsed() {
+        table.fenceRequests("user/a", 1, 500, 3);
+        assertThat(submitRequest("user/a", 1, 500, 3, 7)).isTrue();
+        restoreFromSnapshot();
+
+        assertThat(submitRequest("user/a", 2, 500, 4, 8)).isFalse();
+        assertThat(submitRequest("user/a", 2, 500, 4, 7)).isTrue();
+        table.fenceRequests("user/a", 3, 600, 4);
+        assertThat(submitRequest("user/a", 3, 500, 5, 7)).isFalse();
+    }
+
+    @Test
+    void fencesEachRefusalOnlyUnderTheCatalogsAfterItsOwn() {
+        table.fenceRequests("user/a", 1, 500, 3);
+        table.fenceRequests("user/a", 1, 600, 4);
+        restoreFromSnapshot();
+
+        assertThat(submitRequest("user/a", 1, 500, 4)).isFalse();
+        assertThat(submitRequest("user/a", 1, 600, 5)).isFalse();
+        assertThat(submitRequest("user/a", 1, 501, 4)).isTrue();
+    }
+
+    @Test
+    void fencesARequestThatWasSentBetweenTwoRefusalsAtOneTimestamp() {
+        table.fenceRequests("user/a", 1, 500, 3);
+        long sentAfterTimestamp = table.getFenceTimestamp("user/a") + 1;
+        table.fenceRequests("user/a", 1, 500, 3);
+
+        assertThat(submitRequest("user/a", 1, sentAfterTimestamp, 4)).isFalse();
+        assertThat(submitRequest("user/a", 1, table.getFenceTimestamp("user/a") + 1, 4))
+                .isTrue();
     }
 
     @Test
     void widensAnEvictedRequestFenceToItsUser() {
-        table.fenceRequests("user/a", 1, new RequestFences.Fence(500, 3));
+        table.fenceRequests("user/a", 1, 500, 3);
         IntStream.range(1, RequestFences.MAX_PRODUCER_COUNT)
-                .forEach(index -> table.fenceRequests("other/" + index, 1, new RequestFences.Fence(600, 3)));
+                .forEach(index -> table.fenceRequests("other/" + index, 1, 600, 3));
         restoreFromSnapshot();
         assertThat(submitRequest("user/b", 1, 500, 4)).isTrue();
 
-        table.fenceRequests("other/0", 1, new RequestFences.Fence(600, 3));
+        table.fenceRequests("other/0", 1, 600, 3);
         restoreFromSnapshot();
 
         assertThat(submitRequest("user/a", 1, 500, 4)).isFalse();
