@@ -6,7 +6,13 @@
 
 **Cause.** The comparison trims the column, so it names no single key.
 
-**Not fixed.** Looking up every padding of the value would report all the other paddings as missed updates, and is impossible without a length limit.
-Undoing W50 would bring back a wrong row count, which is worse.
+**Fix, in part.** `KeyExtractor` lists the value with each number of trailing spaces that fits the column, and `MissedUpdates` records only the one without any.
+It recognizes the others by the `bpchar` comparison in the rule, which no release has logged, so older records replay unchanged.
+If more than 256 spaces fit, the write still scans, after a statement that changes no row and records the absent keys.
 
-**Test.** `ParameterTypesTest.recordsAnAbsentBpcharKey`, an expected failure.
+**Still open.** A large batch on a long key gets `54000`. On 20,000 rows, 5,000 updates commit for `varchar(34)`; for `varchar(255)` 500 do and 5,000 do not;
+for an unbounded key 500 do not. One lookup would suffice only if the workers indexed keys without their trailing spaces. Undoing W50 would bring back a wrong row count, which is worse.
+
+**Cost.** In one run, 5,000 updates of a `varchar(34)` key took 2.4 s, against 0.3 s before W50's fix. The key without padding is recorded as missed even if a padded one matches.
+
+**Test.** `ParameterTypesTest.recordsAnAbsentBpcharKey` and `updatesEveryPaddingOfABpcharKey`; `updatesManyBpcharKeysOfAnUnboundedColumn` is an expected failure.

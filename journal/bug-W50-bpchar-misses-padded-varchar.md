@@ -7,9 +7,15 @@
 **Cause.** The fix of W20 trimmed the parameter and made it text. PostgreSQL compares a `bpchar` with a `varchar` or an untyped constant as `bpchar`, which
 trims both sides.
 
-**Fix.** The parameter has the type `PADDED_TEXT`, and such a comparison trims both operands. Refusing the type, as for `N'...'`, would have broken programs
-whose values have no trailing spaces. Still open: `CASE`, `COALESCE`, arrays and set operations lose the type, and it is returned without its padding.
+**Fix.** The parameter has the type `PADDED_TEXT` and keeps its padding. Comparisons, grouping and sorting trim it, and so does a conversion to another type;
+`LIKE`, `~`, `concat` and `octet_length` do not. The common type of strings is the first one (`ELSE` first), and an untyped parameter can become `bpchar`.
+In a statement with such a parameter, `StringTypes` also tells `varchar` from `text` as PostgreSQL does; other statements keep their types, so no stored view changes.
+A materialized view's column compares by the type that the catalog shows, which is `text` for a mix of `varchar` and `text`.
 
-**Cost.** Such a comparison with a `varchar` key scans, as in PostgreSQL ([R51](bug-R51-bpchar-key-scans.md)).
+**Attempts that failed.** A first fix trimmed the value on arrival and handled only direct comparisons. A model-run test of it showed that `COALESCE`, `CASE`, arrays,
+`UNION`, `VALUES` and untyped parameters lost the type. Refusing the type, as for `N'...'`, would have broken programs whose values have no trailing spaces.
 
-**Test.** `ParameterTypesTest.comparesABpcharWithoutTrailingSpaces`; `comparesABpcharBelowCoalesceWithoutTrailingSpaces` is an expected failure.
+**Cost.** A comparison with a `varchar` key is no single lookup ([R51](bug-R51-bpchar-key-scans.md)). `min` and `max` of a `bpchar` get `0A000`.
+
+**Test.** `ParameterTypesTest.comparesABpcharWithoutTrailingSpaces`, `comparesABpcharBelowCoalesceWithoutTrailingSpaces`, `infersATypeBesideABpchar` and
+`sortsBpcharsWithoutTrailingSpaces`. Of 151 statements compared with PostgreSQL, only `max` and a `LIMIT` without `ORDER BY` differed.

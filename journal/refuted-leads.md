@@ -16,4 +16,4 @@ Independent model-run tests listed these from reading the code or from one obser
 These are refusals or differences of form, and were not run again. None loses data or changes a row.
 
 - `UPDATE t SET a = a - 2000000000` gets `22003` for an overflowed `integer` cell, because only an addend of up to 9 digits is applied as an increment. Smaller steps, an assignment or an HTTP `add` repair the cell.
-- `START TRANSACTION` has the command tag `BEGIN`, `DECLARE` in a script without `BEGIN` gets `25P01`, and `DISCARD ALL` is accepted in a transaction.
+- `START TRANSACTION` has the command tag `BEGIN`, and `DECLARE` in a script without `BEGIN` gets `25P01`.

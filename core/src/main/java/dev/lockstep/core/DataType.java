@@ -18,7 +18,7 @@ public record DataType(TypeKind kind, int precision, int scale) {
     public static final DataType DOUBLE = of(TypeKind.DOUBLE);
     public static final DataType TEXT = of(TypeKind.TEXT);
 
-    /** The type of a {@code bpchar} parameter: text whose comparisons ignore trailing spaces. No column has it; the scale only marks it. */
+    /** The type {@code bpchar} of a parameter: text whose comparisons and conversions ignore trailing spaces. No column has it; the scale only marks it. */
     public static final DataType PADDED_TEXT = new DataType(TypeKind.TEXT, UNSPECIFIED, 0);
 
     public static final DataType DATE = of(TypeKind.DATE);
@@ -55,6 +55,10 @@ public record DataType(TypeKind kind, int precision, int scale) {
 
     public boolean isText() {
         return kind == TypeKind.TEXT || kind == TypeKind.VARCHAR || kind == TypeKind.UNKNOWN;
+    }
+
+    public boolean isPaddedText() {
+        return equals(PADDED_TEXT);
     }
 
     /** Returns whether a word of this type is an unscaled integer; see {@link IntegerWords}. */

@@ -21,6 +21,7 @@ import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Builds, inspects and rewrites expression trees. */
 public final class Expressions {
@@ -169,5 +170,16 @@ public final class Expressions {
             case 1 -> operands.iterator().next();
             default -> constructor.apply(List.copyOf(operands));
         };
+    }
+
+    /** Returns the value whose trailing spaces {@code key} removes for a comparison as bpchar, or null if it is no such key. */
+    public static @Nullable Expression findPaddedOperand(Expression key) {
+        if (!(key instanceof Expression.Call call
+                && call.function() == ScalarFunction.RTRIM
+                && call.type().isPaddedText())) {
+            return null;
+        }
+        Expression operand = call.arguments().getFirst();
+        return operand instanceof Expression.Cast cast ? cast.getChildren().getFirst() : operand;
     }
 }

@@ -55,6 +55,18 @@ class DroppedRelationReadTest {
     }
 
     @Test
+    void preparesAQueryWithTheColumnTypesOfItsTimestamp() {
+        long timestamp = createTable();
+        execute("DROP TABLE @; CREATE TABLE @ (rate uuid)");
+        SqlSession session = new SqlSession(cluster.gateways.getFirst(), Gateway.SUPERUSER_NAME);
+        String query = "SELECT rate FROM %s AS OF %d".formatted(name, timestamp);
+
+        assertThat(session.prepare(SqlParser.parse(query).getFirst(), List.of()).columns())
+                .singleElement()
+                .matches(column -> column.type().isInteger());
+    }
+
+    @Test
     void appliesTheNewestGrants() {
         long timestamp = createTable();
         execute("CREATE USER @ PASSWORD 'secret'; " + RECREATE + "; GRANT READ ON @ TO @");

@@ -10,12 +10,14 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Types;
+import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 final class ParameterTypesTest {
@@ -50,6 +52,8 @@ final class ParameterTypesTest {
             SELECT 1 FROM postings a JOIN postings b ON false AND a.day = $1 WHERE a.booked = $1 | date
             SELECT 1 FROM (SELECT day = $1 FROM postings ORDER BY 1) a, postings WHERE booked = $1 | date
             SELECT CASE WHEN false THEN day = $1 END FROM postings WHERE booked = $1 | date
+            SELECT CASE WHEN false THEN $1 ELSE large END FROM postings | int8
+            SELECT CASE WHEN true THEN day ELSE $1 END FROM postings WHERE booked = $1 | date
             SELECT count(*) FROM postings GROUP BY day = $1 HAVING max(booked) = $1 | timestamp
             SELECT count(*) FROM postings GROUP BY day, booked = $1 ORDER BY day = $1 | date
             SELECT DISTINCT ON (booked = $1) day FROM postings WHERE day = $1 | date
@@ -127,6 +131,24 @@ final class ParameterTypesTest {
             code = $1::varchar               | 1
             code = upper($1)                 | 1
             code IN ($1, 'USD')              | 1
+            code = coalesce($1, code)        | 2
+            code = coalesce($1, 'x'::text)   | 2
+            code = CASE WHEN code <> '' THEN $1 END | 2
+            code = CASE WHEN code <> '' THEN $1 ELSE code END | 1
+            code = CASE WHEN code = '' THEN code ELSE $1 END | 2
+            code = greatest($1, 'A')         | 2
+            code = nullif($1, 'x')           | 2
+            code = ANY (ARRAY[$1, 'x'])      | 2
+            $1 = ANY (ARRAY['EUR ', 'x'])    | 0
+            $1 IN ('EUR ', 'x')              | 2
+            code IN (SELECT $1 UNION SELECT 'x' ORDER BY 1) | 2
+            code IN (VALUES ('x'), ($1))     | 2
+            (SELECT count(*) FROM (SELECT $1 UNION SELECT code FROM rates) codes) = 1 | 2
+            coalesce(code, 'x'::text) = $1   | 2
+            nullif(code, 'x') = $1           | 1
+            $1 LIKE 'EUR %'                  | 2
+            concat($1, 'x') = 'EUR  x'       | 2
+            length($1) = 3                   | 2
             """)
     void comparesABpcharWithoutTrailingSpaces(String condition, int expectedCount) throws SQLException {
         server.executeScript(
@@ -142,7 +164,6 @@ final class ParameterTypesTest {
     }
 
     @Test
-    @KnownBug(id = "W50", failure = "(?s).*the matches of the nested parameter.*")
     void comparesABpcharBelowCoalesceWithoutTrailingSpaces() throws SQLException {
         runWithBpchar("DELETE FROM rates WHERE code = coalesce(?, 'USD')", "EUR");
 
@@ -152,13 +173,77 @@ final class ParameterTypesTest {
     }
 
     @Test
-    @KnownBug(id = "R51", failure = "(?s).*the missed updates.*")
     void recordsAnAbsentBpcharKey() throws SQLException {
         runWithBpchar("UPDATE rates SET rate = 1 WHERE code = ?", "USD");
 
         assertThat(server.queryRows("SELECT key FROM lockstep.missed_updates"))
                 .as("the missed updates")
                 .containsExactly("code = USD");
+    }
+
+    /** The keys of a short column are looked up, and the other columns are scanned. */
+    @ParameterizedTest
+    @ValueSource(strings = {"varchar(8)", "varchar(1000)", "varchar"})
+    void updatesEveryPaddingOfABpcharKey(String keyType) throws SQLException {
+        server.executeScript("CREATE TABLE rates (code " + keyType + " PRIMARY KEY, rate integer);"
+                + "INSERT INTO rates VALUES ('EUR', 0), ('EUR     ', 0), ('EURO', 0)");
+        try (Connection connection = server.connect("");
+                PreparedStatement statement =
+                        connection.prepareStatement("UPDATE rates SET rate = rate + 1 WHERE code = ?")) {
+            for (String code : List.of("EUR ", "USD ", "EUR")) {
+                statement.setObject(1, code, Types.CHAR);
+                statement.addBatch();
+            }
+            assertThat(statement.executeBatch()).containsExactly(2, 0, 2);
+        }
+        assertThat(server.queryRows("SELECT rate FROM rates ORDER BY code")).containsExactly("2", "2", "0");
+        assertThat(server.queryRows("SELECT key FROM lockstep.missed_updates")).containsExactly("code = USD");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            SELECT ? = ?                                                           | t
+            SELECT ? = coalesce(?, 'x'::varchar)                                   | t
+            SELECT concat(coalesce(?, ?), '.')                                     | EUR  .
+            """)
+    void infersATypeBesideABpchar(String query, String expectedValue) throws SQLException {
+        try (Connection connection = server.connect("");
+                PreparedStatement statement = connection.prepareStatement(query)) {
+            statement.setObject(1, "EUR  ", Types.CHAR);
+            statement.setObject(2, "EUR ", Types.OTHER);
+            ResultSet rows = statement.executeQuery();
+            rows.next();
+            assertThat(rows.getString(1)).isEqualTo(expectedValue);
+        }
+    }
+
+    @Test
+    void sortsBpcharsWithoutTrailingSpaces() throws SQLException {
+        try (Connection connection = server.connect("");
+                PreparedStatement statement = connection.prepareStatement("VALUES (?, 1), ('EUR', 2) ORDER BY 1, 2")) {
+            statement.setObject(1, "EUR  ", Types.CHAR);
+            ResultSet rows = statement.executeQuery();
+            rows.next();
+            assertThat(rows.getString(1)).isEqualTo("EUR  ");
+        }
+    }
+
+    @Test
+    @KnownBug(id = "R51", failure = "(?s).*exceed max_write_work.*")
+    void updatesManyBpcharKeysOfAnUnboundedColumn() throws SQLException {
+        server.executeScript("CREATE TABLE rates (code varchar PRIMARY KEY, rate integer);"
+                + "INSERT INTO rates SELECT 'C' || number, 0 FROM generate_series(1, 20000) number");
+        try (Connection connection = server.connect("");
+                PreparedStatement statement =
+                        connection.prepareStatement("UPDATE rates SET rate = rate + 1 WHERE code = ?")) {
+            connection.setAutoCommit(false);
+            for (int number = 1; number <= 1000; number++) {
+                statement.setObject(1, "C" + number, Types.CHAR);
+                statement.addBatch();
+            }
+            assertThat(statement.executeBatch()).containsOnly(1);
+            connection.commit();
+        }
     }
 
     private void runWithBpchar(String sql, String value) throws SQLException {

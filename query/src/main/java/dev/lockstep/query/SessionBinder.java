@@ -1,6 +1,7 @@
 package dev.lockstep.query;
 
 import dev.lockstep.core.DataType;
+import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.expression.Expression.Literal;
 import dev.lockstep.expression.value.SqlTimeZone;
@@ -91,15 +92,24 @@ final class SessionBinder {
 
     StatementDescription describe(
             @Nullable PendingCatalog pendingCatalog, ParsedStatement parsed, List<DataType> types) {
+        Long timestamp = pendingCatalog == null ? findAsOfTimestamp(parsed, List.of()) : null;
+        Function<Catalog, StatementDescription> describer = catalog -> Binder.describe(catalog, parsed, types);
+        if (timestamp == null) {
+            return resolve(pendingCatalog, describer);
+        }
         try {
-            return resolve(pendingCatalog, catalog -> Binder.describe(catalog, parsed, types));
+            Snapshot snapshot = waiter.await(backend.acquireSnapshot(new ReadOptions(timestamp, null, 0)));
+            return describer.apply(snapshot.catalog());
         } catch (LockstepException failure) {
-            Long timestamp = pendingCatalog == null ? findAsOfTimestamp(parsed, List.of()) : null;
-            if (timestamp == null) {
+            if (failure.getCode() == ErrorCode.QUERY_CANCELED) {
                 throw failure;
             }
-            Snapshot snapshot = waiter.await(backend.acquireSnapshot(new ReadOptions(timestamp, null, 0)));
-            return Binder.describe(snapshot.catalog(), parsed, types);
+            // A timestamp that is unreadable now may be readable at the execution, which otherwise reports the failure.
+            try {
+                return resolve(null, describer);
+            } catch (LockstepException _) {
+                throw failure;
+            }
         }
     }
 

@@ -19,6 +19,7 @@ import dev.lockstep.expression.evaluation.UnsupportedArguments;
 import dev.lockstep.expression.function.Overload;
 import dev.lockstep.expression.value.WordComparator;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -41,6 +42,8 @@ public final class Calls {
             case String _ when name.equals("nullif") && count == 2 -> bindNullIf(arguments);
             case String _ when name.equals("concat") && count > 0 -> bindConcat(arguments, EMPTY_TEXT);
             case String _ when name.equals("concat_ws") && count > 1 -> bindConcatWithSeparator(arguments);
+            case String _
+            when name.equals("octet_length") -> bind(ScalarFunction.OCTET_LENGTH, keepFirstPadding(arguments));
             case String _ when name.equals("substr") && count > 1 -> bindSubstr(arguments);
             case String _
             when (name.equals("log10") && count != 1) || (name.equals("like") && count != 2) ->
@@ -73,7 +76,15 @@ public final class Calls {
         }
         return symbol.startsWith("!~")
                 ? bind(ScalarFunction.NOT, bindOperator(symbol.substring(1), operands))
-                : bind(getFunction(symbol, operands), operands);
+                : bind(getFunction(symbol, operands), symbol.startsWith("~") ? keepFirstPadding(operands) : operands);
+    }
+
+    /** Pattern matching and {@code octet_length} see the trailing spaces of a bpchar. */
+    private static List<Expression> keepFirstPadding(List<Expression> operands) {
+        return Stream.concat(
+                        operands.stream().limit(1).map(Coercions::keepPadding),
+                        operands.stream().skip(1))
+                .toList();
     }
 
     public static Expression bind(ScalarFunction function, Expression... arguments) {
@@ -108,16 +119,25 @@ public final class Calls {
 
     /** Binds a searched CASE. A missing ELSE is a NULL literal of unknown type. */
     public static Expression bindCase(List<When> branches, Expression otherwise) {
-        List<Expression> results = Coercions.unify(
-                Stream.concat(branches.stream().map(When::result), Stream.of(otherwise))
-                        .toList(),
-                "CASE");
+        List<Expression> results = unifyResults(branches, otherwise);
         List<When> bound = IntStream.range(0, branches.size())
                 .mapToObj(index -> new When(
                         Coercions.coerceToBoolean(branches.get(index).condition(), "CASE/WHEN"), results.get(index)))
                 .toList();
         return ConstantFolder.foldNode(
                 new Case(bound, results.getLast(), results.getLast().type()));
+    }
+
+    /** Converts the results of a CASE, followed by that of its ELSE, to their common type. */
+    public static List<Expression> unifyResults(List<When> branches, Expression otherwise) {
+        List<Expression> results = new ArrayList<>(Lists.transform(branches, When::result));
+        results.add(otherwise);
+        // PostgreSQL considers ELSE first, which decides between bpchar and the other string types.
+        int distance = Coercions.containsPaddedText(results) ? 1 : 0;
+        Collections.rotate(results, distance);
+        List<Expression> unified = new ArrayList<>(Coercions.unify(results, "CASE"));
+        Collections.rotate(unified, -distance);
+        return unified;
     }
 
     public static Expression bindCoalesce(List<Expression> operands) {
@@ -127,6 +147,11 @@ public final class Calls {
 
     /** Returns an expression whose words are equal exactly when the values of {@code key} are equal in SQL. */
     public static Expression normalizeKey(Expression key) {
+        if (key.type().isPaddedText()) {
+            return Expressions.findPaddedOperand(key) != null
+                    ? key
+                    : ConstantFolder.foldNode(new Call(ScalarFunction.RTRIM, List.of(key), key.type()));
+        }
         boolean isNormalized = WordComparator.forType(key.type()).isEqualityIdentity()
                 || (key instanceof Call call && call.function() == ScalarFunction.NORMALIZE);
         return isNormalized
@@ -197,12 +222,23 @@ public final class Calls {
         if (types.size() != 2 || !Coercions.haveCommonType(types.getFirst(), types.getLast())) {
             throw OverloadResolver.createUndefinedError(function.getDisplayName(), types);
         }
-        if (types.contains(DataType.PADDED_TEXT) && !types.contains(DataType.TEXT)) {
+        if (types.contains(DataType.PADDED_TEXT)) {
+            DataType common = findComparisonType(operands, function.getDisplayName());
             return operands.stream()
-                    .map(operand -> bind(ScalarFunction.RTRIM, operand))
+                    .map(operand -> normalizeKey(Coercions.convert(operand, common)))
                     .toList();
         }
-        List<Expression> resolved = Coercions.resolveUnknownOperands(operands, function.getDisplayName());
+        // There is no operator for varchar, so an untyped parameter is compared as text.
+        boolean hasVarchar = types.stream().anyMatch(type -> type.kind() == TypeKind.VARCHAR);
+        List<Expression> resolved = Coercions.resolveUnknownOperands(
+                hasVarchar
+                        ? Lists.transform(
+                                operands,
+                                operand -> operand instanceof Expression.Parameter
+                                        ? Coercions.resolveUnknown(operand)
+                                        : operand)
+                        : operands,
+                function.getDisplayName());
         DataType common = findComparisonType(resolved, function.getDisplayName());
         return Lists.transform(
                 resolved,
@@ -213,6 +249,9 @@ public final class Calls {
 
     private static DataType findComparisonType(List<Expression> operands, String construct) {
         DataType common = Coercions.findCommonType(Coercions.getTypes(operands), construct);
+        if (Coercions.containsPaddedText(operands)) {
+            return Coercions.getTypes(operands).contains(DataType.TEXT) ? DataType.TEXT : DataType.PADDED_TEXT;
+        }
         return common.equals(DataType.REAL) && !areReals(operands) ? DataType.DOUBLE : common;
     }
 
@@ -225,8 +264,17 @@ public final class Calls {
 
     private static Expression bindExtremum(ScalarFunction function, List<Expression> operands) {
         return Coercions.unify(operands, function.name()).stream()
-                .reduce((left, right) -> ConstantFolder.foldNode(new Call(function, List.of(left, right), left.type())))
+                .reduce((left, right) -> selectExtremum(function, left, right))
                 .orElseThrow(() -> OverloadResolver.createUndefinedError(function.getDisplayName(), List.of()));
+    }
+
+    private static Expression selectExtremum(ScalarFunction function, Expression left, Expression right) {
+        if (!left.type().isPaddedText()) {
+            return ConstantFolder.foldNode(new Call(function, List.of(left, right), left.type()));
+        }
+        Expression prefersRight =
+                bind(function == ScalarFunction.GREATEST ? ScalarFunction.GREATER : ScalarFunction.LESS, right, left);
+        return bindCase(List.of(new When(prefersRight, right)), bindCoalesce(List.of(left, right)));
     }
 
     /** Unlike {@code substring}, {@code substr} takes no pattern. */
@@ -250,7 +298,9 @@ public final class Calls {
         boolean hasCrossTypeOperator = (first.type().isInteger() && common.isInteger())
                 || first.type().isFloatingPoint()
                 || TypeCategory.forKind(first.type().kind()) == TypeCategory.DATE_TIME;
-        Expression result = hasCrossTypeOperator ? first : Coercions.coerceToKind(first, common.kind());
+        Expression result = common.isPaddedText()
+                ? Coercions.convert(first, common)
+                : hasCrossTypeOperator ? first : Coercions.coerceToKind(first, common.kind());
         return bindCase(List.of(new When(isEqual, new Literal(null, result.type()))), result);
     }
 
@@ -267,7 +317,7 @@ public final class Calls {
     private static Expression bindConcat(List<Expression> operands, Expression prefix) {
         Expression result = EMPTY_TEXT;
         for (Expression operand : operands) {
-            Expression text = Coercions.coerceToKind(operand, TypeKind.TEXT);
+            Expression text = Coercions.coerceToKind(Coercions.keepPadding(operand), TypeKind.TEXT);
             if (operand.type().kind() == TypeKind.BOOLEAN) {
                 text = bind(ScalarFunction.LEFT, text, new Literal(1, DataType.INTEGER));
             }

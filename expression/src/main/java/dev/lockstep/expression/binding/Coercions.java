@@ -99,6 +99,14 @@ public final class Coercions {
             }
             common = mergeTypes(common, type);
         }
+        if (types.contains(DataType.PADDED_TEXT)) {
+            // The string types convert to each other implicitly, so PostgreSQL takes the first.
+            DataType first = types.stream()
+                    .filter(type -> type.kind() != TypeKind.UNKNOWN)
+                    .findFirst()
+                    .orElseThrow();
+            return first.isPaddedText() ? first : DataType.of(first.kind());
+        }
         return common.kind() == TypeKind.UNKNOWN ? DataType.TEXT : common;
     }
 
@@ -125,6 +133,8 @@ public final class Coercions {
         for (Expression operand : operands) {
             if (operand instanceof Literal literal && literal.value() == null && !common.isText()) {
                 resolved.add(new Literal(null, common));
+            } else if (common.isPaddedText() && operand.type().kind() == TypeKind.UNKNOWN) {
+                resolved.add(convert(operand, common));
             } else {
                 resolved.add(
                         operand.type().kind() == TypeKind.UNKNOWN ? coerceToKind(operand, common.kind()) : operand);
@@ -136,6 +146,9 @@ public final class Coercions {
     /** Converts to a type of {@code kind} without modifiers, but keeps or derives a static scale. */
     static Expression coerceToKind(Expression operand, TypeKind kind) {
         DataType source = operand.type();
+        if (source.isPaddedText()) {
+            return coerceToKind(convert(operand, DataType.TEXT), kind);
+        }
         if (source.kind() == kind || (kind == TypeKind.TEXT && source.kind() == TypeKind.VARCHAR)) {
             return operand;
         }
@@ -148,6 +161,15 @@ public final class Coercions {
                 : converted;
     }
 
+    /** Converts a bpchar to text with its trailing spaces, which a cast removes. Any other operand is unchanged. */
+    static Expression keepPadding(Expression operand) {
+        return operand.type().isPaddedText() ? ConstantFolder.foldNode(new Cast(operand, DataType.TEXT)) : operand;
+    }
+
+    public static boolean containsPaddedText(List<? extends Expression> operands) {
+        return getTypes(operands).contains(DataType.PADDED_TEXT);
+    }
+
     static List<DataType> getTypes(List<? extends Expression> operands) {
         return Lists.transform(operands, Expression::type);
     }
@@ -158,7 +180,12 @@ public final class Coercions {
             return operand;
         }
         if (operand instanceof Parameter parameter && operand.type().kind() == TypeKind.UNKNOWN) {
-            return convert(new Parameter(parameter.index(), DataType.of(target.kind())), target);
+            DataType type = target.isPaddedText() ? target : DataType.of(target.kind());
+            return convert(new Parameter(parameter.index(), type), target);
+        }
+        if (operand.type().isPaddedText()) {
+            return convert(
+                    ConstantFolder.foldNode(new Call(ScalarFunction.RTRIM, List.of(operand), DataType.TEXT)), target);
         }
         if (operand instanceof Literal(String text, DataType source) && source.kind() == TypeKind.UNKNOWN) {
             if (target.kind() == TypeKind.TIMESTAMPTZ) {

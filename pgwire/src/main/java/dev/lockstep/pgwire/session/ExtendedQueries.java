@@ -28,7 +28,6 @@ import dev.lockstep.sql.statement.Statement;
 import dev.lockstep.sql.syntax.StatementSyntax;
 import dev.lockstep.sql.system.PostgresType;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -165,9 +164,6 @@ final class ExtendedQueries {
         for (int index = 0; index < values.size(); index++) {
             DataType type = types.get(index).getDataType();
             byte[] bytes = values.get(index).orElse(null);
-            if (bytes != null && types.get(index) == PostgresType.BPCHAR) {
-                bytes = stripPadding(bytes);
-            }
             long word = Words.NULL;
             if (bytes != null) {
                 word = formats.isBinary(index)
@@ -183,15 +179,6 @@ final class ExtendedQueries {
             literals.add(new Literal(Values.toObject(word, type, parameterPool), type));
         }
         return literals;
-    }
-
-    /** The trailing spaces of a bpchar are padding, which its conversion to text removes. */
-    private static byte[] stripPadding(byte[] bytes) {
-        int length = bytes.length;
-        while (length > 0 && bytes[length - 1] == ' ') {
-            length--;
-        }
-        return Arrays.copyOf(bytes, length);
     }
 
     private void describeRows(@Nullable PreparedStatement statement, FormatCodes formats) {

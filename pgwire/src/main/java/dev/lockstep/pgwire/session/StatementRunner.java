@@ -104,6 +104,10 @@ final class StatementRunner {
                 yield deallocate.name() == null ? "DEALLOCATE ALL" : "DEALLOCATE";
             }
             case Statement.DiscardAll _ -> {
+                if (session.getTransactionStatus() != TransactionStatus.IDLE) {
+                    throw new LockstepException(
+                            ErrorCode.ACTIVE_TRANSACTION, "DISCARD ALL cannot run inside a transaction block");
+                }
                 objects.clear();
                 SessionParameters.setValue(session, "all", null);
                 yield "DISCARD ALL";

@@ -48,8 +48,11 @@ public record WriteTranslator(PendingWrites writes, LongSupplier nowTimestamp) {
     public PendingStatement addUpdate(Statement.Update update) {
         TableDefinition table = update.table().definition();
         Statement.KeySelection selection = update.selection();
+        if (selection != null && selection.omitsPaddedKeys()) {
+            reportAbsentKeys(table, selection.keys(), update.assignments());
+        }
         writes.beginStatement(table, "UPDATE");
-        if (selection == null) {
+        if (selection == null || selection.omitsPaddedKeys()) {
             writes.addChange(ChangeShape.forUpdateWhere(table, createRule(update.assignments(), update.predicate())));
             return writes.endStatement();
         }
@@ -74,7 +77,7 @@ public record WriteTranslator(PendingWrites writes, LongSupplier nowTimestamp) {
         Statement.KeySelection selection = delete.selection();
         Expression predicate = bindNow(delete.predicate(), nowTimestamp);
         writes.beginStatement(table, "DELETE");
-        if (selection == null) {
+        if (selection == null || selection.omitsPaddedKeys()) {
             writes.addChange(ChangeShape.forDeleteWhere(table, predicate));
         } else {
             ChangeShape shape =
@@ -146,14 +149,31 @@ public record WriteTranslator(PendingWrites writes, LongSupplier nowTimestamp) {
         if (equalities.isEmpty()) {
             return false;
         }
-        // No row matches, so only the assigned columns matter.
+        addChange(table, createUnmatchedShape(table, assignments, Expressions.and(equalities)), words);
+        return true;
+    }
+
+    /** Adds a statement that changes no row, but records those of {@code keys} that are absent as missed updates. */
+    private void reportAbsentKeys(TableDefinition table, List<List<Literal>> keys, List<Assignment> assignments) {
+        writes.beginStatement(table, "UPDATE");
+        ChangeShape shape = createUnmatchedShape(table, assignments, Expressions.FALSE);
+        for (List<Literal> key : keys) {
+            if (!tryAddInexactKey(table, key, assignments)) {
+                addChange(table, shape, key);
+            }
+        }
+        writes.endStatement();
+    }
+
+    /** No row matches {@code predicate}, so only the assigned columns matter. */
+    private static ChangeShape createUnmatchedShape(
+            TableDefinition table, List<Assignment> assignments, Expression predicate) {
         List<RowRule.Assignment> columns = assignments.stream()
                 .map(assignment -> new RowRule.Assignment(
                         assignment.columnIndex(),
                         new Literal(null, assignment.value().type())))
                 .toList();
-        addChange(table, ChangeShape.forUpdateByRule(table, new RowRule(columns, Expressions.and(equalities))), words);
-        return true;
+        return ChangeShape.forUpdateByRule(table, new RowRule(columns, predicate));
     }
 
     /** Adds an update that only sets constants and adds amounts, which workers apply without evaluating a rule. */

@@ -31,10 +31,14 @@ final class KeyExtractor {
     /** Bounds the work on conjunctions of lists, whose partial keys multiply. */
     private static final long MAX_COMBINATION_COUNT = 250_000;
 
+    /** The most trailing spaces with which a bpchar value is looked up. A longer column needs a scan. */
+    private static final int MAX_PADDING_LENGTH = 256;
+
     private final List<Integer> primaryKey;
     private final boolean keepsImpossibleKeys;
     private long combinationCount;
     private boolean isExact = true;
+    private boolean omitsPaddedKeys;
 
     private KeyExtractor(List<Integer> primaryKey, boolean keepsImpossibleKeys) {
         this.keepsImpossibleKeys = keepsImpossibleKeys;
@@ -59,7 +63,7 @@ final class KeyExtractor {
             }
             keys.add(primaryKey.stream().map(valuesByColumn::get).toList());
         }
-        return new KeySelection(keys, extractor.isExact);
+        return new KeySelection(keys, extractor.isExact, extractor.omitsPaddedKeys);
     }
 
     private @Nullable Set<Map<Integer, Literal>> reduceCondition(Expression condition) {
@@ -113,6 +117,11 @@ final class KeyExtractor {
 
     private @Nullable Set<Map<Integer, Literal>> reduceEquality(List<Expression> arguments) {
         for (int side = 0; side < 2; side++) {
+            if (Expressions.findPaddedOperand(arguments.get(side)) instanceof ColumnReference column
+                    && primaryKey.contains(column.index())
+                    && arguments.get(1 - side) instanceof Literal(String text, DataType _)) {
+                return listPaddedKeys(column, text);
+            }
             if (stripWideningCasts(arguments.get(side)) instanceof ColumnReference column
                     && primaryKey.contains(column.index())) {
                 Literal value = convertExactly(arguments.get(1 - side), column.type());
@@ -130,6 +139,24 @@ final class KeyExtractor {
             }
         }
         return null;
+    }
+
+    /** Returns the values of a varchar column that equal {@code text} as a bpchar: those with any trailing spaces that fit. */
+    private @Nullable Set<Map<Integer, Literal>> listPaddedKeys(ColumnReference column, String text) {
+        isExact = false;
+        int maxLength = column.type().precision();
+        int maxPaddingLength = maxLength - text.codePointCount(0, text.length());
+        if (maxLength == DataType.UNSPECIFIED || maxPaddingLength > MAX_PADDING_LENGTH) {
+            omitsPaddedKeys = true;
+            maxPaddingLength = 0;
+        } else if (maxPaddingLength < 0) {
+            return reduceEquality(List.of(column, new Literal(text, DataType.TEXT)));
+        }
+        Set<Map<Integer, Literal>> partialKeys = new LinkedHashSet<>();
+        for (int length = 0; length <= maxPaddingLength; length++) {
+            partialKeys.add(Map.of(column.index(), new Literal(text + " ".repeat(length), column.type())));
+        }
+        return partialKeys;
     }
 
     /** Removes the casts of an exact number that keep each of its values. */

@@ -52,7 +52,7 @@ public final class BindingContext {
         this.zone = zone;
         this.catalog = catalog;
         this.parameters = parameters;
-        this.parameterUses = new ParameterUses(parameters.size());
+        this.parameterUses = new ParameterUses(parameters);
     }
 
     public Catalog getCatalog() {

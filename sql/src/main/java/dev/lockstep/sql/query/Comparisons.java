@@ -45,12 +45,16 @@ final class Comparisons {
         return Coercions.coerceToBoolean(applyOperator(symbol, left, right), "ANY or ALL");
     }
 
-    /** Applies an operator under ANY or ALL to each of {@code elements}. */
+    /** Applies an operator under ANY or ALL to each of {@code elements}, which are those of an array or of an IN list. */
     static Expression applyQuantified(
-            String symbol, boolean isAll, List<Expression> operand, List<List<Expression>> elements) {
-        List<Expression> comparisons = unifyConstants(operand, elements).stream()
-                .map(element -> applyPredicate(symbol, operand, element))
-                .toList();
+            String symbol, boolean isAll, List<Expression> operand, List<List<Expression>> elements, boolean isArray) {
+        // The operand does not change the type of an array, which decides whether trailing spaces count.
+        boolean keepsTypes = isArray
+                && (Coercions.containsPaddedText(operand) || elements.stream().anyMatch(Coercions::containsPaddedText));
+        List<Expression> comparisons = (keepsTypes ? elements : unifyConstants(operand, elements))
+                .stream()
+                        .map(element -> applyPredicate(symbol, operand, element))
+                        .toList();
         return SqlLimits.checkExpressionSize(
                 isAll ? Expressions.and(comparisons) : SortedConstants.createDisjunction(comparisons));
     }

@@ -17,6 +17,7 @@ import dev.lockstep.expression.binding.CoercionContext;
 import dev.lockstep.expression.binding.Coercions;
 import dev.lockstep.sql.SqlErrors;
 import dev.lockstep.sql.SqlLimits;
+import dev.lockstep.sql.decorrelation.Plans;
 import dev.lockstep.sql.syntax.ExpressionSyntax;
 import dev.lockstep.sql.syntax.ExpressionSyntax.AllColumns;
 import dev.lockstep.sql.syntax.ExpressionSyntax.BooleanConstant;
@@ -103,9 +104,11 @@ final class ExpressionBinder {
             case DistinctTest test ->
                 Expressions.not(Comparisons.compareNullSafe(bindFields(test.left()), bindFields(test.right())));
             case RangeTest test -> bindRangeTest(test);
-            case QuantifiedList list ->
-                Comparisons.applyQuantified(
-                        list.symbol(), list.isAll(), bindFields(list.operand()), bindElements(list));
+            case QuantifiedList list -> {
+                List<Expression> operand = bindFields(list.operand());
+                yield Comparisons.applyQuantified(
+                        list.symbol(), list.isAll(), operand, bindElements(list, operand), list.isArray());
+            }
             case QuantifiedArray array -> bindQuantifiedArray(array);
             case QuantifiedSubquery subquery ->
                 new SubqueryBinder(scope).bindQuantified(subquery, () -> bindFields(subquery.operand()));
@@ -127,15 +130,19 @@ final class ExpressionBinder {
         return syntax instanceof RowConstructor row ? scope.bindAll(row.fields()) : List.of(bind(syntax));
     }
 
-    /** The elements of an array take their common type. If all are untyped, the comparison decides, as with IN. */
-    private List<List<Expression>> bindElements(QuantifiedList list) {
+    /** The elements of an array take their common type. If all are untyped, an operand other than a bpchar decides, as with IN. */
+    private List<List<Expression>> bindElements(QuantifiedList list, List<Expression> operand) {
         List<List<Expression>> elements =
                 list.elements().stream().map(this::bindFields).toList();
         List<Expression> values = elements.stream().flatMap(List::stream).toList();
         return list.isArray()
                         && values.size() == elements.size()
-                        && values.stream().anyMatch(value -> !value.type().equals(DataType.UNKNOWN))
-                ? Coercions.unify(values, "ARRAY").stream().map(List::of).toList()
+                        && (Coercions.containsPaddedText(operand)
+                                || values.stream()
+                                        .anyMatch(value -> !value.type().equals(DataType.UNKNOWN)))
+                ? Coercions.unify(StringTypes.alignWithFirst(values, scope.context()), "ARRAY").stream()
+                        .map(List::of)
+                        .toList()
                 : elements;
     }
 
@@ -192,7 +199,8 @@ final class ExpressionBinder {
                 bindFields(syntax.operand()),
                 elements.stream()
                         .map(element -> List.of(Coercions.coerce(element, elementType, CoercionContext.EXPLICIT)))
-                        .toList());
+                        .toList(),
+                true);
     }
 
     private Expression bindCase(CaseSyntax syntax) {
@@ -206,8 +214,23 @@ final class ExpressionBinder {
             branches.add(
                     new When(condition, SubqueryGuard.guardResult(branches, condition, bind(branch.result()), scope)));
         }
-        Expression result =
-                Calls.bindCase(branches, SubqueryGuard.guardAfter(branches, bind(syntax.otherwise()), scope));
+        Expression otherwise = SubqueryGuard.guardAfter(branches, bind(syntax.otherwise()), scope);
+        if (scope.context().getParameterUses().hasPaddedParameter()) {
+            List<Expression> results = StringTypes.alignWithFirst(
+                    Plans.concatenate(
+                            List.of(otherwise),
+                            branches.stream().map(When::result).toList()),
+                    scope.context());
+            otherwise = results.getFirst();
+            for (int index = 0; index < branches.size(); index++) {
+                branches.set(index, new When(branches.get(index).condition(), results.get(index + 1)));
+            }
+        }
+        if (scope.context().getParameterUses().hasUntypedUse()) {
+            // A constant condition removes branches, whose parameters still take the common type.
+            Calls.unifyResults(branches, otherwise).forEach(scope.context().getParameterUses()::recordOperandTypes);
+        }
+        Expression result = Calls.bindCase(branches, otherwise);
         return operand == null ? result : SqlLimits.checkExpressionSize(result);
     }
 
@@ -246,7 +269,7 @@ final class ExpressionBinder {
         }
         DataType clockType = arguments.isEmpty() ? CLOCK_FUNCTION_TYPES.get(name) : null;
         return clockType == null
-                ? Calls.bindFunction(name, arguments)
+                ? Calls.bindFunction(name, StringTypes.alignArguments(name, arguments, scope.context()))
                 : Coercions.coerce(new Now(), clockType, CoercionContext.EXPLICIT);
     }
 }

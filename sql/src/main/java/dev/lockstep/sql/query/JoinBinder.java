@@ -62,8 +62,9 @@ final class JoinBinder {
                 throw LockstepException.format(
                         ErrorCode.DUPLICATE_COLUMN, "column name \"%s\" appears more than once in USING clause", name);
             }
-            List<Expression> values = List.of(getUsingColumn(left, name), getUsingColumn(right, name));
-            conditions.add(Calls.bindOperator("=", values));
+            List<Expression> operands = List.of(getUsingColumn(left, name), getUsingColumn(right, name));
+            conditions.add(Calls.bindOperator("=", operands));
+            List<Expression> values = StringTypes.alignWithFirst(operands, scope.context());
             columns.add(new NamedValue(
                     name,
                     switch (type) {

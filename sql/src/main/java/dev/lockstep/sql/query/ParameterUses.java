@@ -6,6 +6,7 @@ import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TypeKind;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.Parameter;
+import dev.lockstep.expression.binding.Coercions;
 import dev.lockstep.plan.logical.LogicalPlan;
 import dev.lockstep.plan.logical.LogicalPlans;
 import java.util.ArrayList;
@@ -34,6 +35,7 @@ public final class ParameterUses {
     private static final int MAX_OPERAND_DEPTH = 4;
 
     private final int parameterCount;
+    private final boolean hasPaddedParameter;
     private final Map<Integer, Set<DataType>> typesByIndex = new HashMap<>();
 
     /** The uses of {@link #separatedIndexes}, in PostgreSQL's order of analysis. */
@@ -46,8 +48,9 @@ public final class ParameterUses {
     private int listNumber;
     private boolean hasUntypedUse;
 
-    ParameterUses(int parameterCount) {
-        this.parameterCount = parameterCount;
+    ParameterUses(List<Expression> parameters) {
+        this.parameterCount = parameters.size();
+        this.hasPaddedParameter = Coercions.containsPaddedText(parameters);
     }
 
     /**
@@ -107,6 +110,14 @@ public final class ParameterUses {
         return new Parameter(use.useIndex(), DataType.UNKNOWN);
     }
 
+    boolean hasPaddedParameter() {
+        return hasPaddedParameter;
+    }
+
+    boolean hasUntypedUse() {
+        return hasUntypedUse;
+    }
+
     int getUseCount() {
         return uses.size();
     }
@@ -136,11 +147,16 @@ public final class ParameterUses {
         if (use.type().kind() != TypeKind.UNKNOWN) {
             typesByIndex
                     .computeIfAbsent(use.index(), _ -> new LinkedHashSet<>())
-                    .add(
-                            use.type().isText()
-                                    ? DataType.TEXT
-                                    : DataType.of(use.type().kind()));
+                    .add(getInferredType(use.type()));
         }
+    }
+
+    /** A varchar differs from text only in a comparison with a bpchar. */
+    private DataType getInferredType(DataType useType) {
+        if (useType.isPaddedText()) {
+            return useType;
+        }
+        return useType.isText() && !hasPaddedParameter ? DataType.TEXT : DataType.of(useType.kind());
     }
 
     /** Records the types that a just bound operator has given its operands. They count even if the finished plan lacks it. */
@@ -189,7 +205,7 @@ public final class ParameterUses {
     /** An item of a select list is text only if no INSERT or UNION gives it another type. */
     private DataType getUseType(Use use) {
         return getTypes(use.useIndex()).stream()
-                .filter(type -> !type.isText())
+                .filter(type -> !type.equals(DataType.TEXT))
                 .findFirst()
                 .orElse(DataType.TEXT);
     }

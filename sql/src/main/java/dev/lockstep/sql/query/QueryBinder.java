@@ -94,7 +94,7 @@ public final class QueryBinder {
         }
         BoundQuery result = bindQuery(first, scope);
         for (SetOperation operation : operations) {
-            result = SetOperations.combine(operation, result, bindQuery(operation.right(), scope));
+            result = SetOperations.combine(operation, result, bindQuery(operation.right(), scope), scope.context());
         }
         return result;
     }
@@ -115,7 +115,21 @@ public final class QueryBinder {
                 .toList();
         List<SortKey> ordering =
                 new SelectList(Scope.createRoot(scope.context(), Namespace.EMPTY), columns).bindOrdering(items);
-        return new BoundQuery(plan, query.names(), references, ordering);
+        // The key of a bpchar column is computed, and needs a column of its own.
+        List<Expression> computedKeys = ordering.stream()
+                .map(SortKey::expression)
+                .filter(key -> !references.contains(key))
+                .toList();
+        LogicalPlan extended = computedKeys.isEmpty() ? plan : Plans.appendColumns(plan, computedKeys);
+        List<Expression> values = Plans.concatenate(references, computedKeys);
+        List<Expression> valueReferences = Plans.getColumns(extended);
+        return new BoundQuery(
+                extended,
+                query.names(),
+                references,
+                ordering.stream()
+                        .map(key -> key.mapExpression(value -> valueReferences.get(values.indexOf(value))))
+                        .toList());
     }
 
     private static BoundQuery applyLimit(BoundQuery query, OrderedQuery syntax, Scope scope) {

@@ -88,7 +88,8 @@ record Scope(
 
     List<SortKey> bindOrdering(List<SortItem> items) {
         return items.stream()
-                .map(item -> new SortKey(bindTyped(item.expression()), item.descending(), item.nullsFirst()))
+                .map(item -> new SortKey(
+                        StringTypes.trimSortKey(bindTyped(item.expression())), item.descending(), item.nullsFirst()))
                 .toList();
     }
 }

@@ -65,8 +65,10 @@ final class SelectBinder {
                         level.getNamedWindows().put(name, WindowBinder.mergeBaseWindow(window, level)));
         SelectList selectList = parameterUses.bindAfter(useCountBeforeWhere, () -> SelectList.bind(scope, select));
         List<SortKey> writtenOrdering = selectList.bindOrdering(sortItems);
-        List<Expression> distinctKeys =
-                select.distinctKeys().stream().map(selectList::bindSortKey).toList();
+        List<Expression> distinctKeys = select.distinctKeys().stream()
+                .map(selectList::bindSortKey)
+                .map(StringTypes::trimSortKey)
+                .toList();
         boolean isGrouped = select.grouping() != null
                 || !having.isEmpty()
                 || !level.getAggregates().isEmpty()
@@ -97,7 +99,9 @@ final class SelectBinder {
         for (Expression key :
                 Plans.concatenate(ordering.stream().map(SortKey::expression).toList(), distinctKeys)) {
             if (!columns.contains(key)) {
-                if (select.distinct() && distinctKeys.isEmpty()) {
+                if (select.distinct()
+                        && distinctKeys.isEmpty()
+                        && columns.stream().map(StringTypes::trimSortKey).noneMatch(key::equals)) {
                     throw new LockstepException(
                             ErrorCode.INVALID_COLUMN_REFERENCE,
                             "for SELECT DISTINCT, ORDER BY expressions must appear in select list");

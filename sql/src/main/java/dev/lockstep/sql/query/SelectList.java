@@ -81,7 +81,8 @@ final class SelectList {
 
     List<SortKey> bindOrdering(List<SortItem> items) {
         return items.stream()
-                .map(item -> new SortKey(bindSortKey(item.expression()), item.descending(), item.nullsFirst()))
+                .map(item -> new SortKey(
+                        StringTypes.trimSortKey(bindSortKey(item.expression())), item.descending(), item.nullsFirst()))
                 .toList();
     }
 

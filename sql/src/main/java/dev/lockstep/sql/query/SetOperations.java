@@ -30,14 +30,18 @@ final class SetOperations {
 
     private SetOperations() {}
 
-    static BoundQuery combine(SetOperation operation, BoundQuery left, BoundQuery right) {
+    static BoundQuery combine(SetOperation operation, BoundQuery left, BoundQuery right, BindingContext context) {
         if (left.names().size() != right.names().size()) {
             throw LockstepException.format(
                     ErrorCode.SYNTAX_ERROR, "each %s query must have the same number of columns", operation.operator());
         }
         List<List<Expression>> pairs = IntStream.range(0, left.names().size())
                 .mapToObj(index -> Coercions.unify(
-                        List.of(left.outputs().get(index), right.outputs().get(index)),
+                        StringTypes.alignWithFirst(
+                                List.of(
+                                        left.outputs().get(index),
+                                        right.outputs().get(index)),
+                                context),
                         operation.operator().name()))
                 .toList();
         LogicalPlan leftPlan =

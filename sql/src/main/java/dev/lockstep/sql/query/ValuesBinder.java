@@ -26,8 +26,10 @@ final class ValuesBinder {
         SqlLimits.checkColumnCount(columnCount);
 
         List<List<Expression>> columns = IntStream.range(0, columnCount)
-                .mapToObj(index ->
-                        Coercions.unify(rows.stream().map(row -> row.get(index)).toList(), "VALUES"))
+                .mapToObj(index -> Coercions.unify(
+                        StringTypes.alignWithFirst(
+                                rows.stream().map(row -> row.get(index)).toList(), scope.context()),
+                        "VALUES"))
                 .toList();
         List<List<Expression>> typedRows = IntStream.range(0, rows.size())
                 .mapToObj(index -> columns.stream()

@@ -152,9 +152,11 @@ final class WindowBinder {
 
     private Expression expandShift(List<Expression> arguments) {
         List<Expression> values = Coercions.unify(
-                List.of(
-                        arguments.getFirst(),
-                        arguments.size() == 3 ? arguments.getLast() : Constants.createUntyped(null)),
+                StringTypes.alignWithFirst(
+                        List.of(
+                                arguments.getFirst(),
+                                arguments.size() == 3 ? arguments.getLast() : Constants.createUntyped(null)),
+                        scope.context()),
                 call.name());
         DataType type = values.getFirst().type();
         Long offset = arguments.size() == 1 ? Long.valueOf(1) : evaluateInteger(arguments.get(1));

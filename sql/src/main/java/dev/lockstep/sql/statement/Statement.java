@@ -58,12 +58,17 @@ public sealed interface Statement {
             @Nullable ConflictAction onConflict) implements Statement {}
 
     /**
-     * The primary keys that a predicate names. No row with another key satisfies it.
+     * The primary keys that a predicate names. No row with another key satisfies it, unless {@code omitsPaddedKeys}.
      *
      * @param keys distinct keys, each with its values in key order
      * @param isExact whether every row with one of {@code keys} satisfies the predicate
+     * @param omitsPaddedKeys whether {@code keys} with trailing spaces can satisfy it too, so that the write must scan
      */
-    record KeySelection(List<List<Literal>> keys, boolean isExact) {
+    record KeySelection(List<List<Literal>> keys, boolean isExact, boolean omitsPaddedKeys) {
+        public KeySelection(List<List<Literal>> keys, boolean isExact) {
+            this(keys, isExact, false);
+        }
+
         /** Returns whether {@code value} has more decimal places than a key of {@code type}, so that it keeps its own type. */
         public static boolean exceedsScale(Literal value, DataType type) {
             return type.isFixedPoint()

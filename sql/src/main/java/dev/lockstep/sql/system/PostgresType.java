@@ -21,7 +21,7 @@ public enum PostgresType {
     INTERVAL(1186, 16, DataType.INTERVAL),
     UUID(2950, 16, DataType.UUID),
     FLOAT4(700, 4, DataType.REAL),
-    // These occur only as the declared types of parameters.
+    // No column of a table or view has these types.
     BPCHAR(1042, -1, DataType.PADDED_TEXT),
     NAME(19, 64, DataType.TEXT),
     UNKNOWN(705, -2, DataType.UNKNOWN);
@@ -48,6 +48,9 @@ public enum PostgresType {
 
     /** Returns the type that represents values of {@code type} on the wire. */
     public static PostgresType forDataType(DataType type) {
+        if (type.isPaddedText()) {
+            return BPCHAR;
+        }
         for (PostgresType candidate : values()) {
             if (candidate.kind == type.kind() && candidate != UNKNOWN) {
                 return candidate;
