@@ -22,6 +22,7 @@ import dev.lockstep.query.write.CopyWriter;
 import dev.lockstep.query.write.PendingStatement;
 import dev.lockstep.query.write.PendingWrites;
 import dev.lockstep.query.write.WriteTranslator;
+import dev.lockstep.sql.binder.Binder;
 import dev.lockstep.sql.parser.ParsedStatement;
 import dev.lockstep.sql.parser.SqlParser;
 import dev.lockstep.sql.statement.Statement;
@@ -155,11 +156,25 @@ public final class SqlSession {
     public PreparedStatement prepare(ParsedStatement parsed, List<DataType> declaredTypes) {
         Supplier<PreparedStatement> describer = () -> {
             openTransaction().refreshCatalog(parsed);
-            StatementDescription description =
-                    binder.describe(openTransaction().findPendingCatalog(), parsed, declaredTypes);
+            StatementDescription description = describeStatement(parsed, declaredTypes);
             return new PreparedStatement(parsed, description.parameterTypes(), description.resultColumns());
         };
         return isPlainRollback(parsed) ? runWithoutTimeout(describer) : runPreparation(describer);
+    }
+
+    /** Describes a query against the catalog of the transaction's snapshot, as {@link SnapshotBinder} will bind it. */
+    private StatementDescription describeStatement(ParsedStatement parsed, List<DataType> declaredTypes) {
+        PendingCatalog pendingCatalog = openTransaction().findPendingCatalog();
+        Snapshot snapshot = openTransaction().findSnapshot();
+        if (snapshot == null || pendingCatalog != null || !parsed.isQuery()) {
+            return binder.describe(pendingCatalog, parsed, declaredTypes);
+        }
+        try {
+            return Binder.describe(snapshot.catalog(), parsed, declaredTypes);
+        } catch (LockstepException _) {
+            // The query may name a newer relation, which only an execution in this transaction must refuse.
+            return binder.describe(null, parsed, declaredTypes);
+        }
     }
 
     public StatementResult execute(PreparedStatement prepared, List<Literal> values) {

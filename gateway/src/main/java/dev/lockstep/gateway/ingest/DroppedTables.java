@@ -45,18 +45,13 @@ public record DroppedTables(
                 .orElse(null);
     }
 
-    /** Returns {@code catalog} with the tables that were dropped after {@code timestamp}, which take back their names but not their grants. */
+    /** Returns {@code catalog} with the tables that were dropped after {@code timestamp}. */
     public Catalog restoreTables(Catalog catalog, long timestamp) {
         List<CatalogTable> tables = entriesByName.keySet().stream()
                 .map(name -> findTable(name, timestamp + 1))
                 .filter(Objects::nonNull)
                 .toList();
-        if (tables.isEmpty()) {
-            return catalog;
-        }
-        Catalog.Builder restored = catalog.buildNextVersion();
-        tables.forEach(restored::putRelation);
-        return restored.build().withVersion(catalog.getVersion());
+        return tables.isEmpty() ? catalog : catalog.withRestoredTables(tables);
     }
 
     /** Returns the retained tables with those of removed, which was read after newCatalogVersion was committed. */

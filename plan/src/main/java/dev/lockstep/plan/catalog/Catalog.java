@@ -45,6 +45,9 @@ public final class Catalog {
     /** Whether this version is stored as one value in format 2, all of which the next version must replace. */
     final boolean isStoredWhole;
 
+    /** The catalog from which {@link #withRestoredTables} derived this one, or null. */
+    private final @Nullable Catalog unrestored;
+
     record RelationEntry(CatalogRelation relation, long creationVersion) {}
 
     record UserEntry(CatalogUser user, long creationVersion) {}
@@ -61,6 +64,7 @@ public final class Catalog {
         viewGroups = builder.viewGroups;
         plannedRelations = builder.plannedRelations;
         isStoredWhole = builder.isStoredWhole;
+        unrestored = builder.unrestored;
     }
 
     public long getVersion() {
@@ -294,6 +298,19 @@ public final class Catalog {
         return builder.build();
     }
 
+    /** Returns this same version for reads of the past, in which {@code droppedTables} take back their names but not their grants. */
+    public Catalog withRestoredTables(List<CatalogTable> droppedTables) {
+        Builder builder = copyToBuilder();
+        droppedTables.forEach(builder::putRelation);
+        builder.unrestored = this;
+        return builder.build();
+    }
+
+    /** Returns this version as it was committed, in which each name belongs to one relation. */
+    public Catalog withoutRestoredTables() {
+        return unrestored == null ? this : unrestored;
+    }
+
     /** Returns the same content as an earlier version, so that several changes commit as one. */
     public Catalog withVersion(long newVersion) {
         Builder builder = copyToBuilder().setVersion(newVersion);
@@ -349,6 +366,7 @@ public final class Catalog {
         private PhysicalPlan physicalPlan = PhysicalPlan.EMPTY;
         private ViewGroups viewGroups = ViewGroups.EMPTY;
         private boolean isStoredWhole;
+        private @Nullable Catalog unrestored;
 
         Builder() {}
 

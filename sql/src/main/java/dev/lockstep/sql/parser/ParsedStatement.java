@@ -18,6 +18,20 @@ public record ParsedStatement(StatementSyntax syntax, String text, int parameter
                 || syntax instanceof StatementSyntax.CopyFromSyntax;
     }
 
+    /** Returns whether the statement is a query, or a cursor or a COPY TO of one. */
+    public boolean isQuery() {
+        return isQuery(syntax);
+    }
+
+    private static boolean isQuery(StatementSyntax syntax) {
+        return switch (syntax) {
+            case StatementSyntax.QueryStatement _ -> true;
+            case StatementSyntax.DeclareSyntax declare -> isQuery(declare.source());
+            case StatementSyntax.CopyToSyntax copy -> isQuery(copy.source());
+            default -> false;
+        };
+    }
+
     /** Omits the text and the syntax tree, which may contain passwords. */
     @Override
     public String toString() {

@@ -41,7 +41,9 @@ public final class SystemViews {
     /** Finds a relation by its name as written; the schema {@code pg_catalog} is optional. */
     public static @Nullable BoundQuery findRelation(String name, BindingContext context) {
         QuerySyntax query = Definitions.QUERIES.get(name.contains(".") ? name : "pg_catalog." + name);
-        return query != null ? QueryBinder.bind(query, context) : SystemTables.findTable(name, context.getCatalog());
+        return query != null
+                ? QueryBinder.bind(query, context)
+                : SystemTables.findTable(name, context.getCatalog().withoutRestoredTables());
     }
 
     /** Finds the value of a function without arguments. */
