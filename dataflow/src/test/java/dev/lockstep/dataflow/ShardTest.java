@@ -159,6 +159,26 @@ final class ShardTest {
         }
     }
 
+    /** The view is expensive but within its allowance once compiled, and takes 10 times as long in the interpreter. */
+    @Test
+    @KnownBug(id = "R64", failure = "the views that a cold JVM suspends")
+    void keepsALinearViewOnAColdJvm() {
+        assertThat(runExpensiveFanOut(1)).isEmpty();
+        assertThat(runExpensiveFanOut(10))
+                .as("the views that a cold JVM suspends")
+                .isEmpty();
+    }
+
+    private List<Integer> runExpensiveFanOut(int slowdownFactor) {
+        catalog = Catalog.EMPTY;
+        TestSupervisor supervisor = new TestSupervisor();
+        try (ReplicatedEngine engine = startSlowJoin(supervisor, 300_000)) {
+            supervisor.nanosPerReading *= 100L * slowdownFactor;
+            insertRows(OTHERS, 0, 3, id -> 0);
+            return listFailedViews(step(engine, null));
+        }
+    }
+
     /** Each timestamp covers {@code intervalFactor} times the duration of the previous step, in which all shards run in turn. */
     @ParameterizedTest
     @CsvSource({"true, 1.2, false", "true, 0.01, true", "false, 1.2, true"})

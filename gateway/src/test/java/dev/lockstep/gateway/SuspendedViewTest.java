@@ -89,6 +89,16 @@ class SuspendedViewTest {
     }
 
     @Test
+    @KnownBug(id = "R62", failure = "cannot be built.*max_excess_cpu")
+    void backfillsRowsThatTakeMillisecondsEach() {
+        client.execute("CREATE TABLE %s (id bigint PRIMARY KEY)".formatted(table));
+        insertNumbers(5_000);
+
+        client.execute("CREATE MATERIALIZED VIEW %s AS SELECT max(md5(repeat(id::text, 1000000))) FROM %s"
+                .formatted(view, table));
+    }
+
+    @Test
     void suspendsViewWhoseExpressionTakesMillisecondsForEachRow() {
         client.execute("CREATE TABLE %s (id bigint PRIMARY KEY)".formatted(table));
         client.execute("CREATE MATERIALIZED VIEW %s AS SELECT max(md5(repeat(id::text, 1000000))) FROM %s"
