@@ -7,9 +7,7 @@ import dev.lockstep.connectors.runtime.IntervalTimer;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
-import java.util.Set;
 import org.apache.kafka.common.TopicPartition;
 
 /** Examines partitions at their positions without applying records, so that one error can name the gaps of all. */
@@ -18,7 +16,7 @@ record GapFinder(RecordFetcher fetcher, BatchReader batchReader) {
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
     /** A partition that is in neither collection could not be examined. */
-    record Result(Map<TopicPartition, Reason> reasons, Set<TopicPartition> verifiedPartitions) {}
+    record Result(Map<TopicPartition, Reason> reasons, Map<TopicPartition, PartitionCursor> verifiedCursors) {}
 
     /** Moves each of the dry-run cursors through one fetch, or more until its position is verified. */
     Result findGaps(
@@ -26,7 +24,7 @@ record GapFinder(RecordFetcher fetcher, BatchReader batchReader) {
             Map<TopicPartition, Long> firstOffsets,
             Map<TopicPartition, Long> endOffsets) {
         Map<TopicPartition, Reason> reasons = new HashMap<>();
-        Set<TopicPartition> verifiedPartitions = new HashSet<>();
+        Map<TopicPartition, PartitionCursor> verifiedCursors = new HashMap<>();
         Map<TopicPartition, PartitionCursor> pendingCursors = new HashMap<>();
         for (PartitionCursor cursor : cursors) {
             TopicPartition partition = cursor.getPartition();
@@ -47,7 +45,7 @@ record GapFinder(RecordFetcher fetcher, BatchReader batchReader) {
                 try {
                     batchReader.applyFetch(cursor, data);
                     if (cursor.isPositionVerified()) {
-                        verifiedPartitions.add(partition);
+                        verifiedCursors.put(partition, cursor);
                     } else {
                         pendingCursors.put(partition, cursor);
                     }
@@ -56,6 +54,6 @@ record GapFinder(RecordFetcher fetcher, BatchReader batchReader) {
                 }
             });
         }
-        return new Result(reasons, verifiedPartitions);
+        return new Result(reasons, verifiedCursors);
     }
 }

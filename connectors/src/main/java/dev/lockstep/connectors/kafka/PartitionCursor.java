@@ -45,6 +45,9 @@ final class PartitionCursor {
 
     private boolean isVerified;
 
+    /** Whether a record has had the saved fingerprint. Without one, a refilled log may be verified too. */
+    private boolean hasMatchedFingerprint;
+
     /** Whether the next fetch must check that the last record's leader epoch reaches {@link #readOffset}. */
     private boolean needsEpochCheck;
 
@@ -129,6 +132,8 @@ final class PartitionCursor {
             commitRecord(offset, fingerprint);
         } else if (isVerified || fingerprint != lastFingerprint) {
             throw createTruncationError();
+        } else {
+            hasMatchedFingerprint = true;
         }
         isVerified = true;
         readOffset = offset + 1;
@@ -159,8 +164,11 @@ final class PartitionCursor {
             Long lastFingerprint = writer.getPosition(fingerprintName);
             if (lastFingerprint == null) {
                 commitRecord(readOffset, fingerprint);
-            } else if (!isVerified && fingerprint != lastFingerprint) {
-                throw createTruncationError();
+            } else if (!isVerified) {
+                if (fingerprint != lastFingerprint) {
+                    throw createTruncationError();
+                }
+                hasMatchedFingerprint = true;
             }
             isVerified = true;
             readOffset = endOffset;
@@ -189,6 +197,11 @@ final class PartitionCursor {
 
     boolean isPositionVerified() {
         return isVerified && !needsEpochCheck;
+    }
+
+    /** Returns whether continuing at this verified position instead of resumeOffset skips no unread record. */
+    boolean canKeepPosition(long resumeOffset) {
+        return hasMatchedFingerprint || getNextOffset() <= resumeOffset;
     }
 
     boolean hasReached(long offset) {

@@ -69,14 +69,14 @@ final class TopicReader {
     /** Passes the losses that the saved gap has named, in one transaction with the changes of tableRevealer. */
     void acceptGap(Runnable tableRevealer) {
         boolean isDescribed = savedGap.describesTopic(topic.getIdHash());
-        Set<TopicPartition> verifiedPartitions = Set.of();
+        Map<TopicPartition, PartitionCursor> verifiedCursors = Map.of();
         if (isDescribed && !isTopicReplaced()) {
             // A log that has got its records back keeps its position, since an earlier one would repeat them.
-            verifiedPartitions = findGaps(
+            verifiedCursors = findGaps(
                             Sets.filter(cursors.keySet(), partition -> savedGap.getResumeOffset(partition) != null),
                             fetchFirstOffsets(),
                             requireEndOffsets())
-                    .verifiedPartitions();
+                    .verifiedCursors();
         }
         tableRevealer.run();
         savedGap.removeLosses();
@@ -92,7 +92,8 @@ final class TopicReader {
         }
         for (PartitionCursor cursor : cursors.values()) {
             Long resumeOffset = savedGap.getResumeOffset(cursor.getPartition());
-            if (resumeOffset != null && !verifiedPartitions.contains(cursor.getPartition())) {
+            PartitionCursor verified = verifiedCursors.get(cursor.getPartition());
+            if (resumeOffset != null && (verified == null || !verified.canKeepPosition(resumeOffset))) {
                 cursor.resumeAt(resumeOffset);
             }
             Long compactionEnd = savedGap.getCompactionEnd(cursor.getPartition());

@@ -4,6 +4,7 @@ import static dev.lockstep.connectors.ConnectorCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.connectors.kafka.FakeBroker.Log;
+import dev.lockstep.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -87,6 +88,55 @@ final class AcceptedGapTest extends KafkaFixture {
         acceptGap();
 
         waitForIds(0, 1, 2, 3, 10);
+    }
+
+    @Test
+    void readsTheRecordsThatRefillAPartitionWithoutALastRecord() {
+        setLogsWhileStopped(createLog(0, 0, 1), createLog(2, 10, 11));
+        waitForError("events-1 has lost the unread offsets 1 to 1");
+        acceptGap();
+        waitForIds(0, 1, 10);
+        setLogsWhileStopped(createLog(0, 0, 1), createLog(0));
+        waitForError("events-1 has lost the applied offsets 0 to 1");
+        setLogs(createLog(0, 0, 1), createLog(0, 12, 13, 14));
+
+        acceptGap();
+
+        waitForIds(0, 1, 10, 12, 13, 14);
+    }
+
+    @Test
+    @KnownBug(id = "R58", failure = "the rejections at a reused offset")
+    void listsBothRejectedRecordsOfAReusedOffset() {
+        execute("ALTER SOURCE $t SET (on_error = reject)");
+        String record = listRecords(11).getLast();
+        setLogs(
+                createLog(0, 0, 1),
+                new Log(
+                        List.of(
+                                record,
+                                "first malformed record",
+                                listRecords(12).getLast()),
+                        0));
+        waitForIds(0, 1, 10, 11);
+        setLogsWhileStopped(createLog(0, 0, 1), createLog(0, 10));
+        waitForError("events-1 has lost the applied offsets 1 to 2");
+        setLogs(
+                createLog(0, 0, 1),
+                new Log(
+                        List.of(
+                                record,
+                                "second malformed record",
+                                listRecords(13).getLast()),
+                        0));
+
+        acceptGap();
+
+        waitForIds(0, 1, 10, 11, 12);
+        assertThat(CLUSTER.queryRows("SELECT error FROM lockstep.rejected_records WHERE source_id = "
+                        + CLUSTER.getCatalog().findConnector(name).id()))
+                .as("the rejections at a reused offset")
+                .hasSize(2);
     }
 
     @Test
