@@ -1,10 +1,10 @@
 package dev.lockstep.connectors.postgres.source;
 
-import static dev.lockstep.connectors.postgres.PostgresDatabase.queryRows;
-
+import dev.lockstep.connectors.postgres.PostgresDatabase;
 import dev.lockstep.connectors.postgres.source.SourceTable.Partition;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Savepoint;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntPredicate;
@@ -27,8 +27,7 @@ record PartitionScanner(Connection connection, String qualifiedTableName) {
     boolean hasOldRow(Partition partition, int horizonXid) throws SQLException {
         Optional<String> rows = formatRows(partition, 64);
         return rows.isPresent()
-                && queryRows(
-                                connection,
+                && queryAndUnlock(
                                 "SELECT EXISTS (SELECT FROM %s AND age(r.xmin) > age(?::text::xid))"
                                         .formatted(rows.get()),
                                 row -> row.getBoolean(1),
@@ -41,8 +40,7 @@ record PartitionScanner(Connection connection, String qualifiedTableName) {
         Optional<String> rows = formatRows(partition, Math.min(fetchPageCount(partition), MAX_PAGE_COUNT));
         return rows.isEmpty()
                 ? 0
-                : queryRows(
-                                connection,
+                : queryAndUnlock(
                                 "SELECT count(*) FROM %s AND r.xmin = ?::text::xid".formatted(rows.get()),
                                 row -> row.getLong(1),
                                 Integer.toUnsignedString(xid))
@@ -62,8 +60,7 @@ record PartitionScanner(Connection connection, String qualifiedTableName) {
             return false;
         }
         // A transaction that sets xmax may overwrite cmin.
-        List<RowGroup> groups = queryRows(
-                connection,
+        List<RowGroup> groups = queryAndUnlock(
                 """
                 SELECT r.xmin::text::bigint, count(*), count(*) FILTER (WHERE r.xmax = '0' AND r.cmin::text::bigint > ?)
                 FROM %s GROUP BY 1 LIMIT %d""".formatted(rows.get(), StreamedWrites.MAX_TRANSACTION_COUNT),
@@ -81,8 +78,7 @@ record PartitionScanner(Connection connection, String qualifiedTableName) {
 
     /** Returns Long.MAX_VALUE for a dropped partition. */
     private long fetchPageCount(Partition partition) throws SQLException {
-        return queryRows(
-                        connection,
+        return queryAndUnlock(
                         "SELECT coalesce(pg_relation_size(?::oid) / current_setting('block_size')::bigint, ?)",
                         row -> row.getLong(1),
                         partition.oid(),
@@ -92,8 +88,7 @@ record PartitionScanner(Connection connection, String qualifiedTableName) {
 
     /** Returns FROM and WHERE clauses for the first pageCount pages. The partition's bounds avoid locking the others. */
     private Optional<String> formatRows(Partition partition, long pageCount) throws SQLException {
-        return queryRows(
-                        connection,
+        return queryAndUnlock(
                         "SELECT coalesce(pg_get_partition_constraintdef(?::oid), 'true') WHERE has_table_privilege(?::text, 'SELECT')",
                         row -> row.getString(1),
                         partition.oid(),
@@ -102,5 +97,17 @@ record PartitionScanner(Connection connection, String qualifiedTableName) {
                 .findFirst()
                 .map(bounds -> "%s r WHERE r.tableoid = '%d'::oid AND %s AND r.ctid < '(%d,0)'"
                         .formatted(qualifiedTableName, partition.oid(), bounds, pageCount));
+    }
+
+    /** Keeps no lock in an open transaction, which could deadlock with an upstream transaction that truncates several tables. */
+    private <T> List<T> queryAndUnlock(String query, PostgresDatabase.RowReader<T> reader, Object... parameters)
+            throws SQLException {
+        Savepoint savepoint = connection.getAutoCommit() ? null : connection.setSavepoint();
+        List<T> rows = PostgresDatabase.queryRows(connection, query, reader, parameters);
+        if (savepoint != null) {
+            connection.rollback(savepoint);
+            connection.releaseSavepoint(savepoint);
+        }
+        return rows;
     }
 }
