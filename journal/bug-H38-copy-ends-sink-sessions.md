@@ -11,7 +11,7 @@
 That alone was worse: a large change kept the original's cursor still for over 4 s, and the copy took the tables. The owner's session therefore holds
 an advisory lock, and a foreign cursor is taken only if no session that was active within 5 minutes has it.
 
-**Cost.** The session of a history that a restore has discarded keeps its locks until its connection ends, and an idle one delays the takeover by up to
-5 minutes. A copy can still take the tables while the original is disconnected for over 4 s.
+**Cost.** An idle session of a history that a restore has discarded delays the takeover by up to 5 minutes.
+[H42](bug-H42-sink-waits-for-dead-session.md) and [W58](bug-W58-snapshot-copy-takes-sink.md) correct this fix.
 
 **Test.** `ClusterCopyTest.leavesTheSessionOfACopyOfTheClusterOpen` and `waitsWhileACopyOfTheClusterIsConnectedWithoutAdvancingTheCursor`.

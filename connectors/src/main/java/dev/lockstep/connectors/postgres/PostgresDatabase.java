@@ -2,14 +2,12 @@ package dev.lockstep.connectors.postgres;
 
 import dev.lockstep.connectors.runtime.ConnectorContext;
 import dev.lockstep.connectors.runtime.SqlText;
-import dev.lockstep.sequencer.ClusterHistory;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import org.postgresql.ds.PGSimpleDataSource;
 import org.postgresql.jdbc.PreferQueryMode;
 
@@ -43,39 +41,45 @@ public record PostgresDatabase(ConnectorContext context) {
 
     /** Connects, and ends the connector's other sessions: a paused gateway's would keep their locks and slot. */
     public Connection connectExclusively() throws SQLException {
-        return connectExclusively(getInstanceName(), Stream.empty());
+        return connectExclusively(getInstanceName());
     }
 
-    /**
-     * Like {@link #connectExclusively()}, but names the session after the cluster's epoch, and ends only those of its own history. A
-     * running copy of the cluster therefore keeps its sessions.
-     */
+    /** Connects with a session that is named after the cluster's epoch, and ends those of earlier releases, which name none. */
     public Connection connectInEpoch() throws SQLException {
-        ClusterHistory history = context.getCluster().gateway().getHistory();
         return connectExclusively(
-                getSessionName(history.getEpochId()),
-                history.epochs().stream().map(epoch -> getSessionName(epoch.id())));
+                getSessionName(context.getCluster().gateway().getHistory().getEpochId()));
+    }
+
+    /** Ends the connector's sessions of all epochs in the cluster's history. The original of a copy may still run in one of them. */
+    public void endSessionsOfHistory(Connection connection) throws SQLException {
+        endSessions(
+                connection,
+                context.getCluster().gateway().getHistory().epochs().stream()
+                        .map(epoch -> getSessionName(epoch.id()))
+                        .toArray(String[]::new));
     }
 
     private String getSessionName(long epochId) {
         return getInstanceName() + "_" + Long.toHexString(epochId);
     }
 
-    private Connection connectExclusively(String sessionName, Stream<String> otherNames) throws SQLException {
+    private Connection connectExclusively(String sessionName) throws SQLException {
         PGSimpleDataSource dataSource = createDataSource();
         dataSource.setApplicationName(sessionName);
         Connection connection = connect(dataSource);
-        String[] endedNames = Stream.concat(Stream.of(getInstanceName(), sessionName), otherNames)
-                .toArray(String[]::new);
         try {
-            queryRows(connection, """
-                    SELECT pg_terminate_backend(pid) FROM pg_stat_activity
-                    WHERE application_name = ANY (?) AND usename = current_user AND pid <> pg_backend_pid()""", row -> row.getBoolean(1), (Object) endedNames);
+            endSessions(connection, getInstanceName());
             return connection;
         } catch (SQLException failure) {
             connection.close();
             throw failure;
         }
+    }
+
+    private static void endSessions(Connection connection, String... sessionNames) throws SQLException {
+        queryRows(connection, """
+                SELECT pg_terminate_backend(pid) FROM pg_stat_activity
+                WHERE application_name = ANY (?) AND usename = current_user AND pid <> pg_backend_pid()""", row -> row.getBoolean(1), (Object) sessionNames);
     }
 
     public Connection connectForReplication() throws SQLException {

@@ -8,6 +8,7 @@ import dev.lockstep.connectors.runtime.ConnectorContext;
 import dev.lockstep.connectors.runtime.ConnectorException;
 import dev.lockstep.sequencer.ClusterHistory;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.HashSet;
@@ -22,6 +23,9 @@ final class CursorTable {
     /** A running sink advances its cursor several times in this interval. */
     static final Duration OWNER_TIMEOUT = PostgresSink.IDLE_COMMIT_INTERVAL.multipliedBy(4);
 
+    /** Exceeds the time in which another gateway takes over a sink, during which its cursor is still and its owner disconnected. */
+    private static final Duration TAKEOVER_TIMEOUT = Duration.ofSeconds(12);
+
     /** Finds a session that has claimed the rows. One that has been idle for longer may belong to a machine that is gone. */
     private static final String OWNER_SESSIONS_QUERY = """
             SELECT FROM pg_locks l JOIN pg_stat_activity a USING (pid)
@@ -29,6 +33,11 @@ final class CursorTable {
                 AND datname = current_database()
                 AND (state = 'active' OR state_change > now() - interval '5 minutes') IS NOT FALSE""";
 
+    private static final String CLAIM_COLUMNS = "table_name, sink_name, instance_id, cursor_timestamp";
+    private static final Duration LOCK_TIMEOUT = Duration.ofSeconds(5);
+    private static final String LOCK_NOT_AVAILABLE = "55P03";
+
+    private final PostgresDatabase database;
     private final ConnectorContext context;
     private final Connection connection;
     private final String name;
@@ -39,6 +48,7 @@ final class CursorTable {
     private record Claim(String tableName, String sinkName, SinkIdentity owner, long cursor) {}
 
     CursorTable(PostgresDatabase database, Connection connection, List<String> viewNames) throws SQLException {
+        this.database = database;
         this.context = database.context();
         this.connection = connection;
         this.name = database.qualifyName("lockstep_cursors");
@@ -58,18 +68,23 @@ final class CursorTable {
     /**
      * Locks the sink's rows and returns its cursor. It takes over the rows of an earlier sink of the same cluster and name,
      * without their cursor. It takes those of a discarded history or a copy of the cluster only if they have not changed for
-     * {@link #OWNER_TIMEOUT}, and their owner is not connected: a large change keeps a cursor still for longer.
+     * {@link #TAKEOVER_TIMEOUT}, and their owner is not connected: a large change keeps a cursor still for longer.
      */
     long claimTables() throws SQLException, InterruptedException {
         String sinkName = context.getDefinition().name();
+        // A foreign claim may be that of the running original of this copy, whose session has an epoch of this history.
+        if (readClaims().stream().noneMatch(this::isForeign)) {
+            database.endSessionsOfHistory(connection);
+        }
+        new StalledSessions(connection, database.getInstanceName()).endSessions();
         List<Claim> claims = lockClaims();
         if (claims.stream().anyMatch(this::isForeign)) {
             connection.rollback();
-            Thread.sleep(OWNER_TIMEOUT);
+            Thread.sleep(TAKEOVER_TIMEOUT);
             if (!Set.copyOf(lockClaims()).equals(Set.copyOf(claims))) {
                 throw ConnectorException.createTransient(
                         "a copy of the cluster is running the sink: its rows in %s have changed within %d s",
-                        name, OWNER_TIMEOUT.toSeconds());
+                        name, TAKEOVER_TIMEOUT.toSeconds());
             }
             if (!queryRows(connection, OWNER_SESSIONS_QUERY, _ -> true, name, sinkName)
                     .isEmpty()) {
@@ -96,8 +111,42 @@ final class CursorTable {
         return cursor;
     }
 
-    /** Locks the sink's rows, and inserts the missing ones. Throws if one belongs to a sink that this one does not succeed. */
+    /** Returns the committed claims, without waiting for their owner. */
+    private List<Claim> readClaims() throws SQLException {
+        if (queryRows(connection, "SELECT WHERE to_regclass(?) IS NOT NULL", _ -> true, name)
+                .isEmpty()) {
+            return List.of();
+        }
+        return queryRows(
+                connection,
+                "SELECT %s FROM %s WHERE table_name = ANY (?)".formatted(CLAIM_COLUMNS, name),
+                CursorTable::readClaim,
+                (Object) targetNames);
+    }
+
+    private static Claim readClaim(ResultSet row) throws SQLException {
+        return new Claim(row.getString(1), row.getString(2), SinkIdentity.parseText(row.getString(3)), row.getLong(4));
+    }
+
+    /** Like {@link #upsertClaims}, but fails after {@link #LOCK_TIMEOUT}, so that the next attempt examines the other sessions. */
     private List<Claim> lockClaims() throws SQLException {
+        try {
+            executeUpdate(connection, "SET LOCAL lock_timeout = " + LOCK_TIMEOUT.toMillis());
+            List<Claim> claims = upsertClaims();
+            executeUpdate(connection, "SET LOCAL lock_timeout TO DEFAULT");
+            return claims;
+        } catch (SQLException failure) {
+            if (!LOCK_NOT_AVAILABLE.equals(failure.getSQLState())) {
+                throw failure;
+            }
+            throw ConnectorException.createTransient(
+                    "a copy of the cluster is running the sink, or another session has locked its rows in %s for %d s",
+                    name, LOCK_TIMEOUT.toSeconds());
+        }
+    }
+
+    /** Locks the sink's rows, and inserts the missing ones. Throws if one belongs to a sink that this one does not succeed. */
+    private List<Claim> upsertClaims() throws SQLException {
         executeUpdate(connection, """
                 CREATE TABLE IF NOT EXISTS %s (table_name text PRIMARY KEY, sink_name text NOT NULL,
                     instance_id text NOT NULL, cursor_timestamp bigint NOT NULL)""".formatted(name));
@@ -106,9 +155,8 @@ final class CursorTable {
                 connection,
                 """
                 INSERT INTO %s AS c SELECT unnest(?::text[]), ?, ?, 0 ON CONFLICT (table_name) DO UPDATE
-                SET sink_name = c.sink_name RETURNING table_name, sink_name, instance_id, cursor_timestamp""".formatted(name),
-                row -> new Claim(
-                        row.getString(1), row.getString(2), SinkIdentity.parseText(row.getString(3)), row.getLong(4)),
+                SET sink_name = c.sink_name RETURNING %s""".formatted(name, CLAIM_COLUMNS),
+                CursorTable::readClaim,
                 targetNames,
                 sinkName,
                 identity.formatText());

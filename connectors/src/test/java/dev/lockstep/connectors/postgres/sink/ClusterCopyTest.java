@@ -3,10 +3,12 @@ package dev.lockstep.connectors.postgres.sink;
 import static dev.lockstep.connectors.ConnectorCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lockstep.testing.KnownBug;
 import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
 
 final class ClusterCopyTest extends SinkFixture {
     /** The parameter is the owner's sink id and snapshot revision: this sink after a RESNAPSHOT or during one, or an older sink. */
@@ -82,5 +84,93 @@ final class ClusterCopyTest extends SinkFixture {
 
         queryTarget("SELECT pg_advisory_unlock_all()");
         waitForValue("1");
+    }
+
+    @Test
+    void leavesASessionOfItsOwnHistoryOpenWhileTheCursorIsForeign() throws SQLException {
+        createViewAndSink(CLUSTER, "1");
+        waitForValue("1");
+
+        // The original of a copy from a file system snapshot has a session name that is in the copy's history.
+        executeInTarget("""
+                BEGIN;
+                LOCK TABLE lockstep_cursors;
+                DO 'BEGIN PERFORM pg_advisory_lock_shared(classid::int, objid::int), set_config(''application_name'', application_name, false)
+                    FROM pg_locks JOIN pg_stat_activity USING (pid) WHERE locktype = ''advisory'' AND datname = current_database(); END';
+                UPDATE $v SET value = 7;
+                UPDATE lockstep_cursors SET instance_id = regexp_replace(instance_id, '[^/]*$', '12345');
+                COMMIT""");
+
+        waitUntil(() -> assertThat(queryLastError() + queryTarget("SELECT value FROM $v"))
+                .containsAnyOf("is connected", "[1]"));
+        assertThat(queryTarget("SELECT value FROM $v")).containsExactly("7");
+    }
+
+    @Test
+    void endsASessionOfADiscardedHistoryThatHasStalledInACopyCommand() throws SQLException {
+        createViewAndSink(CLUSTER, "1");
+        waitForValue("1");
+        String sessionName = queryTarget("SELECT application_name FROM pg_stat_activity WHERE pid IN (%s)"
+                        .formatted(SINK_SESSIONS_QUERY))
+                .getFirst()
+                .replaceFirst("[^_]*$", "12345");
+        CLUSTER.execute(expandName("ALTER SINK $v SET (user = absent)"));
+        waitForFailure(CLUSTER, "does not exist");
+        waitUntil(() -> assertThat(queryTarget(SINK_SESSIONS_QUERY)).isEmpty());
+        executeInTarget("SET application_name = " + sessionName);
+        target.setAutoCommit(false);
+        executeInTarget("UPDATE lockstep_cursors SET sink_name = sink_name");
+        target.unwrap(PGConnection.class).getCopyAPI().copyIn(expandName("COPY $v FROM STDIN"));
+
+        CLUSTER.execute(expandName("ALTER SINK $v SET (user = postgres)"));
+
+        waitUntil(() -> assertThat(
+                        CLUSTER.queryRows(expandName("SELECT state FROM lockstep.connectors WHERE name = '$v'")))
+                .containsExactly("running"));
+    }
+
+    @Test
+    void waitsWhileTheSinkOfACopyMovesToAnotherGateway() throws SQLException {
+        assertKeepsTablesOfDisconnectedOwner(8);
+    }
+
+    @Test
+    @KnownBug(id = "W58", failure = "the rows of the disconnected owner")
+    void waitsWhileACopyIsDisconnectedForAnHour() throws SQLException {
+        assertKeepsTablesOfDisconnectedOwner(3600);
+    }
+
+    /** The trigger advances the cursor only if outageSeconds have passed since the sink last locked it. */
+    private void assertKeepsTablesOfDisconnectedOwner(int outageSeconds) throws SQLException {
+        createViewAndSink(CLUSTER, "1");
+        waitForValue("1");
+
+        executeInTarget("""
+                BEGIN;
+                LOCK TABLE lockstep_cursors;
+                UPDATE $v SET value = 7;
+                UPDATE lockstep_cursors SET instance_id = regexp_replace(instance_id, '[^/]*$', '12345');
+                CREATE SEQUENCE lock_seconds START 99999999999;
+                CREATE FUNCTION advance_cursor() RETURNS trigger LANGUAGE plpgsql AS '
+                    DECLARE seconds bigint = extract(epoch FROM clock_timestamp());
+                    BEGIN
+                        IF seconds - nextval(''lock_seconds'') >= %d THEN NEW.cursor_timestamp = seconds; END IF;
+                        PERFORM setval(''lock_seconds'', seconds);
+                        RETURN NEW;
+                    END';
+                CREATE TRIGGER advance_cursor BEFORE UPDATE ON lockstep_cursors FOR EACH ROW
+                    WHEN (NEW.instance_id = OLD.instance_id AND NEW.instance_id LIKE '%%/12345') EXECUTE FUNCTION advance_cursor();
+                COMMIT""".formatted(outageSeconds));
+
+        waitUntil(() -> assertThat(queryLastError() + queryTarget("SELECT value FROM $v"))
+                .containsAnyOf("have changed within", "[1]"));
+        assertThat(queryTarget("SELECT value FROM $v"))
+                .as("the rows of the disconnected owner")
+                .containsExactly("7");
+    }
+
+    private String queryLastError() {
+        return CLUSTER.queryRows(expandName("SELECT last_error FROM lockstep.connectors WHERE name = '$v'"))
+                .getFirst();
     }
 }
