@@ -45,7 +45,10 @@ final class ConnectorOptions {
     /** Returns the options of a new connector. */
     static Map<String, String> bindOptions(Direction direction, String system, Map<String, String> given) {
         String instanceId = UUID.randomUUID().toString().replace("-", "");
-        return bindOptions(direction, system, given, Map.of(CatalogConnector.INSTANCE_ID, instanceId));
+        Map<String, String> values =
+                bindOptions(direction, system, given, Map.of(CatalogConnector.INSTANCE_ID, instanceId));
+        checkCertificateIsUsed(given, values);
+        return values;
     }
 
     private static Map<String, String> bindOptions(
@@ -79,8 +82,18 @@ final class ConnectorOptions {
         }
         Map<String, String> given = new HashMap<>(Maps.filterKeys(kept, name -> !INTERNAL_NAMES.contains(name)));
         given.putAll(changes);
-        return bindOptions(
+        Map<String, String> values = bindOptions(
                 connector.direction(), connector.system(), given, Maps.filterKeys(kept, INTERNAL_NAMES::contains));
+        checkCertificateIsUsed(changes, values);
+        return values;
+    }
+
+    /** Throws if a statement's options name a certificate that the Kafka protocol in values would ignore. */
+    private static void checkCertificateIsUsed(Map<String, String> given, Map<String, String> values) {
+        if (!given.getOrDefault("sslrootcert", "").isEmpty()
+                && values.getOrDefault("security_protocol", "").endsWith("plaintext")) {
+            throw Options.createInvalidValue("sslrootcert", "needs security_protocol ssl or sasl_ssl");
+        }
     }
 
     private void bindPostgresOptions(Direction direction) {
