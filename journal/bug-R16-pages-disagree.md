@@ -40,5 +40,5 @@
 **Not reproduced.** The standby's clock skew follows from reading the code and the pages.
 
 **Test.** This change has only prose. A one-off script checked the relative links and anchors. The known issues that were added here have expected-to-fail tests in
-`UnattendedRecoveryTest`, `ReadAvailabilityTest`, `BoundedReadDuringBackfillTest`, `ClusterRestartTest`, `LateDuplicateKeyTest` and `PublicHealthTest`. The standby's clock skew has none,
-because it needs two PostgreSQL servers with different clocks. Neither has the interval of a feed on hundreds of machines.
+`UnattendedRecoveryTest`, `ReadAvailabilityTest`, `BoundedReadDuringBackfillTest`, `ClusterRestartTest`, `LateDuplicateKeyTest` and `PublicHealthTest`. The standby's clock skew has one
+with injected times, in `ProbeTest`. The interval of a feed on hundreds of machines has none.
