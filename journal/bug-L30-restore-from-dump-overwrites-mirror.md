@@ -9,7 +9,7 @@
 **Fix.** A snapshot that no `RESNAPSHOT` has requested checks the system identifier, the end of the log and the tables' OIDs before it deletes a row.
 
 **Cost.** A table that is dropped and created again always needs `RESNAPSHOT`; before, that depended on whether the source saw it missing. A restore that
-keeps the tables (`--data-only`) is ordinary writing, and a physical restore while the source already awaits a snapshot is detected only until the new log passes the position,
-since the slot that would repeat the transactions is gone.
+keeps the tables (`--data-only`) is ordinary writing. For a physical restore while the source already awaits a snapshot, see
+[L37](bug-L37-restore-while-awaiting-snapshot.md).
 
 **Test.** `UpstreamFailureTest.stopsAfterARestoreFromADumpDuringWhichTheTableWasMissing` and `stopsAfterARestoreWhileItAwaitsASnapshot`.

@@ -1,7 +1,9 @@
 package dev.lockstep.connectors.postgres.source;
 
+import dev.lockstep.connectors.postgres.PostgresDatabase;
 import dev.lockstep.connectors.runtime.ConnectorException;
 import dev.lockstep.connectors.source.SourceWriter;
+import java.sql.Connection;
 import java.sql.SQLException;
 
 /**
@@ -51,6 +53,31 @@ final class HistoryVerifier {
         }
     }
 
+    /** Returns the server's start time in microseconds since the epoch. */
+    static long fetchStartTime(Connection connection) throws SQLException {
+        return PostgresDatabase.queryRows(
+                        connection,
+                        "SELECT (1000000 * extract(epoch FROM pg_postmaster_start_time()))::bigint",
+                        row -> row.getLong(1))
+                .getFirst();
+    }
+
+    /**
+     * Throws if the upstream may have been restored while the tables awaited a snapshot: it has restarted, and lacks the slot that
+     * was created after the last verification.
+     */
+    static void checkNotRestored(SourceWriter writer, ReplicationSlots slots, long startTime) throws SQLException {
+        Long verifiedStartTime = writer.getPosition(Positions.VERIFIED_START_TIME);
+        long generation = Positions.getValue(writer, Positions.SLOT_GENERATION);
+        if (verifiedStartTime != null
+                && verifiedStartTime != startTime
+                && !slots.listGenerations().contains(generation)) {
+            throw DivergenceException.createGap(
+                    "the upstream was restored or has failed over: it has restarted without replication slot \"%s\"",
+                    slots.getSlotName(generation));
+        }
+    }
+
     /** Throws if the upstream's table is not the one of the snapshot, as after a restore from a dump. */
     static void checkSameTable(SourceWriter writer, TableMapping mapping) {
         Long savedOid = writer.getPosition(Positions.TableValue.OID.getPositionName(mapping));
@@ -74,6 +101,15 @@ final class HistoryVerifier {
     void verifyFromSlot(ReplicationSlots slots, long generation, String publicationName) throws SQLException {
         slots.peekLastCommit(generation, savedLsn, publicationName).ifPresent(this::addRepeatedTransaction);
         advanceTo(savedLsn);
+    }
+
+    /** Throws unless the slot has confirmed the last applied transaction, in which case none needs to be repeated. */
+    void checkConfirmed() {
+        if (Positions.getValue(writer, Positions.LAST_COMMIT_LSN) > confirmedLsn) {
+            throw DivergenceException.createGap(
+                    "the former publication no longer exists, so the transactions after lsn=%s cannot be verified",
+                    Positions.formatLsn(confirmedLsn));
+        }
     }
 
     /** Notes that every transaction whose commit record starts before lsn has arrived. Throws if the histories differ. */

@@ -60,6 +60,7 @@ record InitialSnapshot(
         Positions.computeTableValues(mappings).forEach(writer::putPosition);
         writer.putPosition(Positions.CLASS_VERSIONS, Positions.hashClassVersions(mappings));
         state.hideTables(REASON, true);
+        writer.removePosition(Positions.VERIFIED_START_TIME);
         writer.commitPart();
 
         // A small table, such as exchange rates, would join with all rows of a large one at a single timestamp.
@@ -88,9 +89,14 @@ record InitialSnapshot(
     private long importSnapshot(ReplicationSlots slots) throws SQLException {
         try (Connection replication = database.connectForReplication()) {
             long systemIdentifier = ReplicationSlots.fetchSystemIdentifier(replication);
+            long startTime = HistoryVerifier.fetchStartTime(connection);
             if (isAutomatic()) {
                 HistoryVerifier.checkIdentity(writer, systemIdentifier);
                 HistoryVerifier.checkLogEnd(Positions.getValue(writer, Positions.LSN), Probe.fetchProbe(connection));
+                HistoryVerifier.checkNotRestored(writer, slots, startTime);
+            }
+            if (writer.getPosition(Positions.VERIFIED_START_TIME) != null) {
+                writer.putPosition(Positions.VERIFIED_START_TIME, startTime);
             }
             List<Long> obsoleteGenerations = slots.listGenerations();
             long generation = writer.getSequence();

@@ -20,6 +20,9 @@ final class Positions {
     static final String SLOT_GENERATION = "slot_generation";
     static final String SYSTEM_IDENTIFIER = "system_identifier";
 
+    /** The start time of the last server whose history was verified. Present while complete tables await a snapshot. */
+    static final String VERIFIED_START_TIME = "verified_start_time";
+
     /** A hash of the name of the publication through which the transactions were applied. */
     static final String PUBLICATION = "publication";
 

@@ -13,6 +13,8 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
+import org.postgresql.PGConnection;
 
 /**
  * Mirrors tables through logical replication. The position is the log sequence number (LSN) through which every source
@@ -28,6 +30,9 @@ public final class PostgresSource implements Connector {
 
     /** Doubles at each stall, since a server that decodes a large transaction of other tables sends nothing either. */
     private Duration stallTimeout = ChangeStream.NETWORK_TIMEOUT;
+
+    /** The process id of this source's last walsender, which outlives a lost connection until wal_sender_timeout. */
+    private int walsenderPid;
 
     public PostgresSource(ConnectorContext context) {
         this.context = context;
@@ -61,10 +66,12 @@ public final class PostgresSource implements Connector {
                 writer.commitPart();
                 writer.saveCommitted();
             }
+            long startTime = 0;
             try (Connection connection = database.connectExclusively()) {
+                startTime = HistoryVerifier.fetchStartTime(connection);
                 mirrorTables(connection, writer, state);
             } catch (DivergenceException divergence) {
-                throw saveDivergence(writer, divergence);
+                throw saveDivergence(writer, divergence, startTime);
             } catch (MergeRequiredException restart) {
                 writer.discardUnsent();
                 writer.saveCommitted();
@@ -73,13 +80,16 @@ public final class PostgresSource implements Connector {
         }
     }
 
-    /** A retry ends no session and leaves a slot that is in use: this cluster may be a copy whose original streams from it. */
+    /** A retry leaves a slot that another session uses: this cluster may be a copy whose original streams from it. */
     @Override
     public void releaseResources(boolean isRetry) throws SQLException {
         try (Connection connection = isRetry ? database.connect() : database.connectExclusively()) {
             ReplicationSlots slots = new ReplicationSlots(connection, database.getInstanceName());
-            if (isRetry && slots.hasActiveSlot()) {
-                throw ConnectorException.createPermanent("the slot is in use by another session");
+            for (int pid : isRetry ? slots.listActivePids() : List.<Integer>of()) {
+                if (pid != walsenderPid) {
+                    throw ConnectorException.createPermanent("the slot is in use by another session");
+                }
+                PostgresDatabase.queryRows(connection, "SELECT pg_terminate_backend(?)", _ -> true, pid);
             }
             slots.dropSlotsBelow(Long.MAX_VALUE);
         }
@@ -124,13 +134,19 @@ public final class PostgresSource implements Connector {
             if (writer.getPosition(Positions.CLASS_VERSIONS) == null) {
                 writer.commitTransaction(Positions.CLASS_VERSIONS, catalog.getClassVersions());
             }
+            walsenderPid = replication.unwrap(PGConnection.class).getBackendPID();
             new ChangeStream(context, connection, writer, catalog, history)
                     .copyChanges(replication, slots.getSlotName(generation), stallTimeout);
         } catch (DivergenceException divergence) {
             // A restore can also cause any other divergence, whose snapshot would overwrite the lost transactions.
-            if (!divergence.needsOperator() && history != null && !history.isVerified() && hasSamePublication(writer)) {
-                connection.setNetworkTimeout(Runnable::run, 0);
-                history.verifyFromSlot(slots, generation, context.getOption("publication"));
+            if (!divergence.needsOperator() && history != null && !history.isVerified()) {
+                Optional<String> publicationName = findAppliedPublication(connection, writer);
+                if (publicationName.isPresent()) {
+                    connection.setNetworkTimeout(Runnable::run, 0);
+                    history.verifyFromSlot(slots, generation, publicationName.get());
+                } else {
+                    history.checkConfirmed();
+                }
             }
             throw divergence;
         }
@@ -144,24 +160,38 @@ public final class PostgresSource implements Connector {
         return state.hasUnhandledRevision(context.getDefinition().getRetentionRevision());
     }
 
-    /** Another publication repeats other transactions, so it cannot verify the history. */
-    private boolean hasSamePublication(SourceWriter writer) {
+    /** Returns the publication of the applied transactions. Another one repeats others, so it cannot verify the history. */
+    private Optional<String> findAppliedPublication(Connection connection, SourceWriter writer) throws SQLException {
         Long savedHash = writer.getPosition(Positions.PUBLICATION);
-        return savedHash == null || savedHash == Positions.hashPublication(context);
+        if (savedHash == null || savedHash == Positions.hashPublication(context)) {
+            return Optional.of(context.getOption("publication"));
+        }
+        return PostgresDatabase.queryRows(connection, "SELECT pubname FROM pg_publication", row -> row.getString(1))
+                .stream()
+                .filter(name -> Positions.hashText(name) == savedHash)
+                .findFirst();
     }
 
-    /** Hides the tables, drops the slot, which would only retain WAL, and returns the failure of the attempt. */
-    private ConnectorException saveDivergence(SourceWriter writer, DivergenceException divergence) throws SQLException {
+    /**
+     * Hides the tables, drops the slot, which would only retain WAL, and returns the failure of the attempt. Until an automatic
+     * snapshot, a marker slot shows that the upstream was not restored.
+     *
+     * @param startTime the start time of the server on which the attempt has run
+     */
+    private ConnectorException saveDivergence(SourceWriter writer, DivergenceException divergence, long startTime)
+            throws SQLException {
         writer.discardUnsent();
         writer.saveCommitted();
         SourceState state = new SourceState(context, writer);
         String cause = String.valueOf(divergence.getMessage());
+        long markerGeneration = writer.getSequence();
         ConnectorException failure;
         if (divergence.needsOperator()) {
             failure = state.saveGap(cause);
         } else {
             state.hideTables(cause, false);
-            writer.commitPart();
+            writer.putPosition(Positions.VERIFIED_START_TIME, startTime);
+            writer.commitTransaction(Positions.SLOT_GENERATION, markerGeneration);
             writer.saveCommitted();
             failure = ConnectorException.createTransient("%s; taking a new snapshot", cause);
         }
@@ -172,6 +202,9 @@ public final class PostgresSource implements Connector {
             writer.commitPart();
             writer.saveCommitted();
             slots.dropSlots(obsoleteGenerations);
+            if (!divergence.needsOperator() && HistoryVerifier.fetchStartTime(connection) == startTime) {
+                slots.createMarkerSlot(markerGeneration);
+            }
         }
         return failure;
     }

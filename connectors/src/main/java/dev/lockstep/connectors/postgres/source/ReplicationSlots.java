@@ -68,13 +68,18 @@ record ReplicationSlots(Connection connection, String instanceName) {
                 WHERE generation IS NOT NULL""", row -> row.getLong(1), "^" + instanceName + "_(\\d+)$");
     }
 
-    boolean hasActiveSlot() throws SQLException {
+    /** Returns the process ids of the sessions that use the slots. */
+    List<Integer> listActivePids() throws SQLException {
         return queryRows(
-                        connection,
-                        "SELECT EXISTS (SELECT FROM pg_replication_slots WHERE active AND starts_with(slot_name, ?))",
-                        row -> row.getBoolean(1),
-                        instanceName + "_")
-                .getFirst();
+                connection,
+                "SELECT active_pid FROM pg_replication_slots WHERE active AND starts_with(slot_name, ?)",
+                row -> row.getInt(1),
+                instanceName + "_");
+    }
+
+    /** Creates a slot that retains no WAL. It survives a restart of the server, but no earlier backup has it. */
+    void createMarkerSlot(long generation) throws SQLException {
+        queryRows(connection, "SELECT pg_create_physical_replication_slot(?)", _ -> true, getSlotName(generation));
     }
 
     void dropSlotsBelow(long generation) throws SQLException {

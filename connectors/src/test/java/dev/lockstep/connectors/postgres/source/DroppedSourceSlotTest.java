@@ -49,6 +49,26 @@ final class DroppedSourceSlotTest extends MirrorFixture {
     }
 
     @Test
+    void endsItsOwnWalsenderAfterANetworkPartition() throws Exception {
+        createTables(KEYED_TABLE, "CREATE PUBLICATION $t FOR TABLE $t");
+        try (PartitioningProxy proxy = new PartitioningProxy(server.getPort())) {
+            createSource(getOptions(proxy.getPort(), "postgres"));
+            waitForStreaming();
+            Thread task = findTaskThread();
+            proxy.startPartition();
+            waitForState("retrying", "");
+
+            executeLocally("DROP SOURCE $t");
+            waitUntil(() -> assertThat(task.getStackTrace())
+                    .anyMatch(frame -> frame.getMethodName().equals("sleepUninterruptibly")));
+            proxy.endPartition();
+
+            task.join();
+            assertThat(listSlots()).isEmpty();
+        }
+    }
+
+    @Test
     @KnownBug(id = "R43", failure = "the slots after the drop")
     void dropsTheSlotOfASourceThatCouldNotLogIn() throws Exception {
         useOwnServer();

@@ -97,6 +97,65 @@ final class UpstreamFailureTest extends MirrorFixture {
     }
 
     @Test
+    void stopsAfterARestoreOfADroppedTableWhoseNewLogHasPassedThePosition() throws Exception {
+        useOwnServer();
+        startMirror();
+        server.saveBackup();
+        server.restart();
+        executeUpstream("INSERT INTO $t VALUES (2, 5)");
+        waitForEquality();
+        executeUpstream("DROP TABLE $t");
+        waitForState("failed", "is not published");
+
+        disconnectSource();
+        server.restoreBackup();
+        server.restart();
+        executeUpstream("CREATE TABLE other ()", "SELECT pg_switch_wal()", "DROP TABLE other");
+        reconnectSource();
+
+        assertGapLastsUntilSnapshot("the upstream was restored");
+    }
+
+    @Test
+    void takesASnapshotAfterACrashWhileItAwaitsOneAndRetainsNoLog() throws Exception {
+        useOwnServer();
+        startMirror();
+        executeUpstream("ALTER TABLE $t RENAME amount TO cents");
+        waitUntil(() -> assertThat(queryUpstream("SELECT restart_lsn FROM pg_replication_slots"))
+                .containsExactly("null"));
+
+        server.crash();
+        server.restart();
+        executeUpstream("ALTER TABLE $t RENAME cents TO amount; UPDATE $t SET amount = 6");
+        executeLocally("ALTER SOURCE $t RETRY");
+
+        waitForEquality();
+        assertThat(queryUpstream("SELECT slot_type FROM pg_replication_slots")).containsExactly("logical");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void stopsAfterARestoreThatCoincidesWithAChangeOfThePublication(boolean dropsFormerPublication) throws Exception {
+        useOwnServer();
+        startMirror();
+        server.saveBackup();
+        server.restart();
+        executeUpstream("INSERT INTO $t VALUES (2, 5)");
+        waitForEquality();
+
+        disconnectSource();
+        server.restoreBackup();
+        server.restart();
+        executeUpstream("CREATE TABLE other ()", "SELECT pg_switch_wal()", "CREATE PUBLICATION other FOR TABLE $t");
+        if (dropsFormerPublication) {
+            executeUpstream("DROP PUBLICATION $t");
+        }
+        executeLocally("ALTER SOURCE $t SET (user = postgres, publication = other)");
+
+        assertGapLastsUntilSnapshot(dropsFormerPublication ? "cannot be verified" : "the upstream was restored");
+    }
+
+    @Test
     void takesASnapshotForAChangeOfTheCatalogAfterACrash() throws Exception {
         useOwnServer();
         startMirror();
