@@ -18,11 +18,6 @@ record StalledSessions(Connection connection, String instanceName) {
     private static final Duration STALL_TIMEOUT = Duration.ofSeconds(15);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
-    private static final String WAITING_SESSIONS_QUERY = """
-            SELECT pid, concat(state_change, '/', %s) FROM pg_stat_activity a
-            WHERE starts_with(application_name, ?) AND usename = current_user AND pid <> pg_backend_pid()
-                AND datname = current_database() AND xact_start IS NOT NULL AND wait_event_type = 'Client'""";
-
     private static final String COPIED_BYTES =
             "(SELECT bytes_processed FROM pg_stat_progress_copy c WHERE c.pid = a.pid)";
 
@@ -50,7 +45,10 @@ record StalledSessions(Connection connection, String instanceName) {
         boolean reportsCopyProgress = connection.getMetaData().getDatabaseMajorVersion() >= 14;
         List<Session> sessions = queryRows(
                 connection,
-                WAITING_SESSIONS_QUERY.formatted(reportsCopyProgress ? COPIED_BYTES : ASSUMED_PROGRESS),
+                """
+                SELECT pid, concat(state_change, '/', %s) FROM pg_stat_activity a
+                WHERE starts_with(application_name, ?) AND usename = current_user AND pid <> pg_backend_pid()
+                    AND datname = current_database() AND xact_start IS NOT NULL AND wait_event_type = 'Client'""".formatted(reportsCopyProgress ? COPIED_BYTES : ASSUMED_PROGRESS),
                 row -> new Session(row.getInt(1), row.getString(2)),
                 instanceName + "_");
         connection.rollback();
