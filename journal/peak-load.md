@@ -75,4 +75,19 @@ Latency depends on having the cores: on a host that withheld a quarter of the CP
 
 In three alternating pairs, 808f9fc used a median of 10.37 cores against 9.07 for 0.1.0, and the ranges do not overlap. The workers
 account for 0.87 of the difference and the gateways for 0.41. It has not been profiled. The load generators differ too: the later
-one checks 5,000 feeds, and the earlier one 50. [performance.md](../docs/performance.md#the-whole-cluster) has the runs.
+one checks 5,000 feeds, and the earlier one 50.
+
+Each cell lists the three runs of `bin/lockstep bench --scale 1 --duration 60s` in order. All sustained at least 299,600 transactions/s, and their
+answers were checked. Latency follows the CPU time that the host withholds, so these runs do not show which is faster.
+
+| | Goal | 808f9fc | 0.1.0 |
+|---|---|---|---|
+| Server cores | 12 | 10.3, 11.2, 10.4 | 9.0, 9.1, 9.3 |
+| of which workers | | 6.6, 7.3, 6.9 | 5.6, 6.0, 6.1 |
+| Visible p50, ms | | 96, 89, 53 | 248, 41, 44 |
+| Visible p99, ms | 100 | 260, 212, 108: **missed** | 645, 69, 135 |
+| The same, with the transactions that wait for a settlement | | 259, 214, 120 | 650, 73, 136 |
+| Maximum, ms | 250 | 372, 336, 250 | 952, 129, 210 |
+| CPU time that the host withheld, s | | 742, 469, 31 | 1,787, 109, 1 |
+
+[cost-of-bug-fixes.md](cost-of-bug-fixes.md) has the later runs.
