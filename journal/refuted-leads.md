@@ -10,6 +10,8 @@ Independent model-run tests listed these from reading the code or from one obser
 | A restarted worker gets no shards for over 70 s | A replaced straggler gets none for 10 minutes ([workers](../docs/workers.md)) | The tester's reading; not run again |
 | A `WITH HOLD` cursor gets `57P03` after 80 s without a fetch | A scan keeps its timestamp for 30 s after each page ([storage](../docs/storage.md#reading-the-past)), and then fails instead of returning other rows | Documented |
 | `--replace` waits if two of three sequencers are gone | No majority remains, which is beyond the failure model | Documented |
+| Full log disks discard the write outcomes that a table's replay or a gateway needs, so an aborted write could appear | Outcomes go only after the default retention of 10 minutes, at which a checkpoint ends them too. A read of discarded ones gets `cursor_expired`, never an empty list. A replay then stays `unavailable`, and a gateway reports `outcome_unknown` | `WriteOutcomeRetentionTest`; reading of `ShardReplay` and `WriteOutcomes` |
+| Memory pressure frees a dropped table early, which ends its `AS OF` within the window | The shard then answers `timestamp_compacted`, and the gateway has the table replayed from a checkpoint | On a real cluster, dropping 5,000 views advanced the same drop horizon. Two dropped tables, one keyless, were then replayed and had the right rows. Not run with an exhausted memory budget |
 
 ## Real, but left unchanged
 
@@ -17,3 +19,4 @@ These are refusals or differences of form, and were not run again. None loses da
 
 - `UPDATE t SET a = a - 2000000000` gets `22003` for an overflowed `integer` cell, because only an addend of up to 9 digits is applied as an increment. Smaller steps, an assignment or an HTTP `add` repair the cell.
 - `START TRANSACTION` has the command tag `BEGIN`, and `DECLARE` in a script without `BEGIN` gets `25P01`.
+- A table's replay needs the write outcomes since its checkpoint. If no checkpoint completed for over 10 minutes, and the workers restore within a minute after the next, `AS OF` a timestamp before that one stays `unavailable`. This is from reading.
