@@ -17,6 +17,7 @@ A sibling, from a lead: the replay of `lockstep.unavailable_tables` lacked the r
 **Not fixed.**
 
 - A dropped view. No node retains its definition, and after a restore there are no later rows from which to subtract its history. Keeping a minute of catalogs on each gateway would hold every replaced large definition.
+- `lockstep.missed_updates` from before a drop on build 5d6bf181, in the minute after that drop. Its checkpoints have only the timestamps of the deletions, so the read is refused.
 - A grant on a dropped table is gone with it. The grants of the timestamp would undo a later `REVOKE`.
 - A statement is described before its parameters are known, so a prepared `AS OF $1` finds only the current names, and a recreated table's current columns.
 
