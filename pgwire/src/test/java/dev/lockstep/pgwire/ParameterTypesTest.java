@@ -200,6 +200,28 @@ final class ParameterTypesTest {
         assertThat(server.queryRows("SELECT key FROM lockstep.missed_updates")).containsExactly("code = USD");
     }
 
+    /** The first key has a column that needs a scan, and the second has too many combinations of paddings. */
+    @ParameterizedTest
+    @ValueSource(strings = {"varchar", "varchar(255)"})
+    void recordsOnlyTheAbsentCompositeBpcharKey(String keyType) throws SQLException {
+        server.executeScript("CREATE TABLE rates (market " + keyType + ", base " + keyType
+                + ", quote varchar(8), rate integer, PRIMARY KEY (market, base, quote));"
+                + "INSERT INTO rates VALUES ('FX', 'EUR', 'USD', 0), ('FX', 'EUR ', 'USD ', 0)");
+        try (Connection connection = server.connect("");
+                PreparedStatement statement = connection.prepareStatement(
+                        "UPDATE rates SET rate = 1 WHERE market = ? AND base = ? AND quote = ?")) {
+            for (String quote : List.of("USD", "CHF")) {
+                statement.setObject(1, "FX", Types.CHAR);
+                statement.setObject(2, "EUR", Types.CHAR);
+                statement.setObject(3, quote, Types.CHAR);
+                statement.addBatch();
+            }
+            assertThat(statement.executeBatch()).containsExactly(2, 0);
+        }
+        assertThat(server.queryRows("SELECT key FROM lockstep.missed_updates"))
+                .containsExactly("market = FX, base = EUR, quote = CHF");
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             SELECT ? = ?                                                           | t

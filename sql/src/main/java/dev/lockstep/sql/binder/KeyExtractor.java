@@ -36,11 +36,14 @@ final class KeyExtractor {
 
     private final List<Integer> primaryKey;
     private final boolean keepsImpossibleKeys;
+    private final boolean listsPaddings;
     private long combinationCount;
     private boolean isExact = true;
+    private boolean hasPaddedKeys;
     private boolean omitsPaddedKeys;
 
-    private KeyExtractor(List<Integer> primaryKey, boolean keepsImpossibleKeys) {
+    private KeyExtractor(List<Integer> primaryKey, boolean keepsImpossibleKeys, boolean listsPaddings) {
+        this.listsPaddings = listsPaddings;
         this.keepsImpossibleKeys = keepsImpossibleKeys;
         this.primaryKey = primaryKey;
     }
@@ -51,8 +54,16 @@ final class KeyExtractor {
      */
     static @Nullable KeySelection extractKeys(
             List<Integer> primaryKey, Expression predicate, boolean keepsImpossibleKeys) {
-        KeyExtractor extractor = new KeyExtractor(primaryKey, keepsImpossibleKeys);
-        Set<Map<Integer, Literal>> partialKeys = extractor.reduceCondition(predicate);
+        KeyExtractor extractor = new KeyExtractor(primaryKey, keepsImpossibleKeys, true);
+        KeySelection selection = extractor.selectKeys(predicate);
+        // A write that scans uses its keys only to report the absent ones, which must not include any padding.
+        return extractor.hasPaddedKeys && (selection == null || selection.omitsPaddedKeys())
+                ? new KeyExtractor(primaryKey, keepsImpossibleKeys, false).selectKeys(predicate)
+                : selection;
+    }
+
+    private @Nullable KeySelection selectKeys(Expression predicate) {
+        Set<Map<Integer, Literal>> partialKeys = reduceCondition(predicate);
         if (partialKeys == null) {
             return null;
         }
@@ -63,7 +74,7 @@ final class KeyExtractor {
             }
             keys.add(primaryKey.stream().map(valuesByColumn::get).toList());
         }
-        return new KeySelection(keys, extractor.isExact, extractor.omitsPaddedKeys);
+        return new KeySelection(keys, isExact, omitsPaddedKeys);
     }
 
     private @Nullable Set<Map<Integer, Literal>> reduceCondition(Expression condition) {
@@ -146,12 +157,13 @@ final class KeyExtractor {
         isExact = false;
         int maxLength = column.type().precision();
         int maxPaddingLength = maxLength - text.codePointCount(0, text.length());
-        if (maxLength == DataType.UNSPECIFIED || maxPaddingLength > MAX_PADDING_LENGTH) {
+        if (maxLength == DataType.UNSPECIFIED || maxPaddingLength > (listsPaddings ? MAX_PADDING_LENGTH : 0)) {
             omitsPaddedKeys = true;
             maxPaddingLength = 0;
         } else if (maxPaddingLength < 0) {
             return reduceEquality(List.of(column, new Literal(text, DataType.TEXT)));
         }
+        hasPaddedKeys |= maxPaddingLength > 0;
         Set<Map<Integer, Literal>> partialKeys = new LinkedHashSet<>();
         for (int length = 0; length <= maxPaddingLength; length++) {
             partialKeys.add(Map.of(column.index(), new Literal(text + " ".repeat(length), column.type())));
