@@ -34,7 +34,7 @@ final class PartitionCursor {
     /** The offset before which an operator has accepted missing records. */
     private final String acceptedOffsetName;
 
-    /** The offset of a last record that retention deleted while the source was connected. */
+    /** The offset of a last record that retention deleted while the source was connected, or before it had a fingerprint. */
     private final String deletedOffsetName;
 
     /** The offset of the last malformed record at which the source has stopped. */
@@ -92,6 +92,13 @@ final class PartitionCursor {
         }
         boolean hasFingerprint = writer.getPosition(fingerprintName) != null;
         if (!hasFingerprint) {
+            // A log that had deleted the record before the position, and now has that offset, may have been refilled.
+            if (isDeletionRecorded() && getLastRecordOffset() >= firstOffset) {
+                throw createTruncationError();
+            }
+            if (!isDryRun && firstOffset > 0) {
+                recordFirstOffset(firstOffset);
+            }
             // The record before the position becomes the last one.
             isVerified = true;
             readOffset = getNextOffset() > firstOffset ? getNextOffset() - 1 : getNextOffset();

@@ -106,6 +106,20 @@ final class AcceptedGapTest extends KafkaFixture {
     }
 
     @Test
+    void reportsARefillOfAPartitionThatWasEmptyAtItsPosition() {
+        setLogsWhileStopped(createLog(0, 0, 1), createLog(2, 10, 11));
+        waitForError("events-1 has lost the unread offsets 1 to 1");
+        acceptGap();
+        waitUntil(() -> assertThat(queryStatus("state, position")).isEqualTo("running|0:2,1:2"));
+
+        setLogsWhileStopped(createLog(0, 0, 1), createLog(0, 12, 13, 14));
+
+        assertThat(waitForError("was truncated")).contains("events-1 before offset=2");
+        acceptGap();
+        waitForIds(0, 1, 10, 14);
+    }
+
+    @Test
     @KnownBug(id = "R58", failure = "the rejections at a reused offset")
     void listsBothRejectedRecordsOfAReusedOffset() {
         execute("ALTER SOURCE $t SET (on_error = reject)");

@@ -3,8 +3,11 @@ package dev.lockstep.connectors.postgres.source;
 import static dev.lockstep.connectors.ConnectorCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lockstep.connectors.postgres.PostgresDatabase;
 import dev.lockstep.core.ErrorCode;
+import dev.lockstep.testing.KnownBug;
 import java.io.IOException;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
@@ -131,6 +134,31 @@ final class UpstreamFailureTest extends MirrorFixture {
 
         waitForEquality();
         assertThat(queryUpstream("SELECT slot_type FROM pg_replication_slots")).containsExactly("logical");
+    }
+
+    @Test
+    @KnownBug(id = "R66", failure = "the status after the crash[\\s\\S]*restarted without replication slot")
+    void takesASnapshotAfterACrashWhileItsSlotAwaitsAnOpenTransaction() throws Exception {
+        useOwnServer();
+        startMirror();
+        try (Connection connection = server.connect(name)) {
+            connection.setAutoCommit(false);
+            PostgresDatabase.queryRows(connection, "SELECT txid_current()", row -> row.getLong(1));
+            executeUpstream("ALTER TABLE $t ALTER amount TYPE int USING amount * 2");
+            waitUntil(() -> assertThat(queryUpstream("SELECT wait_event FROM pg_stat_activity"))
+                    .contains("transactionid"));
+            waitForState("snapshotting", "");
+            server.crash();
+        }
+
+        server.restart();
+
+        String statusQuery = "SELECT state, last_error FROM lockstep.connectors WHERE name = '$t'";
+        waitUntil(() -> assertThat(queryLocally(statusQuery).getFirst()).containsPattern("^(running|failed)"));
+        assertThat(queryLocally(statusQuery).getFirst())
+                .as("the status after the crash")
+                .doesNotStartWith("failed");
+        waitForEquality();
     }
 
     @ParameterizedTest
