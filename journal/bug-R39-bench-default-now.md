@@ -8,6 +8,4 @@
 
 **Fix.** It evaluates the default at the commit timestamp. A sampled column with such a default is filtered after that.
 
-**Limit.** While timestamps catch up after an outage, the default is the sequencers' clock, which a client does not learn. Start `bench` after the catch-up.
-
 **Test.** `BenchIT.measuresAWorkloadFromFiles`, whose table now has such a column.

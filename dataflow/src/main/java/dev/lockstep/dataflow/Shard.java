@@ -169,7 +169,6 @@ public final class Shard implements AutoCloseable {
             tables.getMissedUpdates().beginStep(previousCatalog, getLatestCatalog(), wasReplayingRelease);
         }
         inputPartCount = input.partCount();
-        tables.setCatchUpMillis(input.catchUpMillis());
 
         stageCount = plans.isBackfilling() ? BackfillScheduler.MIN_STAGE_COUNT : 0;
         for (Graph graph : plans.getGraphs()) {

@@ -89,9 +89,8 @@ public final class TableReplay implements AutoCloseable {
     }
 
     /** Starts the next timestamp, at which the encoded {@code catalogDifference} applies unless it is null. */
-    public void beginTimestamp(long timestamp, long catchUpMillis, byte @Nullable [] catalogDifference) {
+    public void beginTimestamp(long timestamp, byte @Nullable [] catalogDifference) {
         store.beginStep(timestamp);
-        getTables().setCatchUpMillis(catchUpMillis);
         if (catalogDifference != null) {
             Catalog catalog = CatalogCodec.applyDifference(latestCatalog, catalogDifference);
             applyCatalog(catalog);

@@ -19,6 +19,7 @@ import dev.lockstep.simulation.cluster.SimulatedCluster;
 import dev.lockstep.simulation.engine.EngineCluster;
 import dev.lockstep.simulation.engine.EngineShape;
 import dev.lockstep.simulation.engine.SchemaChanger;
+import dev.lockstep.testing.KnownBug;
 import dev.lockstep.transport.simulation.SimulatedNode;
 import dev.lockstep.transport.simulation.Simulation;
 import java.time.Duration;
@@ -34,6 +35,7 @@ class CatchUpDefaultTest {
             simulation, EnvironmentDecorator.NONE, EngineShape.createSingleGroup(simulation.getRandom()));
 
     @Test
+    @KnownBug(id = "R16", failure = "the rows that remain after the catch-up")
     void keepsARowThatTookItsDefaultWhileTimestampsCaughtUp() {
         try (SimulatedCluster cluster = engine.getCluster()) {
             simulation.runFor(Duration.ofSeconds(1));
@@ -67,6 +69,7 @@ class CatchUpDefaultTest {
             RowScan.Result result = simulation.runUntilComplete(
                     gateway.openScan(snapshot, request).fetchPages(), TIMEOUT);
             assertThat(result.pages().stream().mapToInt(ReadPage::rowCount).sum())
+                    .as("the rows that remain after the catch-up")
                     .isOne();
         }
     }

@@ -70,7 +70,6 @@ public final class BaseTables {
     private ByteWriter ownShares = new ByteWriter();
     private List<Catalog> lastCatalogs = List.of(Catalog.EMPTY);
     private boolean editsKeylessTable;
-    private long catchUpMillis;
     private boolean isLoaded;
 
     /** This shard's changes of one segment, which {@code loader} appends to {@link #pending}. */
@@ -229,11 +228,6 @@ public final class BaseTables {
                 : streamKeylessTables().anyMatch(table -> table.mayExpireMissingRows(store.getTimestamp()));
     }
 
-    /** Sets the {@code now()} of the step's defaults if its timestamp is in the past, where a retention could expire a new row; else 0. */
-    public void setCatchUpMillis(long millis) {
-        catchUpMillis = millis;
-    }
-
     /** Applies the step's changes in order, deletes the rows that have expired, and passes on the deltas. */
     public void apply(Consumer<TableDelta> consumer) {
         ApplyContext context = new ApplyContext(store.getTimestamp(), consumer, missedUpdates, false);
@@ -301,7 +295,7 @@ public final class BaseTables {
         for (ChangeList.Group group : pending.getGroups()) {
             BaseTable table = tables.get(group.shape().getTableId());
             if (table != null && group.shape().getKind() == ChangeKind.INSERT) {
-                table.fillDefaults(group, Math.max(context.timestamp(), catchUpMillis), pool);
+                table.fillDefaults(group, context.timestamp(), pool);
             }
         }
         Map<Integer, TableChanges> changesByTable = new TreeMap<>();

@@ -216,8 +216,7 @@ final class ShardReplay {
                 Suppliers.memoize(() -> WriteOutcome.decodeOutcomes(encodedOutcomes));
         tasks.add(new Task(
                 null,
-                (replay, _) -> replay.beginTimestamp(
-                        record.timestamp(), record.catchUpMillis(), catalog == null ? null : catalog.bytes())));
+                (replay, _) -> replay.beginTimestamp(record.timestamp(), catalog == null ? null : catalog.bytes())));
         int segmentCount = 0;
         for (InputEntry entry : record.entries()) {
             for (BlobSlice slice : entry.chunks()) {
