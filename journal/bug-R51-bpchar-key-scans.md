@@ -6,13 +6,16 @@
 
 **Cause.** The comparison trims the column, so it names no single key.
 
-**Fix, in part.** `KeyExtractor` lists the value with each number of trailing spaces that fits the column, and `MissedUpdates` records only the one without any.
-It recognizes the others by the `bpchar` comparison in the rule, which no release has logged, so older records replay unchanged.
-If more than 256 spaces fit, the write still scans, after a statement that changes no row and records the absent keys.
+**Fix.** The write names its key without trailing spaces, in a change of the new kind `UPDATE_BY_TRIMMED_KEY` or `DELETE_BY_TRIMMED_KEY`, which goes to every shard.
+A table's `KeyPaddings` holds the numbers of trailing spaces that its keys have had, so the shard looks up only those: one key in a table without any, and two in data of a fixed width.
+The set is derived from the rows at its first use and is not stored. Any superset gives the same rows, so replicas need not agree on it. A statement that changes no row precedes
+an update and records its absent keys.
 
-**Still open.** A large batch on a long key gets `54000`. On 20,000 rows, 5,000 updates commit for `varchar(34)`; for `varchar(255)` 500 do and 5,000 do not;
-for an unbounded key 500 do not. One lookup would suffice only if the workers indexed keys without their trailing spaces. Undoing W50 would bring back a wrong row count, which is worse.
+**Attempts that failed.** The first fix listed every padding that fits the column, and scanned if over 256 fit. Large batches on long keys still got `54000`, and it caused
+[W60](bug-W60-bpchar-key-records-false-misses.md) and [R67](bug-R67-bpchar-paddings-multiply.md). One scan for a whole batch was rejected, because a single update would still scan.
+So was a list of paddings that the gateway reads ahead, because a concurrent insert would make an autocommitted update conflict.
 
-**Cost.** In one run, 5,000 updates of a `varchar(34)` key took 2.4 s, against 0.3 s before W50's fix. The key without padding is recorded as missed even if a padded one matches.
+**Cost.** Such a write reaches every shard, and the first one after a worker's start reads the table's keys once. Each deleted row with a `varchar` key has its last byte examined.
+The set takes heap for each distinct combination of length and padding, and shrinks only at a restart. The key without padding is recorded as missed even if a padded one matches.
 
-**Test.** `ParameterTypesTest.recordsAnAbsentBpcharKey` and `updatesEveryPaddingOfABpcharKey`; `updatesManyBpcharKeysOfAnUnboundedColumn` is an expected failure.
+**Test.** `ParameterTypesTest.updatesManyBpcharKeysOfAnUnboundedColumn`, which failed before; `recordsAnAbsentBpcharKey`, `updatesEveryPaddingOfABpcharKey` and `TrimmedKeyWriteTest`, which compares such writes with scans.

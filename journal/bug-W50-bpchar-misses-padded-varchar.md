@@ -15,7 +15,7 @@ A materialized view's column compares by the type that the catalog shows, which 
 **Attempts that failed.** A first fix trimmed the value on arrival and handled only direct comparisons. A model-run test of it showed that `COALESCE`, `CASE`, arrays,
 `UNION`, `VALUES` and untyped parameters lost the type. Refusing the type, as for `N'...'`, would have broken programs whose values have no trailing spaces.
 
-**Cost.** A comparison with a `varchar` key is no single lookup ([R51](bug-R51-bpchar-key-scans.md)). `min` and `max` of a `bpchar` get `0A000`.
+**Cost.** A comparison with a `varchar` key is no single lookup ([R51](bug-R51-bpchar-key-scans.md)). `min` and `max` of a `bpchar` got `0A000` until [R70](bug-R70-extremum-of-bpchar-refused.md).
 
 **Test.** `ParameterTypesTest.comparesABpcharWithoutTrailingSpaces`, `comparesABpcharBelowCoalesceWithoutTrailingSpaces`, `infersATypeBesideABpchar` and
 `sortsBpcharsWithoutTrailingSpaces`. Of 151 statements compared with PostgreSQL, only `max` and a `LIMIT` without `ORDER BY` differed.

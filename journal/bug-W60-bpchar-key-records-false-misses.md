@@ -7,8 +7,8 @@
 **Cause.** The long column made the write scan, after a statement that records its absent keys. Those keys still had every padding of the short column, and that statement lacks the comparison by which
 `MissedUpdates` recognizes them. Three columns exceeded the bound on combinations, which left no key.
 
-**Fix.** If the write has to scan, `KeyExtractor` lists its keys again without paddings.
+**Fix.** If the write has to scan, `KeyExtractor` listed its keys again without paddings. The final fix of R51 lists no paddings at all.
 
-**Cost.** A second pass over the predicate of such a write. Rows that were already recorded stay.
+**Cost.** Rows that were already recorded stay.
 
 **Test.** `ParameterTypesTest.recordsOnlyTheAbsentCompositeBpcharKey`, of which both cases failed before the fix.

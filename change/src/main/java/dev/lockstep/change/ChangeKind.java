@@ -19,7 +19,11 @@ public enum ChangeKind {
     /** Words: the primary key. Deletes the row if it satisfies the predicate of a {@link RowRule}. */
     DELETE_BY_RULE,
     /** A {@link #DELETE_WHERE} of all rows, which are not counted. */
-    TRUNCATE;
+    TRUNCATE,
+    /** An {@link #UPDATE_BY_RULE} of every row that has the key after its varchar columns lose their trailing spaces. It records no missed update. */
+    UPDATE_BY_TRIMMED_KEY,
+    /** A {@link #DELETE_BY_RULE} of the same rows. */
+    DELETE_BY_TRIMMED_KEY;
 
     public boolean isInsert() {
         return this == INSERT || this == INSERT_ON_CONFLICT;
@@ -30,8 +34,21 @@ public enum ChangeKind {
         return this == UPDATE_WHERE || this == DELETE_WHERE || this == TRUNCATE;
     }
 
+    public boolean hasTrimmedKey() {
+        return this == UPDATE_BY_TRIMMED_KEY || this == DELETE_BY_TRIMMED_KEY;
+    }
+
+    /** Returns whether the change may affect any number of rows, on any shard. */
+    public boolean isMultiRow() {
+        return isBroadcast() || hasTrimmedKey();
+    }
+
     public boolean isDelete() {
-        return this == DELETE || this == DELETE_BY_RULE || this == DELETE_WHERE || this == TRUNCATE;
+        return this == DELETE
+                || this == DELETE_BY_RULE
+                || this == DELETE_BY_TRIMMED_KEY
+                || this == DELETE_WHERE
+                || this == TRUNCATE;
     }
 
     /** Returns whether the outcome in a conditional transaction may depend on more than the keys of earlier inserts. */

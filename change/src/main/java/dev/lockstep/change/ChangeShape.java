@@ -92,6 +92,14 @@ public final class ChangeShape {
         return createWithRule(ChangeKind.DELETE_BY_RULE, table, new RowRule(List.of(), predicate));
     }
 
+    public static ChangeShape forUpdateByTrimmedKey(TableDefinition table, RowRule rule) {
+        return createWithRule(ChangeKind.UPDATE_BY_TRIMMED_KEY, table, rule);
+    }
+
+    public static ChangeShape forDeleteByTrimmedKey(TableDefinition table, Expression predicate) {
+        return createWithRule(ChangeKind.DELETE_BY_TRIMMED_KEY, table, new RowRule(List.of(), predicate));
+    }
+
     public static ChangeShape forTruncate(TableDefinition table) {
         return createWithRule(ChangeKind.TRUNCATE, table, new RowRule(List.of(), Expressions.TRUE));
     }

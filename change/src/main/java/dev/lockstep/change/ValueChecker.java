@@ -45,7 +45,8 @@ public final class ValueChecker {
      * recorded as a missed update; NULL stands for one that has no word.
      */
     public static ValueChecker forChange(ChangeKind kind, TableDefinition table, int columnIndex) {
-        return new ValueChecker(table, columnIndex, kind == ChangeKind.UPDATE_BY_RULE);
+        return new ValueChecker(
+                table, columnIndex, kind == ChangeKind.UPDATE_BY_RULE || kind == ChangeKind.UPDATE_BY_TRIMMED_KEY);
     }
 
     private ValueChecker(TableDefinition table, int columnIndex, boolean allowsAnyKey) {

@@ -68,6 +68,9 @@ public final class ExpressionCosts {
 
     private static boolean isUnboundedNode(Expression node) {
         return switch (node) {
+            case Expression.Call call when Expressions.findPaddedOperand(call) != null -> false;
+            case Expression.Cast cast
+            when cast.type().isPaddedText() && cast.operand().type().isText() -> false;
             case Expression.Call call ->
                 !SINGLE_PASS_FUNCTIONS.contains(call.function()) && hasVariableLengthValue(call);
             case Expression.Cast cast ->

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.sql.system.PostgresType;
-import dev.lockstep.testing.KnownBug;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -181,7 +180,6 @@ final class ParameterTypesTest {
                 .containsExactly("code = USD");
     }
 
-    /** The keys of a short column are looked up, and the other columns are scanned. */
     @ParameterizedTest
     @ValueSource(strings = {"varchar(8)", "varchar(1000)", "varchar"})
     void updatesEveryPaddingOfABpcharKey(String keyType) throws SQLException {
@@ -200,7 +198,6 @@ final class ParameterTypesTest {
         assertThat(server.queryRows("SELECT key FROM lockstep.missed_updates")).containsExactly("code = USD");
     }
 
-    /** The first key has a column that needs a scan, and the second has too many combinations of paddings. */
     @ParameterizedTest
     @ValueSource(strings = {"varchar", "varchar(255)"})
     void recordsOnlyTheAbsentCompositeBpcharKey(String keyType) throws SQLException {
@@ -239,6 +236,27 @@ final class ParameterTypesTest {
         }
     }
 
+    /** The parameter is {@code EUR} with padding, which sorts before the tab although a space does not. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            min(code)                                | "EUR  "
+            max(code)                                | "USD "
+            max(code) FILTER (WHERE code < 'USD')    | "EUR\t"
+            min(DISTINCT code) = 'EUR'               | t
+            max(code) OVER ()                        | "USD "
+            min(code) FILTER (WHERE code IS NULL)    |
+            """)
+    void findsTheExtremumOfBpchars(String aggregate, String expectedValue) throws SQLException {
+        try (Connection connection = server.connect("");
+                PreparedStatement statement = connection.prepareStatement("SELECT " + aggregate
+                        + " FROM (VALUES (?), (E'EUR\\t'), (E'EUR\\001\\001'), ('USD '), (NULL)) codes (code)")) {
+            statement.setObject(1, "EUR  ", Types.CHAR);
+            ResultSet rows = statement.executeQuery();
+            rows.next();
+            assertThat(rows.getString(1)).isEqualTo(expectedValue);
+        }
+    }
+
     @Test
     void sortsBpcharsWithoutTrailingSpaces() throws SQLException {
         try (Connection connection = server.connect("");
@@ -251,7 +269,6 @@ final class ParameterTypesTest {
     }
 
     @Test
-    @KnownBug(id = "R51", failure = "(?s).*exceed max_write_work.*")
     void updatesManyBpcharKeysOfAnUnboundedColumn() throws SQLException {
         server.executeScript("CREATE TABLE rates (code varchar PRIMARY KEY, rate integer);"
                 + "INSERT INTO rates SELECT 'C' || number, 0 FROM generate_series(1, 20000) number");

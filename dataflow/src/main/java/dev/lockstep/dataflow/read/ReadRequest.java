@@ -40,15 +40,21 @@ public record ReadRequest(
         this(relationId, timestamp, filter, columns, position, null, false);
     }
 
-    public static byte[] encodeKeys(Batch keys, ValuePool pool) {
-        ByteWriter writer = new ByteWriter().writeVarint(keys.getColumnCount());
+    /** @param areTrimmed whether each key also stands for those with trailing spaces in their varchar columns */
+    public static byte[] encodeKeys(Batch keys, boolean areTrimmed, ValuePool pool) {
+        ByteWriter writer = new ByteWriter().writeBoolean(areTrimmed).writeVarint(keys.getColumnCount());
         new ColumnCodec().encodeBatch(keys, pool, writer);
         return writer.toByteArray();
+    }
+
+    boolean hasTrimmedKeys() {
+        return keys != null && new ByteReader(keys).readBoolean();
     }
 
     /** Returns {@link #keys}, which must be present, with their handles in {@code pool}. */
     List<long[]> decodeKeys(ValuePool pool) {
         ByteReader reader = new ByteReader(requireNonNull(keys));
+        reader.readBoolean();
         Batch decoded = new Batch(reader.readVarintAsInt());
         new ColumnCodec().decodeBatch(reader, decoded, pool);
         return IntStream.range(0, decoded.getRowCount())

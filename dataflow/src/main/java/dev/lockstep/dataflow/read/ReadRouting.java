@@ -26,7 +26,7 @@ public final class ReadRouting {
     public static OptionalLong findPartitionHash(Catalog catalog, PhysicalPlan plan, ReadRequest request) {
         CatalogRelation relation = catalog.getRelation(request.relationId());
         Optional<List<Expression>> key = findPartitionKey(relation, plan);
-        if (key.isEmpty()) {
+        if (key.isEmpty() || request.hasTrimmedKeys()) {
             return OptionalLong.empty();
         }
         ValuePool pool = new ValuePool();

@@ -241,7 +241,13 @@ public final class ShardReader {
         for (int keyCount = RANGE_ROW_COUNT; position < keys.size() && !page.isFull(); ) {
             int end = Math.min(keys.size(), position + keyCount);
             Batch rows = new Batch(table.getDefinition().columns().size());
-            RowSnapshot.lookUp(store, table.getRows(), request.timestamp(), keys.subList(position, end), rows);
+            List<long[]> range = keys.subList(position, end);
+            if (request.hasTrimmedKeys()) {
+                range = range.stream()
+                        .flatMap(key -> table.listPaddedKeys(key).stream())
+                        .toList();
+            }
+            RowSnapshot.lookUp(store, table.getRows(), request.timestamp(), range, rows);
             table.restoreExactSums(rows);
             if (page.tryAddRows(
                     table.toTableOrder(rows), keyCount == 1 ? Long.MAX_VALUE : 2 * page.getMaxSizeBytes())) {

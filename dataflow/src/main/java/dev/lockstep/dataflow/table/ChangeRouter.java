@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Splits the changes of a segment by shard, keeping their order. A change with a key goes to the shard that owns the key, an
- * insert into a keyless table stays, and a change with a predicate goes to every shard. Changes of a table that was
+ * insert into a keyless table stays, and a change with a predicate or a trimmed key goes to every shard. Changes of a table that was
  * dropped after they were validated go nowhere.
  */
 final class ChangeRouter {
@@ -167,7 +167,7 @@ final class ChangeRouter {
         BaseTable table = tableById.apply(group.shape().getTableId());
         if (table == null) {
             Arrays.fill(shards, NO_SHARD);
-        } else if (group.shape().getKind().isBroadcast()) {
+        } else if (group.shape().getKind().isMultiRow()) {
             Arrays.fill(shards, ALL_SHARDS);
         } else if (table instanceof KeyedTable keyedTable) {
             long[][] keyColumns = keyedTable.prepareKeyColumns(group, pool);

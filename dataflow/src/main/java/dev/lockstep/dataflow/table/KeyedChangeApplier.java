@@ -118,6 +118,10 @@ final class KeyedChangeApplier {
                     applyInsert(group, sourceRow, index - from);
                     continue;
                 }
+                if (group.kind().hasTrimmedKey()) {
+                    applyToPaddedKeys(group, loadKey(index - from), context);
+                    continue;
+                }
                 int row = areBlockRowsStale ? rows.find(loadKey(index - from)) : blockRows[index - from];
                 if (row == RowTable.ABSENT) {
                     recordMissedChange(group, sourceRow, context);
@@ -130,6 +134,20 @@ final class KeyedChangeApplier {
             }
             if (updateCount > 0) {
                 applyUpdates(group, updateCount, context);
+            }
+        }
+    }
+
+    /** The delta has room for only one row for each change of the block, so it is passed on before any further row. */
+    private void applyToPaddedKeys(PreparedGroup group, long[] trimmedKey, ApplyContext context) {
+        int foundCount = 0;
+        for (long[] paddedKey : table.listPaddedKeys(trimmedKey)) {
+            int row = rows.find(paddedKey);
+            if (row != RowTable.ABSENT) {
+                if (foundCount++ > 0) {
+                    writer.flush(context);
+                }
+                applyToRow(group, row);
             }
         }
     }

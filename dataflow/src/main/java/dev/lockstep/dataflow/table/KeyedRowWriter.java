@@ -41,6 +41,7 @@ final class KeyedRowWriter {
                 rows.set(row, column, word);
             }
         }
+        table.recordInsertion(row);
         if (table.getRetentionColumn() >= 0) {
             table.scheduleExpiry(columns[table.getRetentionColumn()][sourceRow], row);
         }
@@ -110,6 +111,7 @@ final class KeyedRowWriter {
             deltaColumns[column][index] = rows.get(row, column);
             releaseCell(row, column, deltaColumns[column][index]);
         }
+        table.recordDeletion(row);
         rows.remove(row);
         delta.markInsertOrDelete();
     }

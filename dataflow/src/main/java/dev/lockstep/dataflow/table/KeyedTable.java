@@ -11,6 +11,7 @@ import dev.lockstep.state.StateStore;
 import dev.lockstep.state.TableLayout;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,11 @@ public final class KeyedTable extends BaseTable {
     private final int[] storedColumnByTable;
     private final KeyNormalizer keyNormalizer;
     private final OverflowSums overflowSums;
+
+    /** Covers the deleted keys, for reads of earlier timestamps, and the stored ones once {@link #hasStoredPaddings}. */
+    private final KeyPaddings paddings;
+
+    private boolean hasStoredPaddings;
     private @Nullable KeyedRowWriter writer;
     private @Nullable KeyedChangeApplier applier;
 
@@ -43,6 +49,7 @@ public final class KeyedTable extends BaseTable {
         rows.allowPatches();
         keyNormalizer = new KeyNormalizer(definition);
         overflowSums = new OverflowSums(store, definition.id(), rows);
+        paddings = new KeyPaddings(definition, store.getPool());
     }
 
     /** Returns the stored rows, which the caller must not modify. */
@@ -60,6 +67,17 @@ public final class KeyedTable extends BaseTable {
         long[][] columns = new long[storedColumnByTable.length][];
         Arrays.setAll(columns, column -> storedRows.getColumn(storedColumnByTable[column]));
         return new Batch(columns, storedRows.getWeights(), storedRows.getRowCount());
+    }
+
+    /** Returns at least the keys of any readable timestamp that are {@code trimmedKey} without their trailing spaces. The first call reads all keys. */
+    public List<long[]> listPaddedKeys(long[] trimmedKey) {
+        if (!hasStoredPaddings) {
+            for (int row = rows.getNextRow(0); row != RowTable.ABSENT; row = rows.getNextRow(row + 1)) {
+                addPadding(row);
+            }
+            hasStoredPaddings = true;
+        }
+        return paddings.listPaddedKeys(trimmedKey);
     }
 
     /** Replaces each overflow error of a fixed-point column in {@code storedRows} by the cell's current exact sum. */
@@ -108,6 +126,20 @@ public final class KeyedTable extends BaseTable {
             chunk.clear();
             rows.readRows(Arrays.copyOfRange(found.elements(), from, from + count), count, chunk);
             consumer.accept(toTableOrder(chunk));
+        }
+    }
+
+    /** Must follow the insertion of {@code row}. */
+    void recordInsertion(int row) {
+        if (hasStoredPaddings) {
+            addPadding(row);
+        }
+    }
+
+    /** Must precede the removal of {@code row}. */
+    void recordDeletion(int row) {
+        if (!hasStoredPaddings && paddings.hasVarcharColumn()) {
+            addPadding(row);
         }
     }
 
@@ -184,6 +216,10 @@ public final class KeyedTable extends BaseTable {
     void releaseBuffers() {
         writer = null;
         applier = null;
+    }
+
+    private void addPadding(int row) {
+        paddings.addKey(column -> rows.get(row, column));
     }
 
     private KeyedRowWriter getWriter() {

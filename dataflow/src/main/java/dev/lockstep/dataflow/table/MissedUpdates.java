@@ -169,9 +169,6 @@ public final class MissedUpdates {
             String value = word == Words.NULL
                     ? describeNull(shape, wordColumns.get(index))
                     : TextOutput.format(word, column.type(), pool);
-            if (value.endsWith(" ") && comparesWithoutPadding(shape, wordColumns.get(index))) {
-                return;
-            }
             (index < table.primaryKey().size() ? key : change)
                     .add(column.name() + (index < firstAddendIndex ? " = " : " += ") + value);
         }
@@ -183,15 +180,6 @@ public final class MissedUpdates {
         }
         rows.appendRow(
                 new long[] {timestamp, toWord(table.name()), toWord(key.toString()), toWord(change.toString())}, 1);
-    }
-
-    /** An update by a bpchar looks its key up with every number of trailing spaces, but names only the key without any. */
-    private static boolean comparesWithoutPadding(ChangeShape shape, int column) {
-        return shape.getKind() == ChangeKind.UPDATE_BY_RULE
-                && Expressions.containsNode(
-                        shape.getRule().predicate(),
-                        node -> Expressions.findPaddedOperand(node) instanceof Expression.ColumnReference reference
-                                && reference.index() == column);
     }
 
     /** In an update by a rule, NULL stands for a key with too many decimal places, which the rule's predicate names. */

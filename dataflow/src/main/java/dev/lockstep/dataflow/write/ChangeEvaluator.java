@@ -85,7 +85,7 @@ final class ChangeEvaluator {
         boolean isCounted = kind.isInsert()
                 ? insertRow(transaction, statementIndex, row, changeWords)
                 : row.isPresent && editRow(transaction, statementIndex, row, changeWords, isInterruptible);
-        if (isCounted == kind.isBroadcast() && kind != ChangeKind.TRUNCATE) {
+        if (isCounted == kind.isMultiRow() && kind != ChangeKind.TRUNCATE) {
             transaction.getOffsets().addOffset(statementIndex, isCounted ? 1 : -1);
         }
     }

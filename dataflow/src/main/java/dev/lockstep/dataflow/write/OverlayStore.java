@@ -1,17 +1,18 @@
 package dev.lockstep.dataflow.write;
 
 import com.google.common.primitives.Ints;
-import dev.lockstep.core.Batch;
 import dev.lockstep.core.Hashing;
 import dev.lockstep.core.PoolMemory;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.WordArray;
 import dev.lockstep.core.Words;
+import dev.lockstep.dataflow.table.KeyPaddings;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +48,11 @@ final class OverlayStore {
 
     private int entryCount;
 
+    private final KeyPaddings paddings;
+
+    /** The number of leading entries whose keys {@link #paddings} has. */
+    private int paddedEntryCount;
+
     OverlayStore(TableDefinition table, boolean keepsValues, ValuePool pool, PoolMemory memory) {
         this.pool = pool;
         List<Integer> key = table.primaryKey();
@@ -56,6 +62,7 @@ final class OverlayStore {
                 IntStream.range(0, keepsValues ? table.columns().size() : 0).filter(column -> !key.contains(column));
         tableColumns = Ints.concat(Ints.toArray(key), others.toArray());
         valueWidth = tableColumns.length - keyWidth;
+        paddings = new KeyPaddings(table, pool);
         words = new WordArray(memory);
         slots = new WordArray(memory);
         slots.ensureCapacity(slotCount);
@@ -78,13 +85,28 @@ final class OverlayStore {
         return getEntry(findSlot());
     }
 
-    /** Returns the entry of the key at {@code row} of {@code keys}. A new entry is an absent row. */
-    int findOrAddEntry(Batch keys, int row) {
+    /** Returns the entries whose key is {@code trimmedKey} after its varchar columns lose their trailing spaces. */
+    int[] findPaddedEntries(long[] trimmedKey) {
+        while (paddedEntryCount < entryCount) {
+            int entry = paddedEntryCount++;
+            paddings.addKey(column -> getKeyWord(entry, column));
+        }
+        return paddings.listPaddedKeys(trimmedKey).stream()
+                .mapToInt(key -> {
+                    System.arraycopy(key, 0, probeKey, 0, keyWidth);
+                    return getEntry(findSlot());
+                })
+                .filter(entry -> entry != ABSENT)
+                .toArray();
+    }
+
+    /** Returns the entry of a key, given its word at each index. A new entry is an absent row. */
+    int findOrAddEntry(IntToLongFunction key) {
         if (entryCount >= slotCount / 2) {
             growIndex();
         }
         for (int column = 0; column < keyWidth; column++) {
-            probeKey[column] = keys.getWord(column, row);
+            probeKey[column] = key.applyAsLong(column);
         }
         int slot = findSlot();
         if (getEntry(slot) == ABSENT) {

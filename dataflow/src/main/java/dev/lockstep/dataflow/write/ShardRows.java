@@ -36,6 +36,18 @@ record ShardRows(BaseTable table, ValuePool pool) implements StoredRows {
     }
 
     @Override
+    public void lookUpTrimmedKeys(Batch keys, ValuePool keyPool, RowConsumer consumer) {
+        Batch paddedKeys = new Batch(keys.getColumnCount());
+        for (int row = 0; row < keys.getRowCount(); row++) {
+            long[] key = Arrays.stream(keys.copyRow(row))
+                    .map(word -> pool.importWord(word, keyPool))
+                    .toArray();
+            ((KeyedTable) table).listPaddedKeys(key).forEach(paddedKey -> paddedKeys.appendRow(paddedKey, 1));
+        }
+        lookUpRows(paddedKeys, pool, consumer);
+    }
+
+    @Override
     public void scanRows(List<RowRule> rules, int firstRuleIndex, RowConsumer consumer) {
         if (table instanceof KeylessTable keylessTable) {
             ValuePool scanPool = new ValuePool();

@@ -16,6 +16,9 @@ public interface StoredRows {
     /** Passes on the rows that have one of the distinct, normalized {@code keys}. An overflowed cell holds its exact sum. */
     void lookUpRows(Batch keys, ValuePool keyPool, RowConsumer consumer);
 
+    /** Like {@link #lookUpRows}, for the rows that have one of {@code keys} after their varchar columns lose their trailing spaces. Keys and rows may repeat. */
+    void lookUpTrimmedKeys(Batch keys, ValuePool keyPool, RowConsumer consumer);
+
     /**
      * Passes on at least the rows that the {@code rules} from {@code firstRuleIndex} on may match or fail for, after the
      * earlier rules have been applied. Replicas pass on the same batches.

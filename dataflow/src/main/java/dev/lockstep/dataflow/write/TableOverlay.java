@@ -16,6 +16,7 @@ import dev.lockstep.core.Words;
 import dev.lockstep.core.WorkBudget;
 import dev.lockstep.dataflow.table.KeyNormalizer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -92,7 +93,15 @@ public final class TableOverlay {
         if (!keepsValues && !table.hasPrimaryKey()) {
             return;
         }
-        int[] entries = table.hasPrimaryKey() ? openEntries(collectKeys(statements, changePool)) : null;
+        int[] entries = table.hasPrimaryKey() ? openEntries(collectKeys(statements, false, changePool)) : null;
+        Batch trimmedKeys = collectKeys(statements, true, changePool);
+        if (!trimmedKeys.isEmpty()) {
+            storedRows.lookUpTrimmedKeys(trimmedKeys, pool, this::holdNewRows);
+        }
+        // An evaluation may sweep the pool, and with it the keys.
+        int[][] paddedEntries = new int[trimmedKeys.getRowCount()][];
+        Arrays.setAll(paddedEntries, index -> store.findPaddedEntries(trimmedKeys.copyRow(index)));
+        int trimmedKeyCount = 0;
         int keyCount = 0;
         for (StatementChanges statement : statements) {
             for (int index = statement.from(); index < statement.to(); index++) {
@@ -104,13 +113,17 @@ public final class TableOverlay {
                             : 0;
                     rules.add(new Rule(transaction, statement.statementIndex(), scanIndex, group.shape(), evaluator));
                 } else if (!transaction.exceedsLimit()) {
-                    int entry = entries == null ? store.addEntry() : entries[keyCount++];
-                    store.loadRow(entry, row);
-                    applyNewRules();
-                    loadChangeWords(group, statement.rows()[index], changePool);
-                    evaluator.applyChange(transaction, statement.statementIndex(), row, changeWords, true);
-                    store.storeRow(entry, row);
-                    finishRow();
+                    int[] changedEntries = group.shape().getKind().hasTrimmedKey()
+                            ? paddedEntries[trimmedKeyCount++]
+                            : new int[] {entries == null ? store.addEntry() : entries[keyCount++]};
+                    for (int entry : changedEntries) {
+                        store.loadRow(entry, row);
+                        applyNewRules();
+                        loadChangeWords(group, statement.rows()[index], changePool);
+                        evaluator.applyChange(transaction, statement.statementIndex(), row, changeWords, true);
+                        store.storeRow(entry, row);
+                        finishRow();
+                    }
                 }
             }
         }
@@ -226,14 +239,14 @@ public final class TableOverlay {
         return evaluator;
     }
 
-    /** Returns the normalized key of each change that has one. */
-    private Batch collectKeys(List<StatementChanges> statements, ValuePool changePool) {
+    /** Returns the normalized key of each change that has a trimmed one, or of each that has an exact one. */
+    private Batch collectKeys(List<StatementChanges> statements, boolean areTrimmed, ValuePool changePool) {
         Batch keys = new Batch(keyColumns.length);
         for (StatementChanges statement : statements) {
             for (int index = statement.from(); index < statement.to(); index++) {
                 ChangeList.Group group = statement.getGroup(index);
                 ChangeKind kind = group.shape().getKind();
-                if (!kind.isBroadcast()) {
+                if (!kind.isBroadcast() && kind.hasTrimmedKey() == areTrimmed) {
                     int keyRow = keys.addRow(1);
                     for (int column = 0; column < keyColumns.length; column++) {
                         long word = group.words()
@@ -245,7 +258,9 @@ public final class TableOverlay {
                 }
             }
         }
-        keyNormalizer.normalizeKeys(keys.getColumns(), keys.getRowCount(), pool);
+        if (!keys.isEmpty()) {
+            keyNormalizer.normalizeKeys(keys.getColumns(), keys.getRowCount(), pool);
+        }
         return keys;
     }
 
@@ -255,7 +270,8 @@ public final class TableOverlay {
         Batch newKeys = new Batch(keyColumns.length);
         for (int index = 0; index < entries.length; index++) {
             int nextEntry = store.getEntryCount();
-            entries[index] = store.findOrAddEntry(keys, index);
+            int keyRow = index;
+            entries[index] = store.findOrAddEntry(column -> keys.getWord(column, keyRow));
             if (entries[index] == nextEntry) {
                 newKeys.appendRow(keys, index, 1);
             }
@@ -270,6 +286,18 @@ public final class TableOverlay {
         for (int index = 0; index < rows.getRowCount(); index++) {
             row.loadStoredRow(rows, index, rowPool, pool);
             store.storeRow(store.findEntry(row), row);
+        }
+        return true;
+    }
+
+    /** Holds the rows whose keys have no entry yet. */
+    private boolean holdNewRows(Batch rows, ValuePool rowPool) {
+        for (int index = 0; index < rows.getRowCount(); index++) {
+            row.loadStoredRow(rows, index, rowPool, pool);
+            int nextEntry = store.getEntryCount();
+            if (store.findOrAddEntry(column -> row.words[keyColumns[column]]) == nextEntry) {
+                store.storeRow(nextEntry, row);
+            }
         }
         return true;
     }

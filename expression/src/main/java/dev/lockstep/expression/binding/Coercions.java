@@ -162,7 +162,7 @@ public final class Coercions {
     }
 
     /** Converts a bpchar to text with its trailing spaces, which a cast removes. Any other operand is unchanged. */
-    static Expression keepPadding(Expression operand) {
+    public static Expression keepPadding(Expression operand) {
         return operand.type().isPaddedText() ? ConstantFolder.foldNode(new Cast(operand, DataType.TEXT)) : operand;
     }
 

@@ -10,8 +10,7 @@ public final class PendingStatement {
     final int index;
     final TableDefinition table;
 
-    /** The number of rows or keys that the statement names. */
-    long namedRowCount;
+    long changeCount;
 
     /** The kind of the statement's changes, or null if it has none. */
     @Nullable
@@ -43,6 +42,6 @@ public final class PendingStatement {
     }
 
     void resolveRowCount(RowCountOffsets offsets) {
-        rowCount = namedRowCount + offsets.getOffset(index);
+        rowCount = (kind != null && kind.isMultiRow() ? 0 : changeCount) + offsets.getOffset(index);
     }
 }

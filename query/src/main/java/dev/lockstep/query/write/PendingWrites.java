@@ -250,11 +250,11 @@ public final class PendingWrites {
     }
 
     void addChange(ChangeShape shape, long... words) {
-        long earlierRowCount = requireNonNull(statement).namedRowCount;
+        long earlierChangeCount = requireNonNull(statement).changeCount;
         builder.addChange(shape, words);
         finishChange(shape.getKind());
-        boolean hasOneRow = earlierRowCount == 0 && !shape.getKind().isBroadcast();
-        if (earlierRowCount <= 1
+        boolean hasOneRow = earlierChangeCount == 0 && !shape.getKind().isBroadcast();
+        if (earlierChangeCount <= 1
                 && shape.getKind().hasRule()
                 && !shape.getRule().hasBoundedCost(hasOneRow)) {
             outcomes.markUnboundedCost(statement, shape.getRule());
@@ -264,10 +264,10 @@ public final class PendingWrites {
     /** Counts the change that was just added, and uploads a full chunk. Invalidates the handles of {@link #getPool}. */
     void finishChange(ChangeKind kind) {
         PendingStatement current = requireNonNull(statement);
-        if (current.namedRowCount == 0) {
+        if (current.changeCount == 0) {
             outcomes.registerChange(current, kind);
         }
-        current.namedRowCount += kind.isBroadcast() ? 0 : 1;
+        current.changeCount++;
         changeCounts.set(changeCounts.size() - 1, changeCounts.getLast() + 1);
         if (builder.isFull()) {
             uploadChunk();

@@ -66,7 +66,12 @@ final class SnapshotRows implements StoredRows {
 
     @Override
     public void lookUpRows(Batch keys, ValuePool keyPool, RowConsumer consumer) {
-        readRows(Expressions.TRUE, ReadRequest.encodeKeys(keys, keyPool), List.of(Expressions.TRUE), consumer);
+        readRows(Expressions.TRUE, ReadRequest.encodeKeys(keys, false, keyPool), List.of(Expressions.TRUE), consumer);
+    }
+
+    @Override
+    public void lookUpTrimmedKeys(Batch keys, ValuePool keyPool, RowConsumer consumer) {
+        readRows(Expressions.TRUE, ReadRequest.encodeKeys(keys, true, keyPool), List.of(Expressions.TRUE), consumer);
     }
 
     /**

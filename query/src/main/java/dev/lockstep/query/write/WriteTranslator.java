@@ -50,9 +50,15 @@ public record WriteTranslator(PendingWrites writes, LongSupplier nowTimestamp) {
         Statement.KeySelection selection = update.selection();
         if (selection != null && selection.omitsPaddedKeys()) {
             reportAbsentKeys(table, selection.keys(), update.assignments());
+            writes.beginStatement(table, "UPDATE");
+            addTrimmedKeys(
+                    table,
+                    ChangeShape.forUpdateByTrimmedKey(table, createRule(update.assignments(), update.predicate())),
+                    selection);
+            return writes.endStatement();
         }
         writes.beginStatement(table, "UPDATE");
-        if (selection == null || selection.omitsPaddedKeys()) {
+        if (selection == null) {
             writes.addChange(ChangeShape.forUpdateWhere(table, createRule(update.assignments(), update.predicate())));
             return writes.endStatement();
         }
@@ -77,8 +83,10 @@ public record WriteTranslator(PendingWrites writes, LongSupplier nowTimestamp) {
         Statement.KeySelection selection = delete.selection();
         Expression predicate = bindNow(delete.predicate(), nowTimestamp);
         writes.beginStatement(table, "DELETE");
-        if (selection == null || selection.omitsPaddedKeys()) {
+        if (selection == null) {
             writes.addChange(ChangeShape.forDeleteWhere(table, predicate));
+        } else if (selection.omitsPaddedKeys()) {
+            addTrimmedKeys(table, ChangeShape.forDeleteByTrimmedKey(table, predicate), selection);
         } else {
             ChangeShape shape =
                     selection.isExact() ? ChangeShape.forDelete(table) : ChangeShape.forDeleteByRule(table, predicate);
@@ -128,6 +136,10 @@ public record WriteTranslator(PendingWrites writes, LongSupplier nowTimestamp) {
                     .checkWord(words[index], false, writes.getPool());
         }
         writes.addChange(shape, words);
+    }
+
+    private void addTrimmedKeys(TableDefinition table, ChangeShape shape, Statement.KeySelection selection) {
+        selection.listTrimmedKeys(table).forEach(key -> addChange(table, shape, key));
     }
 
     /**

@@ -1,6 +1,7 @@
 package dev.lockstep.sql.binder;
 
 import dev.lockstep.core.DataType;
+import dev.lockstep.core.TypeKind;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.And;
 import dev.lockstep.expression.Expression.Call;
@@ -31,19 +32,13 @@ final class KeyExtractor {
     /** Bounds the work on conjunctions of lists, whose partial keys multiply. */
     private static final long MAX_COMBINATION_COUNT = 250_000;
 
-    /** The most trailing spaces with which a bpchar value is looked up. A longer column needs a scan. */
-    private static final int MAX_PADDING_LENGTH = 256;
-
     private final List<Integer> primaryKey;
     private final boolean keepsImpossibleKeys;
-    private final boolean listsPaddings;
     private long combinationCount;
     private boolean isExact = true;
-    private boolean hasPaddedKeys;
     private boolean omitsPaddedKeys;
 
-    private KeyExtractor(List<Integer> primaryKey, boolean keepsImpossibleKeys, boolean listsPaddings) {
-        this.listsPaddings = listsPaddings;
+    private KeyExtractor(List<Integer> primaryKey, boolean keepsImpossibleKeys) {
         this.keepsImpossibleKeys = keepsImpossibleKeys;
         this.primaryKey = primaryKey;
     }
@@ -54,12 +49,7 @@ final class KeyExtractor {
      */
     static @Nullable KeySelection extractKeys(
             List<Integer> primaryKey, Expression predicate, boolean keepsImpossibleKeys) {
-        KeyExtractor extractor = new KeyExtractor(primaryKey, keepsImpossibleKeys, true);
-        KeySelection selection = extractor.selectKeys(predicate);
-        // A write that scans uses its keys only to report the absent ones, which must not include any padding.
-        return extractor.hasPaddedKeys && (selection == null || selection.omitsPaddedKeys())
-                ? new KeyExtractor(primaryKey, keepsImpossibleKeys, false).selectKeys(predicate)
-                : selection;
+        return new KeyExtractor(primaryKey, keepsImpossibleKeys).selectKeys(predicate);
     }
 
     private @Nullable KeySelection selectKeys(Expression predicate) {
@@ -130,8 +120,11 @@ final class KeyExtractor {
         for (int side = 0; side < 2; side++) {
             if (Expressions.findPaddedOperand(arguments.get(side)) instanceof ColumnReference column
                     && primaryKey.contains(column.index())
+                    && column.type().kind() == TypeKind.VARCHAR
                     && arguments.get(1 - side) instanceof Literal(String text, DataType _)) {
-                return listPaddedKeys(column, text);
+                isExact = false;
+                omitsPaddedKeys = true;
+                return reduceEquality(List.of(column, new Literal(text, DataType.TEXT)));
             }
             if (stripWideningCasts(arguments.get(side)) instanceof ColumnReference column
                     && primaryKey.contains(column.index())) {
@@ -152,25 +145,6 @@ final class KeyExtractor {
         return null;
     }
 
-    /** Returns the values of a varchar column that equal {@code text} as a bpchar: those with any trailing spaces that fit. */
-    private @Nullable Set<Map<Integer, Literal>> listPaddedKeys(ColumnReference column, String text) {
-        isExact = false;
-        int maxLength = column.type().precision();
-        int maxPaddingLength = maxLength - text.codePointCount(0, text.length());
-        if (maxLength == DataType.UNSPECIFIED || maxPaddingLength > (listsPaddings ? MAX_PADDING_LENGTH : 0)) {
-            omitsPaddedKeys = true;
-            maxPaddingLength = 0;
-        } else if (maxPaddingLength < 0) {
-            return reduceEquality(List.of(column, new Literal(text, DataType.TEXT)));
-        }
-        hasPaddedKeys |= maxPaddingLength > 0;
-        Set<Map<Integer, Literal>> partialKeys = new LinkedHashSet<>();
-        for (int length = 0; length <= maxPaddingLength; length++) {
-            partialKeys.add(Map.of(column.index(), new Literal(text + " ".repeat(length), column.type())));
-        }
-        return partialKeys;
-    }
-
     /** Removes the casts of an exact number that keep each of its values. */
     private static Expression stripWideningCasts(Expression operand) {
         if (operand instanceof Expression.Cast(Expression source, DataType type)
@@ -186,19 +160,32 @@ final class KeyExtractor {
     }
 
     /** Returns the unions of the pairs that agree on their common columns. */
-    private static Set<Map<Integer, Literal>> combineKeys(
+    private Set<Map<Integer, Literal>> combineKeys(
             Set<Map<Integer, Literal>> leftKeys, Set<Map<Integer, Literal>> rightKeys) {
         Set<Map<Integer, Literal>> combinedKeys = new LinkedHashSet<>();
         for (Map<Integer, Literal> left : leftKeys) {
             for (Map<Integer, Literal> right : rightKeys) {
                 Map<Integer, Literal> combined = new HashMap<>(left);
-                combined.putAll(right);
-                if (combined.entrySet().containsAll(left.entrySet())) {
+                right.forEach((column, value) -> combined.merge(column, value, this::findCommonValue));
+                if (combined.keySet().containsAll(left.keySet())) {
                     combinedKeys.add(combined);
                 }
             }
         }
         return combinedKeys;
+    }
+
+    /** Returns the value of a column that equals both operands, or null. One without trailing spaces may stem from a bpchar. */
+    private @Nullable Literal findCommonValue(Literal left, Literal right) {
+        if (omitsPaddedKeys && left.value() instanceof String leftText && right.value() instanceof String rightText) {
+            if (leftText.equals(KeySelection.trimPadding(rightText))) {
+                return right;
+            }
+            if (rightText.equals(KeySelection.trimPadding(leftText))) {
+                return left;
+            }
+        }
+        return left.equals(right) ? left : null;
     }
 
     /** Returns a constant as a value of {@code type}, or null if it is NULL or the type cannot hold it unchanged. */

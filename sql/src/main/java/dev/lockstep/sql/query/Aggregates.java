@@ -149,7 +149,8 @@ final class Aggregates {
 
     private Expression findExtremum(AggregateFunction function, Expression value) {
         if (value.type().isPaddedText()) {
-            throw SqlErrors.createUnsupported(call.name() + " of a bpchar (cast it to text)");
+            return StringTypes.decodeSortableText(primitives.create(
+                    function, List.of(applyFilter(StringTypes.encodeSortableText(value))), DataType.TEXT));
         }
         Expression argument = value.type().isText() ? coerceArgument(0, DataType.TEXT) : value;
         return primitives.create(function, List.of(applyFilter(argument)), argument.type());

@@ -3,7 +3,9 @@ package dev.lockstep.sql.query;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.TypeKind;
 import dev.lockstep.expression.Expression;
+import dev.lockstep.expression.Expression.Literal;
 import dev.lockstep.expression.Expressions;
+import dev.lockstep.expression.ScalarFunction;
 import dev.lockstep.expression.binding.Calls;
 import dev.lockstep.expression.binding.CoercionContext;
 import dev.lockstep.expression.binding.Coercions;
@@ -14,6 +16,12 @@ import java.util.List;
  * not, so a statement with such a parameter must tell the two types apart exactly as PostgreSQL does.
  */
 final class StringTypes {
+    /** Sorts before every character of a text in which {@link #LOWEST_CHARACTER} is escaped. */
+    private static final Literal TERMINATOR = new Literal("\1\1", DataType.TEXT);
+
+    private static final Literal LOWEST_CHARACTER = new Literal("\1", DataType.TEXT);
+    private static final Literal ESCAPED_LOWEST_CHARACTER = new Literal("\1\2", DataType.TEXT);
+
     private StringTypes() {}
 
     /** Prepares {@code operands} for a common type: if the first typed one is a varchar, text operands become varchar too. */
@@ -48,6 +56,29 @@ final class StringTypes {
                         arguments.getLast());
             default -> arguments;
         };
+    }
+
+    /** Returns a text that sorts as the bpchar {@code value} does, and that ends in it with its trailing spaces. */
+    static Expression encodeSortableText(Expression value) {
+        Expression sortKey = Calls.bind(
+                ScalarFunction.REPLACE,
+                Coercions.coerce(value, DataType.TEXT, CoercionContext.IMPLICIT),
+                LOWEST_CHARACTER,
+                ESCAPED_LOWEST_CHARACTER);
+        return Calls.bind(
+                ScalarFunction.CONCATENATE,
+                Calls.bind(ScalarFunction.CONCATENATE, sortKey, TERMINATOR),
+                Coercions.keepPadding(value));
+    }
+
+    /** Inverts {@link #encodeSortableText}. */
+    static Expression decodeSortableText(Expression text) {
+        Expression start = Calls.bind(
+                ScalarFunction.ADD,
+                Calls.bind(ScalarFunction.STRPOS, text, TERMINATOR),
+                new Literal(2L, DataType.INTEGER));
+        return Coercions.coerce(
+                Calls.bind(ScalarFunction.SUBSTRING, text, start), DataType.PADDED_TEXT, CoercionContext.EXPLICIT);
     }
 
     /** Removes the trailing spaces of a bpchar, which do not affect its order. Any other value is unchanged. */

@@ -1,7 +1,10 @@
 package dev.lockstep.sql.statement;
 
+import com.google.common.base.CharMatcher;
 import dev.lockstep.core.Column;
 import dev.lockstep.core.DataType;
+import dev.lockstep.core.TableDefinition;
+import dev.lockstep.core.TypeKind;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.Literal;
 import dev.lockstep.plan.catalog.Catalog;
@@ -11,7 +14,10 @@ import dev.lockstep.plan.logical.LogicalPlan;
 import dev.lockstep.plan.logical.SortKey;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,11 +68,36 @@ public sealed interface Statement {
      *
      * @param keys distinct keys, each with its values in key order
      * @param isExact whether every row with one of {@code keys} satisfies the predicate
-     * @param omitsPaddedKeys whether {@code keys} with trailing spaces can satisfy it too, so that the write must scan
+     * @param omitsPaddedKeys whether {@code keys} with trailing spaces can satisfy it too
      */
     record KeySelection(List<List<Literal>> keys, boolean isExact, boolean omitsPaddedKeys) {
         public KeySelection(List<List<Literal>> keys, boolean isExact) {
             this(keys, isExact, false);
+        }
+
+        public static String trimPadding(String text) {
+            return CharMatcher.is(' ').trimTrailingFrom(text);
+        }
+
+        /** Returns the distinct keys without the trailing spaces of their varchar columns, except those that {@linkplain #exceedsScale exceed a scale}. */
+        public List<List<Literal>> listTrimmedKeys(TableDefinition table) {
+            Set<List<Literal>> trimmedKeys = new LinkedHashSet<>();
+            for (List<Literal> key : keys) {
+                List<Literal> trimmedKey = new ArrayList<>();
+                for (int index = 0; index < key.size(); index++) {
+                    DataType type =
+                            table.columns().get(table.primaryKey().get(index)).type();
+                    if (type.kind() == TypeKind.VARCHAR && key.get(index).value() instanceof String text) {
+                        trimmedKey.add(new Literal(trimPadding(text), DataType.TEXT));
+                    } else if (!exceedsScale(key.get(index), type)) {
+                        trimmedKey.add(key.get(index));
+                    }
+                }
+                if (trimmedKey.size() == key.size()) {
+                    trimmedKeys.add(trimmedKey);
+                }
+            }
+            return List.copyOf(trimmedKeys);
         }
 
         /** Returns whether {@code value} has more decimal places than a key of {@code type}, so that it keeps its own type. */

@@ -7,12 +7,10 @@ import dev.lockstep.core.DataType;
 import dev.lockstep.expression.Expression.Literal;
 import dev.lockstep.sql.TestCatalog;
 import dev.lockstep.sql.statement.Statement;
-import dev.lockstep.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 
 final class CompositeBpcharKeyTest {
     @Test
-    @KnownBug(id = "R67", failure = "(?s).*the number of keys to look up.*")
     void doesNotMultiplyThePaddingsOfKeyColumns() {
         TestCatalog catalog = new TestCatalog(
                 "CREATE TABLE rates (base varchar(255), quote varchar(255), rate integer, PRIMARY KEY (base, quote))");
@@ -24,6 +22,6 @@ final class CompositeBpcharKeyTest {
                 .statement();
 
         int keyCount = requireNonNull(update.selection()).keys().size();
-        assertThat(keyCount).as("the number of keys to look up").isLessThanOrEqualTo(2 * 255);
+        assertThat(keyCount).as("the number of keys to look up").isEqualTo(1);
     }
 }
