@@ -26,13 +26,17 @@ A group that has lost a replica suspends no view by itself, since the limit may 
 **Each attempt ended after 5 minutes,** so a cluster that needs longer to restore could never be rescaled. The reason was that the log deleted unlisted blobs after 10 minutes, but the garbage fence no longer passes
 a record that no checkpoint covers. `RescalingProgress` ends an attempt only after 5 minutes without progress. Doubling the timeout was rejected: a layout that can never catch up would suspend checkpoints for ever longer.
 
-**Cost.** A long attempt retains its input, delays a stale serving replica, and makes writes wait once the records reach 256 MB. Growth with one undersized worker now succeeds, and that worker's group has one usable replica.
+**With one replica, one small worker stopped all growth,** because only a peer's success marked a worker as undersized. There the serving layout's success now does, and growth leaves the worker out
+while it is marked. The cluster grows onto the other new workers, and tries the small one once a minute instead of after each checkpoint. Test: `UndersizedWorkerTest.growsWithoutItWithOneReplica`.
+
+**Cost.** A long attempt retains its input, and makes writes wait once the records reach 256 MB. It also took no checkpoint, until [R69](bug-R69-rescaling-takes-no-checkpoint.md). Growth with one undersized worker now succeeds, and that worker's group has one usable replica.
 
 **Not fixed.**
 
 - An undersized worker without a successor. Neighbors take the first copy of each message, so a replica must compute every view. The only alternative is to suspend a view that its peer can compute, which
-  the documents rule out. Expected failure: `UndersizedWorkerTest.keepsTwoReplicasWithoutASpare`.
-- A layout that is slower than the input could take over only by stalling the output or refusing writes, and a lost group has nothing to continue from. Expected failure:
+  the documents rule out. The same holds for draining its last adequate peer, and for making it a group's only replica.
+  Expected failures in `UndersizedWorkerTest`: `keepsTwoReplicasWithoutASpare`, `drainsTheLastWorkerThatComputesTheViewWithoutASuccessor` and `growsOntoItWithOneReplica`.
+- A layout that is slower than the input could take over only by stalling the output or refusing writes for as long as it serves, which is worse than the old layout serving on. Expected failure:
   `InterruptedRescalingTest.finishesWithWorkersThatAreSlowerThanTheInput`.
 
 **Tests.** `FinalityTest.finishesDrainWhileAViewOverTheLimitIsRebuilt`, `InterruptedRescalingTest`, and `LongRescalingTest` for the blobs of an attempt that exceeds the retention. For the simulation, see [T1](bug-T1-simulation-exempts-limited-view.md).

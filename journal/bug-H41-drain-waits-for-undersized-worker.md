@@ -9,8 +9,7 @@ kept an undersized worker and its equally undersized successor, which a drain in
 **Fix.** If a group needs undersized workers to reach the replica count, its draining and its surplus undersized workers leave as soon as all adequate replicas, and at least one replica, have caught up.
 A straggler stays, because it may be the only one that computes the view.
 
-**Cost.** As in a rescaling, a drain has priority over a view. If the drained worker was the last that could compute a view, the view is suspended, and the workers first roll back if all remaining replicas
-have already stopped. While none of them ever catches up, the drain still waits for an adequate worker; ending it would stop the output of all views. The README lists this under H22.
+**Cost.** This fix also released the last worker that could compute a view, which suspended it. [R68](bug-R68-drain-suspends-view.md) undid that part, so such a drain waits for an adequate worker. The README lists this under H22.
 
-**Tests.** In `UndersizedWorkerTest`: `finishesADrainWhenItIsTheOnlySuccessor`, `finishesADrainOfTheLastWorkerThatComputesTheView` and `releasesASuccessorThatIsUndersizedToo`. All fail without the fix.
+**Tests.** In `UndersizedWorkerTest`: `finishesADrainWhenItIsTheOnlySuccessor` and `releasesASuccessorThatIsUndersizedToo`. Both fail without the fix.
 With only the fix applied to 3bb7b348, seed 15 has the same layouts until the draining worker leaves, and passes.

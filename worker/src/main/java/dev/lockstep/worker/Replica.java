@@ -30,7 +30,6 @@ import dev.lockstep.worker.status.ReplicaStatus;
 import dev.lockstep.worker.status.ReplicaStatus.Phase;
 import dev.lockstep.worker.status.ViewMonitor;
 import dev.lockstep.worker.storage.BlobAccess;
-import dev.lockstep.worker.topology.Checkpoint;
 import dev.lockstep.worker.topology.Layout;
 import dev.lockstep.worker.topology.Topology;
 import java.time.Duration;
@@ -85,12 +84,12 @@ final class Replica implements ReplicaSupervisor.Listener {
     private boolean hasOtherSemantics = true;
     private boolean isYielding;
 
-    /** Starts restoring the checkpoint of {@code topology}. */
+    /** Starts restoring the checkpoint of {@code layout}. */
     Replica(WorkerContext context, Topology topology, Layout layout) {
         Messenger messenger = context.messenger();
         Environment environment = context.getEnvironment();
         WorkerConfiguration configuration = context.configuration();
-        long start = topology.checkpoint().timestamp();
+        long start = topology.getCheckpoint(layout).timestamp();
         this.context = context;
         this.topology = topology;
         this.layout = layout;
@@ -135,7 +134,7 @@ final class Replica implements ReplicaSupervisor.Listener {
         configureExchange();
         LOGGER.info("Restoring group={} of generation={} at timestamp={}", groupIndex, layout.generation(), start);
         ShardRange groupRange = new ShardRange(groupIndex, layout.getGroupCount());
-        loader = new CheckpointLoader(blobs, topology.checkpoint(), groupRange, threads, this::finishRestore);
+        loader = new CheckpointLoader(blobs, topology.getCheckpoint(layout), groupRange, threads, this::finishRestore);
         loader.start();
     }
 
@@ -193,8 +192,8 @@ final class Replica implements ReplicaSupervisor.Listener {
     }
 
     /** Returns whether this replica is stale and a new one could start from a later timestamp. */
-    boolean isReplaceable(Checkpoint checkpoint) {
-        return phase == Phase.STALE && checkpoint.timestamp() > completedTimestamp;
+    boolean isReplaceable(Topology current) {
+        return phase == Phase.STALE && current.getCheckpoint(layout).timestamp() > completedTimestamp;
     }
 
     void updateTopology(Topology newTopology, Layout newLayout) {
@@ -224,7 +223,7 @@ final class Replica implements ReplicaSupervisor.Listener {
         // A lease expires if the coordinator does not hear from this worker, and a newer checkpoint then releases its
         // blobs.
         boolean hasLostBlob = blobs.hasFailingRead()
-                && topology.checkpoint().timestamp() > (isLoading() ? startTimestamp : completedTimestamp);
+                && topology.getCheckpoint(layout).timestamp() > (isLoading() ? startTimestamp : completedTimestamp);
         if (!exchange.repair() || !records.repair() || hasLostBlob) {
             LOGGER.warn(
                     "The input or exchange messages of group={} after timestamp={} are gone; waiting for a newer checkpoint",
@@ -280,7 +279,7 @@ final class Replica implements ReplicaSupervisor.Listener {
 
     /** No client waits for a pending layout, so it waits for its slowest replica, which could not catch up otherwise. */
     private void configureExchange() {
-        exchange.setCheckpointTimestamp(topology.checkpoint().timestamp());
+        exchange.setCheckpointTimestamp(topology.getCheckpoint(layout).timestamp());
         exchange.setAcknowledgmentListener(layout.equals(topology.pending()) ? this::startNextStep : null);
     }
 

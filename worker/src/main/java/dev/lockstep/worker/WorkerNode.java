@@ -206,7 +206,7 @@ public final class WorkerNode {
                     .filter(candidate -> candidate.generation() == generation)
                     .filter(candidate -> candidate.findGroup(address) == replica.getGroupIndex())
                     .findFirst();
-            if (layout.isPresent() && !replica.isReplaceable(topology.checkpoint())) {
+            if (layout.isPresent() && !replica.isReplaceable(topology)) {
                 replica.updateTopology(topology, layout.get());
             } else {
                 replica.close();
@@ -222,7 +222,7 @@ public final class WorkerNode {
 
     private void repairReplicas() {
         replicas.values().forEach(Replica::repair);
-        if (replicas.values().stream().anyMatch(replica -> replica.isReplaceable(topology.checkpoint()))) {
+        if (replicas.values().stream().anyMatch(replica -> replica.isReplaceable(topology))) {
             updateTopology(topology);
         }
     }

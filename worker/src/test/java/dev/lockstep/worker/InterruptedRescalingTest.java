@@ -96,12 +96,38 @@ class InterruptedRescalingTest {
         verifyGrowth(generation);
     }
 
+    /** The restarted worker must restore the same checkpoint as its peer in the pending layout, and the newest in the serving one. */
     @Test
-    void takesCheckpointsBetweenAttemptsThatMakeNoProgress() {
-        startGrowth(Duration.ofMinutes(10));
+    void takesCheckpointsDuringAnAttempt() {
+        long generation = startGrowth(Duration.ofSeconds(1));
         long timestamp = cluster.getClient().getPublishedTimestamp();
 
         cluster.waitUntil(status -> status.checkpointTimestamp() > timestamp);
+
+        assertThat(cluster.getGenerations(healthy)).hasSize(2).endsWith(generation);
+        cluster.restartWorker(cluster.getWorkers().get(1), TestCluster.WORKER);
+        added.forEach(node -> node.setComputeDelay(NORMAL_DELAY));
+        verifyGrowth(generation);
+    }
+
+    @Test
+    void restoresAfterTheSwitchWithoutACheckpointOfTheNewLayout() {
+        startGrowth(Duration.ofSeconds(1));
+        long timestamp = cluster.getClient().getPublishedTimestamp();
+        cluster.waitUntil(status -> status.checkpointTimestamp() > timestamp);
+        added.forEach(node -> node.setComputeDelay(NORMAL_DELAY));
+        cluster.waitUntil(status -> status.groupCount() == 2);
+
+        cluster.getWorkers().forEach(worker -> cluster.restartWorker(worker, TestCluster.WORKER));
+
+        cluster.verifyResults();
+    }
+
+    @Test
+    void abandonsAnAttemptThatMakesNoProgress() {
+        long generation = startGrowth(Duration.ofMinutes(10));
+
+        cluster.waitUntil(_ -> !cluster.getGenerations(healthy).contains(generation));
 
         assertThat(cluster.getStatus().groupCount()).isEqualTo(1);
     }

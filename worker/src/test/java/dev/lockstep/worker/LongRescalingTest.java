@@ -11,7 +11,7 @@ import java.util.Random;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
-/** A rescaling, during which no checkpoint lists new blobs, takes several times the sequencers' retention. */
+/** A rescaling, during which no checkpoint lists the new layout's blobs, takes several times the sequencers' retention. */
 class LongRescalingTest {
     private static final int RETENTION_SECONDS = 10;
 
@@ -33,15 +33,17 @@ class LongRescalingTest {
         slow.setComputeDelay(Duration.ofMillis(100));
         cluster.addWorker(WORKER);
         cluster.waitUntil(status -> status.pendingGroupCount() != null);
-        long checkpointTimestamp = cluster.getStatus().checkpointTimestamp();
 
         writeHistoryChunks();
+        long writtenTimestamp = cluster.getClient().getPublishedTimestamp();
         cluster.runForSeconds(5 * RETENTION_SECONDS);
         assertThat(cluster.getStatus().groupCount()).isEqualTo(1);
-        assertThat(cluster.getStatus().checkpointTimestamp()).isEqualTo(checkpointTimestamp);
+        assertThat(cluster.getStatus().checkpointTimestamp()).isGreaterThan(writtenTimestamp);
         List<Long> generations = cluster.getGenerations(original);
         slow.setComputeDelay(Duration.ofNanos(100_000));
-        cluster.waitUntil(status -> status.groupCount() == 2 && status.checkpointTimestamp() > checkpointTimestamp);
+        cluster.waitUntil(status -> status.groupCount() == 2);
+        long switchTimestamp = cluster.getClient().getPublishedTimestamp();
+        cluster.waitUntil(status -> status.checkpointTimestamp() > switchTimestamp);
 
         assertThat(cluster.getGenerations(original)).contains(generations.getLast());
         cluster.getWorkers().forEach(worker -> cluster.restartWorker(worker, WORKER));

@@ -71,19 +71,18 @@ class UndersizedWorkerTest {
     }
 
     @Test
-    void finishesADrainOfTheLastWorkerThatComputesTheView() {
-        SimulatedNode first = cluster.getWorkers().getFirst();
-        SimulatedNode second = cluster.getWorkers().getLast();
-        SimulatedNode leaving = replaceBySpare(first);
-        cluster.restartWorker(second, UNDERSIZED);
-        writeForSeconds(15);
+    void drainsTheLastWorkerThatComputesTheViewOnceItHasASuccessor() {
+        SimulatedNode leaving = drainLastAdequateWorker();
 
+        assertThat(cluster.getClient().getPublished().errors()).isEmpty();
+        assertThat(cluster.getStatus().isDrainBlocked(leaving.getAddress())).isTrue();
+
+        SimulatedNode successor = cluster.addWorker(TestCluster.WORKER.withSpare(true));
         drainWhileWriting(leaving);
 
-        writeUntil(() -> !cluster.getClient().getPublished().errors().isEmpty());
-        assertThat(cluster.getClient().getPublished().errors()).hasSize(1);
-        cluster.waitForState(first, WorkerClusterStatus.State.SERVING);
-        cluster.waitForState(second, WorkerClusterStatus.State.SERVING);
+        assertThat(cluster.getReplicas(0)).hasSize(2).contains(successor);
+        assertThat(cluster.getClient().getPublished().errors()).isEmpty();
+        cluster.verifyResults();
     }
 
     /** A surplus replica would be unavailable as a successor in other groups. */
@@ -104,9 +103,7 @@ class UndersizedWorkerTest {
 
     @Test
     void suspendsNoViewForGrowthWithOneReplica() {
-        cluster.close();
-        cluster = new TestCluster(1, 1, TestCluster.WORKER, TestCluster.COORDINATOR.withReplicaCount(1));
-        createView();
+        restartWithOneReplica();
         SimulatedNode added = cluster.addWorker(UNDERSIZED);
 
         writeForSeconds(20);
@@ -116,6 +113,44 @@ class UndersizedWorkerTest {
         cluster.waitUntil(status -> status.groupCount() == 2);
         assertThat(cluster.getClient().getPublished().errors()).isEmpty();
         cluster.verifyResults();
+    }
+
+    @Test
+    void growsWithoutItWithOneReplica() {
+        restartWithOneReplica();
+        SimulatedNode undersized = cluster.addWorker(UNDERSIZED);
+        cluster.addWorker(TestCluster.WORKER);
+
+        writeForSeconds(30);
+
+        assertThat(cluster.getStatus().groupCount()).isEqualTo(2);
+        assertThat(cluster.getStatus().findWorker(undersized.getAddress()).state())
+                .isEqualTo(WorkerClusterStatus.State.SPARE);
+        assertThat(cluster.getClient().getPublished().errors()).isEmpty();
+        cluster.verifyResults();
+    }
+
+    @Test
+    @KnownBug(id = "H22", failure = "the group count with one replica")
+    void growsOntoItWithOneReplica() {
+        restartWithOneReplica();
+        cluster.addWorker(UNDERSIZED);
+
+        writeForSeconds(30);
+
+        assertThat(cluster.getStatus().groupCount())
+                .as("the group count with one replica")
+                .isEqualTo(2);
+    }
+
+    @Test
+    @KnownBug(id = "H22", failure = "(?s)the state of the last adequate worker.*DRAINING")
+    void drainsTheLastWorkerThatComputesTheViewWithoutASuccessor() {
+        SimulatedNode leaving = drainLastAdequateWorker();
+
+        assertThat(cluster.getStatus().findWorker(leaving.getAddress()).state())
+                .as("the state of the last adequate worker")
+                .isEqualTo(WorkerClusterStatus.State.DRAINED);
     }
 
     @Test
@@ -136,6 +171,23 @@ class UndersizedWorkerTest {
         assertThat(servingCount)
                 .as("the samples in which the undersized worker serves")
                 .isGreaterThan(360);
+    }
+
+    private void restartWithOneReplica() {
+        cluster.close();
+        cluster = new TestCluster(1, 1, TestCluster.WORKER, TestCluster.COORDINATOR.withReplicaCount(1));
+        createView();
+    }
+
+    /** Starts the drain of a worker whose peer and successor are undersized, and returns it after 30 s of writes. */
+    private SimulatedNode drainLastAdequateWorker() {
+        SimulatedNode second = cluster.getWorkers().getLast();
+        SimulatedNode leaving = replaceBySpare(cluster.getWorkers().getFirst());
+        cluster.restartWorker(second, UNDERSIZED);
+        writeForSeconds(15);
+        cluster.waitFor(cluster.getClient().getWorkers().getCoordinator().setDraining(leaving.getAddress(), true));
+        writeForSeconds(30);
+        return leaving;
     }
 
     /** Restarts {@code worker} with low limits, and returns the spare that has replaced it. */

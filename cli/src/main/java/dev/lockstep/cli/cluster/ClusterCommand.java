@@ -5,6 +5,7 @@ import dev.lockstep.cli.options.JsonPrinter;
 import dev.lockstep.cli.options.LocalClusterOptions;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.sequencer.NodeRole;
 import dev.lockstep.sequencer.NodeStatus;
 import dev.lockstep.server.AdminClient;
 import dev.lockstep.server.StatusReport;
@@ -86,7 +87,17 @@ public final class ClusterCommand {
         try (AdminClient client =
                 new AdminClient(cluster != null ? cluster.getAccess() : target.access.createAccess())) {
             NodeStatus node = client.findNode(nodeName);
+            boolean isBlockReported = false;
             while (!client.drainNode(node)) {
+                if (!isBlockReported
+                        && node.descriptor().role() == NodeRole.WORKER
+                        && client.fetchWorkerStatus().isDrainBlocked(node.address())) {
+                    System.err.printf(
+                            "Waiting: %s is the last worker of its group that can compute every view. Start a worker"
+                                    + " with its heap size, or drop the view that the others' logs name.%n",
+                            nodeName);
+                    isBlockReported = true;
+                }
                 Thread.sleep(DRAIN_POLL_INTERVAL);
             }
             if (cluster != null) {

@@ -110,7 +110,10 @@ final class ClusterOperator {
                         > 0;
         waitForWorkers(
                 "every worker with the limits of its peers to settle",
-                () -> areAllWorkers(worker -> isSettled(worker) || isQuarantined(worker) || isUndersized.test(worker)));
+                () -> areAllWorkers(worker -> isSettled(worker)
+                        || isQuarantined(worker)
+                        || isUndersized.test(worker)
+                        || isLastAdequate(worker, hasLowerLimits)));
     }
 
     void waitUntilLogNodesDrained() {
@@ -120,11 +123,25 @@ final class ClusterOperator {
         });
     }
 
-    /** Polls more often than {@link #STATUS_INTERVAL}, because a pending layout may exist for less time than that. */
-    void waitUntilWorkersDrained() {
-        waitForWorkers("every drain to finish", () -> countWorkers(worker -> worker.state() == State.DRAINING) == 0);
+    /** Waits until the only drains left are those that would suspend a view. */
+    void waitUntilWorkersDrained(BiPredicate<Address, Address> hasLowerLimits) {
+        waitForWorkers(
+                "every drain to finish",
+                () -> countWorkers(
+                                worker -> worker.state() == State.DRAINING && !isLastAdequate(worker, hasLowerLimits))
+                        == 0);
     }
 
+    /** Returns whether the drain of {@code worker} is reported as blocked, and all who would remain in its group have lower limits. */
+    private boolean isLastAdequate(WorkerClusterStatus.Worker worker, BiPredicate<Address, Address> hasLowerLimits) {
+        return workerStatus.isDrainBlocked(worker.address())
+                && countWorkers(peer -> peer.state() != State.DRAINING
+                                && Objects.equals(worker.replicaGroup(), peer.replicaGroup())
+                                && !hasLowerLimits.test(peer.address(), worker.address()))
+                        == 0;
+    }
+
+    /** Polls more often than {@link #STATUS_INTERVAL}, because a pending layout may exist for less time than that. */
     private void waitForFreshStatus(String description, BooleanSupplier condition) {
         waitForWorkers(description, () -> {
             refreshStatus();

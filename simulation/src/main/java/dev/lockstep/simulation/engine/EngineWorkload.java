@@ -96,7 +96,7 @@ public final class EngineWorkload implements Workload {
                 Invariant.BOUNDED_STORAGE,
                 "a checkpoint",
                 () -> operator.getWorkerStatus().checkpointTimestamp() >= lastTimestamp);
-        operator.waitUntilWorkersDrained();
+        operator.waitUntilWorkersDrained(engine::hasLowerLimits);
         operator.waitUntilAdequateWorkersSettled(engine::hasLowerLimits);
         // The last check needs every worker to serve, which one cannot while its limits are too low for a view that its
         // peer computes.

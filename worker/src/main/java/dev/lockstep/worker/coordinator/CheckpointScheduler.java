@@ -130,13 +130,12 @@ final class CheckpointScheduler {
      * replica or a rescaling, but only when the previous attempt has ended. An attempt whose writer has died ends by itself.
      */
     boolean startCheckpointIfDue(Topology topology, Layout serving, long latestTimestamp, boolean isUrgent) {
-        Checkpoint checkpoint = topology.checkpoint();
+        Checkpoint checkpoint = topology.getCheckpoint(serving);
         long spreadMillis = UploadSchedule.getSpreadMillis(serving.getGroupCount());
         // The uploads of many groups are spread over most of an interval, which is extended so that they leave a gap.
         boolean isDue = isUrgent || clock.getMonotonicMillis() - requestMillis >= intervalMillis + spreadMillis / 2;
         if (!isDue
                 || isWaitingForReplicas
-                || topology.pending() != null
                 || !serving.groups().stream().allMatch(group -> isReady(serving, group, checkpoint))) {
             return false;
         }
@@ -159,11 +158,12 @@ final class CheckpointScheduler {
                 && writer.completedTimestamp() > requestTimestamp + FLAG_DELAY_MILLIS;
     }
 
-    /** Only the blobs of the committed checkpoint are certain to exist, so a report must be based on that one. */
+    /** Only the blobs of the layout's committed checkpoint are certain to exist, so a report must be based on that one. */
     private static boolean isUsable(Topology topology, CheckpointReport report) {
-        return topology.isServing(report.generation())
-                && topology.pending() == null
-                && report.baseTimestamp() == topology.checkpoint().timestamp()
-                && report.timestamp() > report.baseTimestamp();
+        Layout serving = topology.serving();
+        return serving != null
+                && serving.generation() == report.generation()
+                && report.baseTimestamp() == topology.getCheckpoint(serving).timestamp()
+                && report.timestamp() > topology.checkpoint().timestamp();
     }
 }

@@ -134,14 +134,14 @@ public final class FailureArbiter {
                 && !request.proposal.failure().cause().isOutdated();
     }
 
-    /** Returns whether the proposer has lost state at a timestamp that its peer has computed. */
+    /** Returns whether the proposer has lost state at a timestamp that its peer has computed, or with one replica the serving layout. */
     private boolean isWeakerThanPeer(Topology topology, Proposal proposal) {
         Request request = proposal.request;
         return request.proposal.isRequired()
                 && !request.proposal.failure().cause().isOutdated()
                 && (topology.isServing(request.generation) || isPendingFailure(topology, request))
                 && getLayout(topology, proposal).findGroup(proposal.worker) >= 0
-                && hasPeerFinished(topology, proposal);
+                && (hasPeerFinished(topology, proposal) || (replicaCount == 1 && isPendingFailure(topology, request)));
     }
 
     private Topology commitPendingFailure(Topology topology, long generation, ViewFailure failure) {
@@ -204,7 +204,7 @@ public final class FailureArbiter {
             return false;
         }
         return request.getTimestamp() <= topology.getSeal().timestamp()
-                ? !health.isDead(peer) && !health.needsNewerCheckpoint(serving, peer, topology.checkpoint())
+                ? !health.isDead(peer) && !health.needsNewerCheckpoint(serving, peer, topology)
                 : health.isKeepingUp(serving, peer);
     }
 

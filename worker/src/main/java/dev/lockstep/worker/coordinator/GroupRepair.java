@@ -3,7 +3,6 @@ package dev.lockstep.worker.coordinator;
 import com.google.common.collect.Iterables;
 import dev.lockstep.transport.Address;
 import dev.lockstep.worker.status.WorkerStatus;
-import dev.lockstep.worker.topology.Checkpoint;
 import dev.lockstep.worker.topology.Layout;
 import dev.lockstep.worker.topology.Topology;
 import java.util.ArrayList;
@@ -21,7 +20,8 @@ import java.util.stream.Stream;
  *
  * <p>A worker that is dead, draining or a straggler gets an idle successor, and leaves once that has caught up; a dead
  * one leaves at once. A group that has only dead workers, when none is idle, takes one from a group that has two.
- * So does an undersized worker, if an idle one is not. Otherwise it counts as a replica, so that a drain ends.
+ * So does an undersized worker, if an idle one is not. Otherwise it counts as a replica, so that a drain ends,
+ * unless the draining worker is the last that can compute every view.
  * A replica that shares its zone or machine with a peer gets a successor too, if an idle worker shares less.
  */
 final class GroupRepair {
@@ -57,8 +57,8 @@ final class GroupRepair {
     }
 
     /** Returns whether a group can continue only if every worker goes back to the checkpoint. */
-    static boolean hasLostGroup(Layout layout, WorkerHealth health, Checkpoint checkpoint) {
-        Predicate<Address> isStale = worker -> health.needsNewerCheckpoint(layout, worker, checkpoint);
+    static boolean hasLostGroup(Layout layout, WorkerHealth health, Topology topology) {
+        Predicate<Address> isStale = worker -> health.needsNewerCheckpoint(layout, worker, topology);
         return layout.groups().stream()
                 .anyMatch(group ->
                         group.stream().anyMatch(isStale) && group.stream().allMatch(isStale.or(health::isDead)));
@@ -150,6 +150,7 @@ final class GroupRepair {
     /**
      * Removes the draining workers and the surplus undersized ones from a group that needs an undersized one to reach
      * {@code replicaCount}. That one may never catch up, so it is awaited only if no other replica would remain caught up.
+     * If only undersized ones would remain, an adequate draining worker stays, because a view would be suspended without it.
      */
     private void removeSurplus(List<Address> group) {
         Predicate<Address> isCaughtUp = worker -> health.isCaughtUp(layout, worker);
@@ -160,7 +161,9 @@ final class GroupRepair {
         if (eligible.size() >= replicaCount
                 && eligible.stream().anyMatch(isCaughtUp)
                 && eligible.stream().allMatch(isCaughtUp.or(health::isUndersized))) {
-            group.removeAll(topology.drainingWorkers());
+            boolean hasAdequateReplica = !eligible.stream().allMatch(health::isUndersized);
+            group.removeIf(worker -> topology.drainingWorkers().contains(worker)
+                    && (hasAdequateReplica || health.isUndersized(worker) || health.isDead(worker)));
             group.removeAll(eligible.stream()
                     .filter(health::isUndersized)
                     .sorted(Comparator.comparing(isCaughtUp::test))

@@ -7,6 +7,7 @@ import dev.lockstep.transport.Address;
 import dev.lockstep.worker.status.ReplicaStatus;
 import dev.lockstep.worker.status.ReplicaStatus.Phase;
 import dev.lockstep.worker.topology.Layout;
+import dev.lockstep.worker.topology.Topology;
 
 /**
  * What the replicas still read, and a new checkpoint therefore does not release. Each heartbeat renews a replica's lease,
@@ -38,5 +39,20 @@ record ReplicaLeases(RangeSet<Long> checkpointTimestamps, long inputTimestamp) {
             }
         }
         return new ReplicaLeases(checkpointTimestamps, inputTimestamp);
+    }
+
+    /**
+     * Adds the lease of the pending layout, if there is one. Its input also holds back the garbage fence, behind which the feed history
+     * that the layout has uploaded would be deleted.
+     */
+    ReplicaLeases withPendingLayout(Topology topology) {
+        Layout pending = topology.pending();
+        if (pending == null) {
+            return this;
+        }
+        long baseTimestamp = topology.getCheckpoint(pending).timestamp();
+        RangeSet<Long> timestamps = TreeRangeSet.create(checkpointTimestamps);
+        timestamps.add(Range.singleton(baseTimestamp));
+        return new ReplicaLeases(timestamps, Math.min(inputTimestamp, baseTimestamp));
     }
 }

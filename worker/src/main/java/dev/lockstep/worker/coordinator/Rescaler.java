@@ -18,10 +18,9 @@ import org.slf4j.LoggerFactory;
  * Changes the number of groups under load.
  *
  * <p>A pending layout restores the last checkpoint by hash range and replays the log beside the serving layout. Once it
- * has caught up, the two are swapped. No checkpoint is committed
- * meanwhile, so every replica of the new layout starts from the same one. Both layouts obey the same
- * control records, and the pending one must reproduce the sealed output checksum. A stale replica of the serving layout
- * waits for the end of the attempt, in which its worker takes part.
+ * has caught up, the two are swapped. The serving layout
+ * takes checkpoints meanwhile, but every replica of the new layout starts from the same one. Both layouts obey the same
+ * control records, and the pending one must reproduce the sealed output checksum.
  */
 final class Rescaler {
     private static final Logger LOGGER = LoggerFactory.getLogger(Rescaler.class);
@@ -61,7 +60,7 @@ final class Rescaler {
         Layout remaining = removeFailedReplicas(topology, pending);
         if (remaining == null
                 || contradictsSeal(topology, pending)
-                || progress.hasTimedOut(pending, topology.checkpoint().timestamp())) {
+                || progress.hasTimedOut(pending, topology.getCheckpoint(pending).timestamp())) {
             LOGGER.warn("Abandoning the change to groupCount={} until the next checkpoint", pending.getGroupCount());
             abortedCheckpointTimestamp = topology.checkpoint().timestamp();
             return topology.withLayouts(serving, null, null);
@@ -75,7 +74,7 @@ final class Rescaler {
 
     /**
      * Returns {@code pending} without its failed replicas, or null if the attempt must end. They get successors after the switch, when
-     * there are checkpoints again. The first one that could get none ends the attempt, so that fewer groups keep all their
+     * the layout has checkpoints of its own. The first one that could get none ends the attempt, so that fewer groups keep all their
      * replicas; a worker that fails in every attempt would otherwise prevent the change.
      */
     private @Nullable Layout removeFailedReplicas(Topology topology, Layout pending) {
@@ -126,13 +125,15 @@ final class Rescaler {
                 : 0;
     }
 
-    /** Returns the eligible workers, without the undersized ones if the others suffice for growth. */
+    /** Returns the eligible workers, without the undersized ones if the others suffice for growth or one would be a whole group. */
     private List<WorkerStatus> listCandidates(Topology topology, Layout serving) {
         List<WorkerStatus> eligible = health.getEligibleWorkers(topology);
         List<WorkerStatus> adequate = eligible.stream()
                 .filter(worker -> !health.isUndersized(worker.address()))
                 .toList();
-        return countFullGroups(adequate) > serving.getGroupCount() ? adequate : eligible;
+        return countFullGroups(adequate) > serving.getGroupCount() || (replicaCount == 1 && !topology.isDraining())
+                ? adequate
+                : eligible;
     }
 
     private int countFullGroups(List<WorkerStatus> workers) {
@@ -145,8 +146,7 @@ final class Rescaler {
     }
 
     private boolean hasFailed(Topology topology, Layout pending, Address worker) {
-        return health.needsReplacement(topology, worker)
-                || health.needsNewerCheckpoint(pending, worker, topology.checkpoint());
+        return health.needsReplacement(topology, worker) || health.needsNewerCheckpoint(pending, worker, topology);
     }
 
     private boolean isRunning(Layout serving) {
@@ -185,7 +185,7 @@ final class Rescaler {
             verifiedGeneration = pending.generation();
         }
         return (verifiedGeneration == pending.generation()
-                        || sealedTimestamp <= topology.checkpoint().timestamp())
+                        || sealedTimestamp <= topology.getCheckpoint(pending).timestamp())
                 && pending.getWorkers().stream().allMatch(worker -> health.isCaughtUp(pending, worker));
     }
 

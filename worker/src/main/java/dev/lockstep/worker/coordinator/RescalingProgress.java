@@ -9,7 +9,7 @@ import java.util.Objects;
 
 /**
  * Tells a pending layout that will catch up from one that will not. In each period of the timeout it must load parts of its checkpoint,
- * or its slowest replica must replay faster than the clock advances. No checkpoint is taken until the attempt ends.
+ * or its slowest replica must replay faster than the clock advances. The input after that checkpoint is retained until the attempt ends.
  */
 final class RescalingProgress {
     /** The lag must shrink by this share of a period, which bounds the replay by a multiple of the lag. */

@@ -76,7 +76,8 @@ final class StatusBuilder {
                 replica == null ? 0 : replica.completedTimestamp(),
                 replica == null || replica.lagMillis() == Long.MAX_VALUE ? 0 : replica.lagMillis(),
                 replica == null ? 0 : replica.readableWindowMillis(),
-                worker == null ? MemoryStatus.UNKNOWN : worker.memory());
+                worker == null ? MemoryStatus.UNKNOWN : worker.memory(),
+                health.isUndersized(address));
     }
 
     private State getState(Address worker, boolean isMember) {

@@ -25,7 +25,11 @@ public record WorkerClusterStatus(
         List<Worker> workers,
         boolean isUpgrading,
         List<ViewStatus> views) {
-    /** One worker; the timestamp, the lag and the window for {@code AS OF} are 0 unless it is computing in the serving layout. */
+    /**
+     * One worker; the timestamp, the lag and the window for {@code AS OF} are 0 unless it is computing in the serving layout.
+     *
+     * @param isUndersized whether it has recently and repeatedly met a limit that another replica did not
+     */
     public record Worker(
             Address address,
             State state,
@@ -33,7 +37,8 @@ public record WorkerClusterStatus(
             long completedTimestamp,
             long lagMillis,
             long readableWindowMillis,
-            MemoryStatus memory) {}
+            MemoryStatus memory,
+            boolean isUndersized) {}
 
     /** What a worker is doing. */
     public enum State {
@@ -60,6 +65,18 @@ public record WorkerClusterStatus(
                 .distinct()
                 .count();
         return groupCount > 0 && servingGroupCount == groupCount;
+    }
+
+    /** Returns whether the drain of the worker at {@code address} waits because all others in its group are undersized. */
+    public boolean isDrainBlocked(Address address) {
+        Worker worker = findWorker(address);
+        if (worker == null || worker.state != State.DRAINING || worker.isUndersized || worker.replicaGroup == null) {
+            return false;
+        }
+        List<Worker> peers = workers.stream()
+                .filter(peer -> worker.replicaGroup.equals(peer.replicaGroup) && peer.state != State.DRAINING)
+                .toList();
+        return !peers.isEmpty() && peers.stream().allMatch(Worker::isUndersized);
     }
 
     public @Nullable Worker findWorker(Address address) {

@@ -269,7 +269,7 @@ public final class WorkerCoordinator {
                 return topology.withDraining(worker.address(), true);
             }
         }
-        if (GroupRepair.hasLostGroup(serving, health, topology.checkpoint())) {
+        if (GroupRepair.hasLostGroup(serving, health, topology)) {
             return rollBack(topology, "a replica group has stopped");
         }
         Layout repaired = GroupRepair.repairGroups(topology, serving, health, configuration.replicaCount());
@@ -291,8 +291,8 @@ public final class WorkerCoordinator {
                 next = next.withDraining(worker, false);
             }
         }
-        boolean isUrgent = health.hasStaleReplica(serving, topology.checkpoint())
-                || rescaler.isWaitingForCheckpoint(topology, serving);
+        boolean isUrgent =
+                health.hasStaleReplica(serving, topology) || rescaler.isWaitingForCheckpoint(topology, serving);
         next = next.withCheckpointAwaited(
                 isUrgent || (topology.isCheckpointAwaited() && health.hasRecoveringReplica(topology)));
         // A change reaches all workers, and a large cluster would have too many.
@@ -350,7 +350,7 @@ public final class WorkerCoordinator {
     private void commitCheckpoint(Layout serving, CompleteCheckpoint complete) {
         WorkerState state = sequencer.getWorkerState();
         List<Checkpoint> bases = CheckpointRetention.advanceBases(replayBases, complete.checkpoint());
-        ReplicaLeases leases = ReplicaLeases.collectLeases(serving, health);
+        ReplicaLeases leases = ReplicaLeases.collectLeases(serving, health).withPendingLayout(topology);
         Set<BlobId> liveBlobs = retention.selectBlobs(
                 topology.checkpoint(), state.liveBlobs(), complete, bases, leases.checkpointTimestamps());
         long replayFloor = Math.min(bases.getFirst().timestamp(), leases.inputTimestamp());

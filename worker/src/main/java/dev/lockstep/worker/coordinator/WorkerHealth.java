@@ -8,7 +8,6 @@ import dev.lockstep.worker.status.Heartbeats;
 import dev.lockstep.worker.status.ReplicaStatus;
 import dev.lockstep.worker.status.ReplicaStatus.Phase;
 import dev.lockstep.worker.status.WorkerStatus;
-import dev.lockstep.worker.topology.Checkpoint;
 import dev.lockstep.worker.topology.Layout;
 import dev.lockstep.worker.topology.Topology;
 import java.util.Collection;
@@ -226,16 +225,17 @@ final class WorkerHealth {
         return isWithinLag(layout, worker, BEHIND_LAG_MILLIS);
     }
 
-    /** Returns whether {@code worker} has stopped, and {@code checkpoint} is not new enough to restart it from. */
-    boolean needsNewerCheckpoint(Layout layout, Address worker, Checkpoint checkpoint) {
+    /** Returns whether {@code worker} has stopped, and the checkpoint of {@code layout} is not new enough to restart it from. */
+    boolean needsNewerCheckpoint(Layout layout, Address worker, Topology topology) {
         ReplicaStatus replica = findReplica(layout, worker);
         return replica != null
                 && replica.phase() == Phase.STALE
-                && replica.completedTimestamp() >= checkpoint.timestamp();
+                && replica.completedTimestamp()
+                        >= topology.getCheckpoint(layout).timestamp();
     }
 
-    boolean hasStaleReplica(Layout layout, Checkpoint checkpoint) {
-        return layout.getWorkers().stream().anyMatch(worker -> needsNewerCheckpoint(layout, worker, checkpoint));
+    boolean hasStaleReplica(Layout layout, Topology topology) {
+        return layout.getWorkers().stream().anyMatch(worker -> needsNewerCheckpoint(layout, worker, topology));
     }
 
     private boolean isWithinLag(Layout layout, Address worker, long toleranceMillis) {

@@ -20,14 +20,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param version grows with every change
  * @param serving the layout whose output is published; null until the first workers have joined
- * @param pending a layout with another group count that is catching up from {@code checkpoint} to take over
+ * @param pending a layout with another group count that is catching up from a checkpoint to take over
  * @param retiring the former serving layout, which runs on until the gateways have switched
+ * @param checkpoint the newest one; see {@link #getCheckpoint}
  * @param drainingWorkers workers that give up their shards and receive no new ones
- * @param operatorFailures those of release 0.1.0 that {@code checkpoint} does not hold yet
+ * @param operatorFailures those of release 0.1.0 that a layout's checkpoint does not hold yet
  * @param isCheckpointAwaited whether checkpoints are not spread over time, because a replica or a rescaling has needed a
  *     new one and has not caught up yet
  * @param seal null until a gateway has reported its frontier
- * @param viewFailures the committed failures that were not logged before {@code checkpoint}; see {@link #listViewFailures}
+ * @param viewFailures the committed failures that were not logged before a layout's checkpoint; see {@link #listViewFailures}
  * @param isDegraded whether a serving replica is missing or behind, so that clients wait for whatever slows its peer
  */
 public record Topology(
@@ -43,7 +44,8 @@ public record Topology(
         boolean isCheckpointAwaited,
         @Tag(11) @Nullable OutputSeal seal,
         @Tag(12) List<ViewFailure> viewFailures,
-        @Tag(13) boolean isDegraded) {
+        @Tag(13) boolean isDegraded,
+        @Tag(14) @Nullable RescalingBase rescalingBase) {
     public static final Topology INITIAL = new Topology(
             0,
             null,
@@ -57,7 +59,8 @@ public record Topology(
             false,
             null,
             List.of(),
-            false);
+            false,
+            null);
 
     /** A failure's id has its generation above these bits, and the versions since that generation began in them. */
     private static final int FAILURE_VERSION_BITS = 30;
@@ -70,6 +73,13 @@ public record Topology(
         return viewFailures.stream()
                 .filter(failure -> getGeneration(failure) <= generation)
                 .toList();
+    }
+
+    /** Returns the checkpoint from which a replica of {@code layout} starts. */
+    public Checkpoint getCheckpoint(Layout layout) {
+        return rescalingBase != null && rescalingBase.generation() == layout.generation()
+                ? rescalingBase.checkpoint()
+                : checkpoint;
     }
 
     /** Returns the serving, pending and retiring layouts that exist, in that order. */
@@ -105,6 +115,11 @@ public record Topology(
                 long abandonedGeneration = pending.generation();
                 draft.viewFailures.removeIf(failure -> getGeneration(failure) == abandonedGeneration);
             }
+            if (rescalingBase != null
+                    && rescalingBase.generation() != newServing.generation()
+                    && (newPending == null || rescalingBase.generation() != newPending.generation())) {
+                draft.rescalingBase = null;
+            }
             draft.serving = newServing;
             draft.pending = newPending;
             draft.retiring = newRetiring;
@@ -129,10 +144,16 @@ public record Topology(
         return copyWith(draft -> draft.isCheckpointAwaited = isAwaited);
     }
 
+    /** Adds a checkpoint of the serving layout. A pending layout keeps its own, and the failures after that. */
     public Topology withCheckpoint(Checkpoint newCheckpoint, long loggedFailureId) {
         return copyWith(draft -> {
-            draft.viewFailures.removeIf(failure -> failure.cause().id() <= loggedFailureId);
             draft.checkpoint = newCheckpoint;
+            if (pending != null) {
+                draft.rescalingBase = new RescalingBase(pending.generation(), getCheckpoint(pending));
+                return;
+            }
+            draft.rescalingBase = null;
+            draft.viewFailures.removeIf(failure -> failure.cause().id() <= loggedFailureId);
             draft.operatorFailures.removeIf(failure -> failure.throughTimestamp() <= newCheckpoint.timestamp());
         });
     }
@@ -169,7 +190,8 @@ public record Topology(
                 draft.isCheckpointAwaited,
                 draft.seal,
                 List.copyOf(draft.viewFailures),
-                draft.isDegraded);
+                draft.isDegraded,
+                draft.rescalingBase);
     }
 
     /** A mutable copy of the components. */
@@ -191,6 +213,9 @@ public record Topology(
 
         @Nullable
         OutputSeal seal = seal();
+
+        @Nullable
+        RescalingBase rescalingBase = rescalingBase();
 
         Checkpoint checkpoint = checkpoint();
         WithheldSnapshots withheldSnapshots = withheldSnapshots();
