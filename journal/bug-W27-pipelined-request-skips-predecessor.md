@@ -16,7 +16,14 @@ request equals that of a client that has read the error and continues. But repli
 first with a later number.
 
 **What remains.** Two requests in flight on two connections, while another instance has used the first one's numbers. The second equals the other instance's own next request, which
-must be served: nothing in a request names its instance.
+must be served: nothing in a request names its instance. The network may also deliver the second request first, so it is applied and answered before any sign of the conflict exists.
+
+| Option | Verdict |
+|---|---|
+| Log the conflict, and fence the requests that were sent before it | Does nothing if the second request arrives first, and fails the requests that the other instance has in flight. |
+| Serve a number only on the connection, or from the address, that used its predecessor | A producer is promised to continue through any gateway and after a restart, and instances behind one proxy share an address. |
+| `outcome_unknown` once on each connection that did not apply the predecessor | A client that opens a connection for each request, as `curl` does, would never be served. |
+| Hold each request for a while, in case its predecessor conflicts | No delay bounds the network's. |
 
 **Cost.** A new connection after each refusal, and one retry for a client that skips a failed line on the same connection.
 

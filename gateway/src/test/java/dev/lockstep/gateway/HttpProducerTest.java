@@ -2,11 +2,18 @@ package dev.lockstep.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lockstep.change.ChangeSegmentBuilder;
+import dev.lockstep.change.ChangeShape;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.MemoryAccount;
 import dev.lockstep.gateway.ingest.CommitListener;
 import dev.lockstep.gateway.ingest.IngestMemory;
+import dev.lockstep.gateway.ingest.IngestStream;
+import dev.lockstep.gateway.ingest.ProducerIds;
+import dev.lockstep.gateway.ingest.RequestAttempt;
+import dev.lockstep.gateway.ingest.ValidSegment;
+import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.query.SqlSession;
 import dev.lockstep.testing.KnownBug;
 import java.io.IOException;
@@ -263,14 +270,9 @@ class HttpProducerTest {
         return socket;
     }
 
-    /** Returns once the producers' gateway knows the timestamp of the GRANT. */
     private void grantWrite() {
         new SqlSession(cluster.gateways.getFirst(), Gateway.SUPERUSER_NAME)
                 .executeScript("GRANT WRITE ON %1$s TO %1$s".formatted(table), _ -> {});
-        cluster.gateways.getFirst().fetchCatalog().join();
-        // The one I/O thread finds its backlog empty while it serves a request, so later connections follow the GRANT.
-        http.get("/health");
-        http.get("/health");
     }
 
     @Test
@@ -358,6 +360,85 @@ class HttpProducerTest {
 
             assertThat(connection.readRemaining()).contains("timestamp").doesNotContain("outcome_unknown");
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void appliesACorrectedLineOnANewConnectionRightAfterTheGrant(int gatewayIndex) throws IOException {
+        TestHttpClient producer = createUser();
+        for (int sequence = 1; sequence <= 10; sequence++) {
+            assertThat(producer.post(createPath(sequence), createLine(sequence)).getError())
+                    .isEqualTo("403 permission_denied");
+            grantWrite();
+
+            try (HttpSocket corrected =
+                    new HttpSocket(cluster.createHttpClient(gatewayIndex).withUser(table, "secret"))) {
+                corrected.sendRequest(createPath(sequence), createLine(sequence), CLOSE_HEADER);
+                assertThat(corrected.readRemaining()).contains("timestamp");
+            }
+            cluster.administrator.execute("REVOKE WRITE ON %1$s FROM %1$s".formatted(table));
+        }
+    }
+
+    @Test
+    void doesNotApplyADelayedSubmissionWhoseRetryGotASequenceGap() {
+        Gateway gateway = cluster.gateways.get(1);
+        Catalog catalog = gateway.fetchCatalog().join();
+        CompletableFuture<String> outcome = new CompletableFuture<>();
+        IngestStream stream = gateway.getIngest()
+                .openProducer(
+                        ProducerIds.qualify(catalog.findUser(Gateway.SUPERUSER_NAME), table), 2, new CommitListener() {
+                            @Override
+                            public void handleCommit(int transactionCount, long timestamp, int firstIndex) {
+                                outcome.complete("applied");
+                            }
+
+                            @Override
+                            public void handleFailure(LockstepException failure) {
+                                outcome.complete(failure.getMessage());
+                            }
+                        });
+        CompletableFuture<Void> pause = new CompletableFuture<>();
+        CompletableFuture<Void> resumption = new CompletableFuture<>();
+        long timestamp = gateway.getSeenTimestamp();
+        // The gateway is paused right after it has found the client connected, and the client leaves meanwhile.
+        stream.setAttempt(new RequestAttempt(timestamp, timestamp, catalog.getVersion(), _ -> resumption, _ -> {
+            if (!pause.complete(null)) {
+                return CompletableFuture.failedFuture(
+                        new LockstepException(ErrorCode.UNAVAILABLE, "the client has left"));
+            }
+            resumption.join();
+            return resumption;
+        }));
+        ChangeSegmentBuilder builder = new ChangeSegmentBuilder();
+        builder.addChange(ChangeShape.forDelete(catalog.getTable(table).definition()), 1);
+        builder.commitTransaction();
+        try {
+            stream.appendSegment(ValidSegment.validate(builder.buildSegment(), catalog, Gateway.SUPERUSER_NAME));
+            pause.join();
+            assertThat(http.post(createPath(2), createLine(2)).getError()).isEqualTo("409 sequence_gap");
+            assertThat(http.post(createPath(1), createLine(1)).status()).isEqualTo(200);
+        } finally {
+            resumption.complete(null);
+        }
+
+        assertThat(outcome.join()).contains("the client has left");
+        assertThat(readIds()).containsExactly(1L);
+    }
+
+    @Test
+    void appliesTheLinesOfAnOpenUploadPastANumberThatGotASequenceGap() throws IOException {
+        try (HttpSocket upload = new HttpSocket(http)) {
+            upload.sendHead(createPath(1), 3 * createLine(1).length(), CLOSE_HEADER);
+            upload.sendText(createLine(1));
+            upload.readUntil("timestamp");
+            assertThat(http.post(createPath(3), createLine(9)).getError()).isEqualTo("409 sequence_gap");
+
+            upload.sendText(createLine(2) + createLine(3));
+
+            assertThat(upload.readRemaining()).doesNotContain("error");
+        }
+        assertThat(readIds()).containsExactly(1L, 2L, 3L);
     }
 
     @Test

@@ -53,6 +53,7 @@ final class TestCluster {
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
     private static final AtomicInteger NAME_COUNTER = new AtomicInteger();
     private static final Map<Gateway, RequestTickets> TICKETS = new ConcurrentHashMap<>();
+    private static final Map<Gateway, FenceAnnouncer> FENCES = new ConcurrentHashMap<>();
     private static final Map<Gateway, NodeEnvironment> ENVIRONMENTS = new ConcurrentHashMap<>();
     private static TestCluster shared;
 
@@ -137,7 +138,8 @@ final class TestCluster {
                 gateway,
                 new GatewayOptions(address, address, sslContext, List.of(ALLOWED_ORIGIN), maxConnectionCount, 1),
                 _ -> CompletableFuture.completedFuture(""),
-                TICKETS.get(gateway));
+                TICKETS.get(gateway),
+                FENCES.get(gateway));
     }
 
     static LockstepClient connect(String userName, String password, int... ports) {
@@ -155,6 +157,7 @@ final class TestCluster {
             SequencerClient client = new SequencerClient(messenger, sequencers, describeNode(name, NodeRole.GATEWAY));
             Gateway started =
                     new Gateway(messenger.getEnvironment(), client, new WorkerClient(messenger, client), PASSWORD);
+            FENCES.put(started, new FenceAnnouncer(messenger, client));
             TICKETS.put(started, new RequestTickets(messenger, client));
             return started;
         });

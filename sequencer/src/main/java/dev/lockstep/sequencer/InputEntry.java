@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param streamId identifies the sender's ordered stream, or is 0; the admitted entry does not keep it
  * @param isChained whether the entry may only follow an entry of its own stream, whose outcome the sender does not know
  * @param sentAfterTimestamp a timestamp that precedes the entry's HTTP request, if any; the admitted entry does not keep it
+ * @param checkedAfterTimestamp exceeds only the timestamps of gap fences that were set before the gateway found the client of the
+ *     entry's HTTP request, if any, connected; the admitted entry does not keep it
  */
 public record InputEntry(
         @Nullable String producer,
@@ -27,7 +29,8 @@ public record InputEntry(
         List<BlobSlice> chunks,
         @Tag(6) long streamId,
         @Tag(7) boolean isChained,
-        @Tag(8) @Nullable Long sentAfterTimestamp) {
+        @Tag(8) @Nullable Long sentAfterTimestamp,
+        @Tag(9) @Nullable Long checkedAfterTimestamp) {
     public InputEntry {
         checkArgument(
                 skipCount >= 0 && skipCount < transactionCount,
@@ -42,13 +45,21 @@ public record InputEntry(
             int transactionCount,
             int skipCount,
             List<BlobSlice> chunks) {
-        this(producer, firstSequence, transactionCount, skipCount, chunks, 0, false, null);
+        this(producer, firstSequence, transactionCount, skipCount, chunks, 0, false, null, null);
     }
 
     /** Returns this entry in another stream, without a request. */
     public InputEntry withStream(long newStreamId, boolean isChainedToStream) {
         return new InputEntry(
-                producer, firstSequence, transactionCount, skipCount, chunks, newStreamId, isChainedToStream, null);
+                producer,
+                firstSequence,
+                transactionCount,
+                skipCount,
+                chunks,
+                newStreamId,
+                isChainedToStream,
+                null,
+                null);
     }
 
     public long getFirstAppliedSequence() {

@@ -171,6 +171,12 @@ public final class SequencerClient {
                         response.isApplied() ? OptionalLong.of(response.fenceTimestamp()) : OptionalLong.empty());
     }
 
+    /** Returns false if sequence skips no number. Otherwise no HTTP request's entry that is already submitted applies it. */
+    public CompletableFuture<Boolean> fenceGap(String producer, long sequence) {
+        return channel.call(SequencerProtocol.FENCE_GAP, () -> new Command.FenceGap(producer, sequence), Policy.WRITE)
+                .thenApply(SequencerProtocol.CommandResponse::isApplied);
+    }
+
     public CompletableFuture<ProducerList> listProducers(String prefix) {
         return readFromLeader(SequencerProtocol.LIST_PRODUCERS, new SequencerProtocol.ProducerPrefix(prefix));
     }

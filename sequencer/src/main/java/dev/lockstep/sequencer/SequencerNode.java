@@ -203,6 +203,7 @@ public final class SequencerNode {
 
     private void registerWriteHandlers() {
         serve(SequencerProtocol.FENCE_SEQUENCE, Leadership::commitCommand);
+        serve(SequencerProtocol.FENCE_GAP, Leadership::commitCommand);
         serve(
                 SequencerProtocol.FENCE_REQUESTS,
                 (leader, fence) -> leader.commitCommand(fence)

@@ -2,6 +2,7 @@ package dev.lockstep.server;
 
 import dev.lockstep.connectors.ConnectorSupervisor;
 import dev.lockstep.connectors.runtime.GatewayAccess;
+import dev.lockstep.gateway.FenceAnnouncer;
 import dev.lockstep.gateway.Gateway;
 import dev.lockstep.gateway.RequestTickets;
 import dev.lockstep.gateway.server.GatewayOptions;
@@ -30,7 +31,12 @@ import java.util.Map;
 
 /** Starts a gateway's core, its connectors and the servers on its three client ports. */
 final class GatewayAssembly {
-    private record Components(Gateway gateway, WorkerClient workers, NodeMetrics metrics, RequestTickets tickets) {}
+    private record Components(
+            Gateway gateway,
+            WorkerClient workers,
+            NodeMetrics metrics,
+            RequestTickets tickets,
+            FenceAnnouncer fences) {}
 
     private GatewayAssembly() {}
 
@@ -51,7 +57,8 @@ final class GatewayAssembly {
                             new Gateway(environment, sequencer, workers, settings.initialPassword()),
                             workers,
                             new NodeMetrics(messenger, sequencer, metrics),
-                            new RequestTickets(messenger, sequencer));
+                            new RequestTickets(messenger, sequencer),
+                            new FenceAnnouncer(messenger, sequencer));
                 })
                 .join();
         registerQueryMetrics(metrics);
@@ -79,7 +86,8 @@ final class GatewayAssembly {
                         settings.maxConnectionCount(),
                         settings.threadCount()),
                 components.metrics(),
-                components.tickets());
+                components.tickets(),
+                components.fences());
     }
 
     private static void registerQueryMetrics(MeterRegistry metrics) {

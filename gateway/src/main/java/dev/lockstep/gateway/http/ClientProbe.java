@@ -1,6 +1,5 @@
 package dev.lockstep.gateway.http;
 
-import com.google.common.base.Suppliers;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import io.netty.buffer.Unpooled;
@@ -8,13 +7,13 @@ import io.netty.channel.ChannelFuture;
 import io.netty.handler.codec.http.HttpVersion;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 
 /**
  * Finds out whether the client of a request still awaits its reply. A client that has given up may have got a refusal for
  * its retry on another gateway, which the abandoned copy must not contradict after, say, a GRANT.
  *
- * <p>A closed connection looks like one whose client has only ended its input, until a write provokes a reset.
+ * <p>A closed connection looks like one whose client has only ended its input, until a write provokes a reset. Confined to
+ * the gateway's event loop.
  */
 final class ClientProbe {
     /** Above the round-trip time to a client, so that the reset after the first write fails the second. */
@@ -24,19 +23,24 @@ final class ClientProbe {
 
     private final HttpExchange exchange;
     private final TransactionReply reply;
-    private final Supplier<CompletableFuture<Void>> probe = Suppliers.memoize(this::startProbe);
+    private CompletableFuture<Void> probe = CONNECTED;
+    private long probeTimestamp = -1;
 
     ClientProbe(HttpExchange exchange, TransactionReply reply) {
         this.reply = reply;
         this.exchange = exchange;
     }
 
-    /** Returns a future that fails if the client is gone. At least one reply line must follow. Thread-safe. */
-    CompletableFuture<Void> checkConnected() {
+    /** Returns a future that fails if the client is gone. Calls with one timestamp share a probe. At least one reply line must follow. */
+    CompletableFuture<Void> checkConnected(long checkedAfterTimestamp) {
         if (!exchange.channel.isActive()) {
             return CompletableFuture.failedFuture(createDisconnectError());
         }
-        return exchange.inbox.hasInputEnded() ? probe.get() : CONNECTED;
+        if (exchange.inbox.hasInputEnded() && checkedAfterTimestamp != probeTimestamp) {
+            probeTimestamp = checkedAfterTimestamp;
+            probe = startProbe();
+        }
+        return probe;
     }
 
     private CompletableFuture<Void> startProbe() {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.collect.ImmutableMap;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.gateway.FenceAnnouncer;
 import dev.lockstep.gateway.Gateway;
 import dev.lockstep.gateway.RequestTickets;
 import dev.lockstep.gateway.access.Principal;
@@ -41,11 +42,12 @@ final class HttpRouter {
             ConnectionContext context,
             List<String> allowedOrigins,
             MetricsSource metricsSource,
-            RequestTickets tickets) {
+            RequestTickets tickets,
+            FenceAnnouncer fences) {
         gateway = context.gateway();
         originPolicy = new OriginPolicy(allowedOrigins);
         authentication = new HttpAuthentication(gateway);
-        TransactionEndpoint transactions = new TransactionEndpoint(gateway);
+        TransactionEndpoint transactions = new TransactionEndpoint(gateway, fences);
         QueryEndpoint queries = new QueryEndpoint(context);
         routesByPath = ImmutableMap.<String, Route>builder()
                 .put(

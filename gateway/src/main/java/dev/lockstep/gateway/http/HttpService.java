@@ -2,6 +2,7 @@ package dev.lockstep.gateway.http;
 
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.gateway.FenceAnnouncer;
 import dev.lockstep.gateway.Gateway;
 import dev.lockstep.gateway.RequestTickets;
 import dev.lockstep.gateway.connection.BacklogMonitor;
@@ -40,16 +41,17 @@ public final class HttpService implements PortProtocol {
             ConnectionContext context,
             List<String> allowedOrigins,
             MetricsSource metricsSource,
-            RequestTickets tickets) {
+            RequestTickets tickets,
+            FenceAnnouncer fences) {
         this.gateway = context.gateway();
-        this.router = new HttpRouter(context, allowedOrigins, metricsSource, tickets);
+        this.router = new HttpRouter(context, allowedOrigins, metricsSource, tickets, fences);
     }
 
     @Override
     public void serveChannel(Channel channel) {
         HttpInbox inbox = initializePipeline(channel);
         ProducerConnection producers =
-                new ProducerConnection(gateway::getSeenTimestamp, BacklogMonitor.getOpenTimestamp(channel));
+                new ProducerConnection(gateway::getSeenTimestamp, BacklogMonitor.getOpenPosition(channel));
         Thread.startVirtualThread(() -> serveConnection(channel, inbox, producers));
     }
 
@@ -63,7 +65,7 @@ public final class HttpService implements PortProtocol {
                         request,
                         inbox,
                         new LongAccumulator(Math::max, 0),
-                        new ProducerConnection(gateway::getSeenTimestamp, BacklogMonitor.getOpenTimestamp(channel)));
+                        new ProducerConnection(gateway::getSeenTimestamp, BacklogMonitor.getOpenPosition(channel)));
                 exchange.setHeader(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
                 HttpRouter.sendFailure(exchange, request.uri().split("\\?", 2)[0], refusal);
             }

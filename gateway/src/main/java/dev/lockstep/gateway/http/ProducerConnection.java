@@ -1,5 +1,6 @@
 package dev.lockstep.gateway.http;
 
+import dev.lockstep.gateway.connection.BacklogMonitor;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
@@ -12,12 +13,16 @@ final class ProducerConnection {
     /** The fences that the connection's own refusals have set, until idleTimestamp passes them. */
     private final Map<String, Long> fenceTimestamps = new ConcurrentHashMap<>();
 
+    /** The fences that were announced before the connection was opened. */
+    private final Map<String, Long> announcedTimestamps;
+
     private final LongSupplier timestampSource;
     private volatile long idleTimestamp;
 
-    ProducerConnection(LongSupplier timestampSource, long openTimestamp) {
+    ProducerConnection(LongSupplier timestampSource, BacklogMonitor.OpenPosition opening) {
         this.timestampSource = timestampSource;
-        this.idleTimestamp = openTimestamp;
+        this.idleTimestamp = opening.timestamp();
+        this.announcedTimestamps = opening.fenceTimestamps();
     }
 
     /**
@@ -37,7 +42,9 @@ final class ProducerConnection {
 
     /** Returns a timestamp that exceeds only those of the producer's fences that were set before the current request was sent. */
     long getSentAfterTimestamp(String producerId) {
-        return Math.max(idleTimestamp, fenceTimestamps.getOrDefault(producerId, -1L) + 1);
+        long fenceTimestamp = Math.max(
+                fenceTimestamps.getOrDefault(producerId, -1L), announcedTimestamps.getOrDefault(producerId, -1L));
+        return Math.max(idleTimestamp, fenceTimestamp + 1);
     }
 
     void recordFailure(String producerId, long sequence) {

@@ -2,6 +2,7 @@ package dev.lockstep.gateway.http;
 
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.gateway.FenceAnnouncer;
 import dev.lockstep.gateway.Gateway;
 import dev.lockstep.gateway.access.Principal;
 import dev.lockstep.gateway.ingest.IngestService;
@@ -18,7 +19,7 @@ import java.util.Set;
 import java.util.TreeMap;
 
 /** {@code POST /v1/transactions}, and the requests that read and retire producers. */
-record TransactionEndpoint(Gateway gateway) {
+record TransactionEndpoint(Gateway gateway, FenceAnnouncer fences) {
     static final String TRANSACTIONS_PATH = "/v1/transactions";
     static final String PRODUCERS_PATH = "/v1/producers/";
 
@@ -51,11 +52,15 @@ record TransactionEndpoint(Gateway gateway) {
             stream.setLoginVersion(principal.loginVersion());
             Catalog catalog = gateway.fetchCatalog().join();
             if (producerId != null) {
-                stream.setSubmissionGate(new ClientProbe(exchange, reply)::checkConnected);
                 stream.setAttempt(new RequestAttempt(
                         exchange.producers.getSentAfterTimestamp(producerId),
+                        gateway.getSeenTimestamp(),
                         catalog.getVersion(),
-                        timestamp -> exchange.producers.recordFence(producerId, timestamp)));
+                        timestamp -> {
+                            exchange.producers.recordFence(producerId, timestamp);
+                            return fences.announceFence(producerId, timestamp);
+                        },
+                        new ClientProbe(exchange, reply)::checkConnected));
             }
             new TransactionUpload(gateway, principal, catalog, producerId, firstSequence, exchange.body, stream, reply)
                     .readLines();
@@ -72,6 +77,9 @@ record TransactionEndpoint(Gateway gateway) {
     private LockstepException describeSkippedLine(String producerId, long firstSequence) {
         long lastSequence = gateway.getIngest().getLastSequence(producerId).join();
         return firstSequence > lastSequence + 1
+                        && gateway.getIngest()
+                                .fenceGap(producerId, firstSequence)
+                                .join()
                 ? IngestService.createGapError(producerId, firstSequence, lastSequence)
                 : LockstepException.format(
                         ErrorCode.UNAVAILABLE,

@@ -102,6 +102,11 @@ public final class IngestService {
                 environment, () -> sequencer.getProducer(producerId, 0, 0).thenApply(ProducerHistory::lastSequence));
     }
 
+    /** See {@link SequencerClient#fenceGap}. Thread-safe. */
+    public CompletableFuture<Boolean> fenceGap(String producerId, long sequence) {
+        return EventLoopCalls.callOnEventLoop(environment, () -> sequencer.fenceGap(producerId, sequence));
+    }
+
     /** Returns the retained entry with which a producer applied sequence, if any. Thread-safe. */
     public CompletableFuture<Optional<SequencedEntry>> findOriginal(String producerId, long sequence) {
         return EventLoopCalls.callOnEventLoop(environment, () -> sequencer.getProducer(producerId, sequence, sequence))

@@ -20,7 +20,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,7 +69,6 @@ public final class IngestStream {
     private State state = State.SUBMITTING;
     private @Nullable PendingEntry openEntry;
     private @Nullable Function<InputEntry, CompletableFuture<EntryOutcome>> externalCommitter;
-    private volatile @Nullable Supplier<CompletableFuture<Void>> submissionGate;
     private volatile @Nullable RequestAttempt attempt;
     private boolean isAwaitingGate;
     private long nextSequence;
@@ -130,11 +128,6 @@ public final class IngestStream {
 
     public void setLoginVersion(long version) {
         loginVersion = version;
-    }
-
-    /** Makes each submission wait for a future of gate, whose failure ends the stream. It must precede all input. */
-    public void setSubmissionGate(Supplier<CompletableFuture<Void>> gate) {
-        submissionGate = gate;
     }
 
     /** Keeps this stream and the producer's other requests from contradicting each other's refusals. It must precede all input. */
@@ -352,11 +345,11 @@ public final class IngestStream {
     }
 
     private boolean passGate(PendingEntry entry) {
-        Supplier<CompletableFuture<Void>> gate = submissionGate;
-        if (gate == null || isAwaitingGate) {
-            return gate == null;
+        RequestAttempt request = attempt;
+        if (request == null || isAwaitingGate) {
+            return request == null;
         }
-        CompletableFuture<Void> opening = gate.get();
+        CompletableFuture<Void> opening = request.connectionCheck().apply(getCheckedAfterTimestamp(request));
         if (opening.state() == Future.State.SUCCESS) {
             return true;
         }
@@ -373,6 +366,10 @@ public final class IngestStream {
                     advance();
                 });
         return false;
+    }
+
+    private long getCheckedAfterTimestamp(RequestAttempt request) {
+        return Math.max(request.startTimestamp(), resolver == null ? 0 : resolver.getGapTimestamp() + 1);
     }
 
     private boolean checkTables(PendingEntry entry, Catalog catalog) {
@@ -394,7 +391,8 @@ public final class IngestStream {
                 producerId,
                 streamId,
                 entry != entries.getFirst(),
-                request == null ? null : request.sentAfterTimestamp());
+                request == null ? null : request.sentAfterTimestamp(),
+                request == null ? null : getCheckedAfterTimestamp(request));
         service.environment.whenComplete(
                 externalCommitter == null ? service.submitEntry(input) : externalCommitter.apply(input),
                 outcome -> handleOutcome(entry, outcome),

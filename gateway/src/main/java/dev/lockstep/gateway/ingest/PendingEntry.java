@@ -117,7 +117,11 @@ final class PendingEntry {
     }
 
     InputEntry toInputEntry(
-            @Nullable String producerId, long streamId, boolean isChained, @Nullable Long sentAfterTimestamp) {
+            @Nullable String producerId,
+            long streamId,
+            boolean isChained,
+            @Nullable Long sentAfterTimestamp,
+            @Nullable Long checkedAfterTimestamp) {
         List<BlobSlice> slices = chunks.stream()
                 .map(chunk -> ((SavedChunk) chunk.join()).slice())
                 .toList();
@@ -129,6 +133,7 @@ final class PendingEntry {
                 slices,
                 streamId,
                 isChained,
-                sentAfterTimestamp);
+                sentAfterTimestamp,
+                checkedAfterTimestamp);
     }
 }

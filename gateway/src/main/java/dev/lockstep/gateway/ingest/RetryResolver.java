@@ -71,6 +71,11 @@ final class RetryResolver {
         return sequence <= history.lastSequence();
     }
 
+    /** See {@link ProducerHistory#gapTimestamp}. */
+    long getGapTimestamp() {
+        return history.gapTimestamp();
+    }
+
     /**
      * Returns the verdicts on some leading transactions of entries, which are stored and consecutive. The result is empty
      * if the first entry may be submitted again.
@@ -94,20 +99,29 @@ final class RetryResolver {
     private CompletableFuture<List<Verdict>> resolveUnapplied(PendingEntry head, @Nullable RequestAttempt attempt) {
         long sequence = head.getNextSequence();
         if (sequence > history.lastSequence() + 1) {
-            head.refuse(IngestService.createGapError(producerId, sequence, history.lastSequence()));
+            LockstepException cause = Objects.requireNonNullElse(
+                    head.refusal, IngestService.createGapError(producerId, sequence, history.lastSequence()));
+            if (attempt != null && !cause.getCode().isRetryable()) {
+                // Without a fence the gap has just been closed, so the entry is submitted or resolved again.
+                return service.sequencer
+                        .fenceGap(producerId, sequence)
+                        .thenApply(isFenced -> isFenced ? List.of(new Failed(cause)) : List.of());
+            }
+            head.refuse(cause);
         }
         LockstepException refusal = head.refusal;
         if (refusal == null) {
             return completedFuture(List.of());
         }
-        if (attempt != null && !refusal.getCode().isRetryable() && sequence == history.lastSequence() + 1) {
+        if (attempt != null && !refusal.getCode().isRetryable()) {
             // Without a fence the number has just been applied, so the history is read again.
             return service.sequencer
                     .fenceRequests(producerId, sequence, attempt.catalogVersion())
-                    .thenApply(fenceTimestamp -> {
-                        fenceTimestamp.ifPresent(attempt.fenceListener());
-                        return fenceTimestamp.isPresent() ? List.of(new Failed(refusal)) : List.of();
-                    });
+                    .thenCompose(fenceTimestamp -> fenceTimestamp.isEmpty()
+                            ? completedFuture(List.of())
+                            : attempt.fenceListener()
+                                    .apply(fenceTimestamp.getAsLong())
+                                    .thenCompose(_ -> failStream(refusal)));
         }
         // No table id is used twice, so no copy can apply after its table was dropped.
         if (client == null || refusal.getCode().isRetryable() || refusal.getCode() == ErrorCode.UNDEFINED_TABLE) {

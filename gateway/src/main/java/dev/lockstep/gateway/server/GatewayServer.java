@@ -4,6 +4,7 @@ import com.google.common.annotations.VisibleForTesting;
 import dev.lockstep.client.protocol.Sockets;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.gateway.FenceAnnouncer;
 import dev.lockstep.gateway.Gateway;
 import dev.lockstep.gateway.RequestTickets;
 import dev.lockstep.gateway.binary.BinaryService;
@@ -35,16 +36,20 @@ public final class GatewayServer implements AutoCloseable {
     private final int clientPort;
 
     private GatewayServer(
-            Gateway gateway, GatewayOptions options, MetricsSource metricsSource, RequestTickets tickets) {
+            Gateway gateway,
+            GatewayOptions options,
+            MetricsSource metricsSource,
+            RequestTickets tickets,
+            FenceAnnouncer fences) {
         this.options = options;
         this.eventLoops = Sockets.createEventLoops("gateway-io", options.ioThreadCount());
         ConnectionContext context = new ConnectionContext(gateway);
         try {
             clientPort = bindPort(new ServerBootstrap(), options.clientAddress(), new BinaryService(context));
             httpPort = bindPort(
-                    new ServerBootstrap().handler(new BacklogMonitor(gateway)),
+                    new ServerBootstrap().handler(new BacklogMonitor(gateway, fences)),
                     options.httpAddress(),
-                    new HttpService(context, options.allowedOrigins(), metricsSource, tickets));
+                    new HttpService(context, options.allowedOrigins(), metricsSource, tickets, fences));
         } catch (RuntimeException failure) {
             close();
             throw failure;
@@ -53,8 +58,12 @@ public final class GatewayServer implements AutoCloseable {
 
     /** Binds both ports. */
     public static GatewayServer start(
-            Gateway gateway, GatewayOptions options, MetricsSource metricsSource, RequestTickets tickets) {
-        return new GatewayServer(gateway, options, metricsSource, tickets);
+            Gateway gateway,
+            GatewayOptions options,
+            MetricsSource metricsSource,
+            RequestTickets tickets,
+            FenceAnnouncer fences) {
+        return new GatewayServer(gateway, options, metricsSource, tickets, fences);
     }
 
     public int getHttpPort() {

@@ -165,6 +165,8 @@ public final class SequencerProtocol {
             RpcType.of(230, Lane.LIVE, Command.FenceSequence.class, CommandResponse.class);
     public static final RpcType<Command.FenceRequests, RequestFenceResponse> FENCE_REQUESTS =
             RpcType.of(239, Lane.LIVE, Command.FenceRequests.class, RequestFenceResponse.class);
+    public static final RpcType<Command.FenceGap, CommandResponse> FENCE_GAP =
+            RpcType.of(237, Lane.LIVE, Command.FenceGap.class, CommandResponse.class);
     public static final RpcType<ProducerPrefix, CommandResponse> RETIRE_PRODUCERS =
             RpcType.of(231, Lane.LIVE, ProducerPrefix.class, CommandResponse.class);
     public static final RpcType<ProducerPrefix, ProducerList> LIST_PRODUCERS =

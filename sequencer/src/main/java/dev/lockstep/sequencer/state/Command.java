@@ -67,6 +67,10 @@ public sealed interface Command {
     @Tag(51)
     record FenceRequests(String producer, long sequence, long catalogVersion) implements Command {}
 
+    /** See {@link ProducerTable#fenceGap}. */
+    @Tag(57)
+    record FenceGap(String producer, long sequence) implements Command {}
+
     /** Begins an epoch of the cluster's history, at an uptime of at least {@code minUptimeMillis}. */
     @Tag(22)
     record BeginEpoch(long epochId, long minUptimeMillis) implements Command {}

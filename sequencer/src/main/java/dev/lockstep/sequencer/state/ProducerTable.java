@@ -72,6 +72,7 @@ final class ProducerTable {
     private final Multiset<String> idCountsByUser = HashMultiset.create();
     private final LongLinkedOpenHashSet fencedStreamIds = new LongLinkedOpenHashSet();
     private final RequestFences requestFences = new RequestFences();
+    private final GapFences gapFences = new GapFences();
     private List<byte[]> encodedPages = List.of();
     private long spanCount;
 
@@ -97,7 +98,9 @@ final class ProducerTable {
         }
         long lastSequence = producer == null ? 0 : producer.getLastSequence();
         boolean followsStream = producer != null && producer.getStreamId() == entry.streamId();
-        if (entry.getFirstAppliedSequence() != lastSequence + 1 || (entry.isChained() && !followsStream)) {
+        if (entry.getFirstAppliedSequence() != lastSequence + 1
+                || (entry.isChained() && !followsStream)
+                || gapFences.isFenced(name, entry)) {
             return new EntryOutcome.Mismatch(lastSequence);
         }
         return requestFences.isFenced(
@@ -134,6 +137,16 @@ final class ProducerTable {
             return false;
         }
         requestFences.addFence(name, sequence, latestTimestamp, catalogVersion);
+        return true;
+    }
+
+    /** Fences the producer's earlier submissions; see {@link GapFences}. Returns false instead if sequence skips no number. */
+    boolean fenceGap(String name, long sequence, long latestTimestamp) {
+        long nextSequence = getLastSequence(name) + 1;
+        if (sequence <= nextSequence) {
+            return false;
+        }
+        gapFences.addFence(name, sequence, nextSequence, latestTimestamp);
         return true;
     }
 
@@ -183,7 +196,8 @@ final class ProducerTable {
             throw retirement;
         }
         ProducerState producer = producersByName.get(name);
-        return producer == null ? ProducerHistory.EMPTY : producer.describeHistory(entries);
+        return (producer == null ? ProducerHistory.EMPTY : producer.describeHistory(entries))
+                .withGapTimestamp(gapFences.getFenceTimestamp(name));
     }
 
     ProducerList listProducers(String prefix) {
@@ -220,6 +234,10 @@ final class ProducerTable {
         if (fencePage != null) {
             parts.add(SnapshotPart.CODEC.encode(fencePage));
         }
+        SnapshotPart.GapFencePage gapPage = gapFences.takeSnapshot();
+        if (gapPage != null) {
+            parts.add(SnapshotPart.CODEC.encode(gapPage));
+        }
         return parts;
     }
 
@@ -239,6 +257,10 @@ final class ProducerTable {
 
     void addRequestFences(SnapshotPart.RequestFencePage page) {
         requestFences.addPage(page);
+    }
+
+    void addGapFences(SnapshotPart.GapFencePage page) {
+        gapFences.addPage(page);
     }
 
     private void addRetiredPrefix(String prefix) {

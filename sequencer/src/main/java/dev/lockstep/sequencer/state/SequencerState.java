@@ -212,6 +212,7 @@ public final class SequencerState implements ReplicatedStateMachine {
             case Command.FenceRequests fence ->
                 producers.fenceRequests(
                         fence.producer(), fence.sequence(), getLatestTimestamp(), fence.catalogVersion());
+            case Command.FenceGap fence -> producers.fenceGap(fence.producer(), fence.sequence(), getLatestTimestamp());
             case Command.RetireProducers(String prefix) -> producers.retirePrefix(prefix);
             case Command.ReleaseBlobs(List<BlobId> blobs) -> releaseBlobs(blobs);
             case Command.BeginEpoch epoch -> beginEpoch(epoch);
@@ -256,6 +257,7 @@ public final class SequencerState implements ReplicatedStateMachine {
                 case ProducerPage page -> page.producers().forEach(producers::addStoredProducer);
                 case SnapshotPart.ProducerFences fences -> producers.addFences(fences);
                 case SnapshotPart.RequestFencePage page -> producers.addRequestFences(page);
+                case SnapshotPart.GapFencePage page -> producers.addGapFences(page);
                 case SnapshotPart.History part -> history = part.history();
             }
         }

@@ -55,6 +55,10 @@ sealed interface SnapshotPart {
             Map<String, RequestFences.Fence> fencesByProducer, Map<String, RequestFences.Fence> fencesByUser)
             implements SnapshotPart {}
 
+    /** See {@link GapFences}. The producers are in the order of their eviction. */
+    @Tag(57)
+    record GapFencePage(Map<String, GapFences.Fence> fencesByProducer, long evictedTimestamp) implements SnapshotPart {}
+
     @Tag(21)
     record History(ClusterHistory history) implements SnapshotPart {}
 }

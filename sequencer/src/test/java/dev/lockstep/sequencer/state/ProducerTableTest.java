@@ -19,7 +19,7 @@ class ProducerTableTest {
 
     private static InputEntry createEntry(String producer, long sequence, long streamId, boolean isChained) {
         BlobSlice slice = new BlobSlice(new BlobId(FENCE_MILLIS, 1), 0, 1);
-        return new InputEntry(producer, sequence, 1, 0, List.of(slice), streamId, isChained, null);
+        return new InputEntry(producer, sequence, 1, 0, List.of(slice), streamId, isChained, null, null);
     }
 
     private List<EntryOutcome> submitEntries(InputEntry... entries) {
@@ -43,6 +43,7 @@ class ProducerTableTest {
             switch (SnapshotPart.CODEC.decode(part)) {
                 case SnapshotPart.ProducerPage page -> page.producers().forEach(table::addStoredProducer);
                 case SnapshotPart.RequestFencePage page -> table.addRequestFences(page);
+                case SnapshotPart.GapFencePage page -> table.addGapFences(page);
                 case SnapshotPart other -> table.addFences((SnapshotPart.ProducerFences) other);
             }
         }
@@ -62,7 +63,8 @@ class ProducerTableTest {
                 createEntry(producer, sequence, 7, false).chunks(),
                 streamId,
                 false,
-                sentAfterTimestamp);
+                sentAfterTimestamp,
+                null);
         return new InputAdmission(table, ++timestamp, FENCE_MILLIS, 0).admitEntry(entry, catalogVersion)
                 instanceof EntryOutcome.Accepted;
     }
@@ -132,6 +134,52 @@ class ProducerTableTest {
         assertThat(submitRequest("other/new", 1, 500, 4)).isTrue();
     }
 
+    private boolean submitChecked(String producer, long sequence, long checkedAfterTimestamp) {
+        List<BlobSlice> chunks = createEntry(producer, sequence, 7, false).chunks();
+        InputEntry entry = new InputEntry(producer, sequence, 1, 0, chunks, 7, false, null, checkedAfterTimestamp);
+        return submitEntries(entry).getFirst() instanceof EntryOutcome.Accepted;
+    }
+
+    private long getGapTimestamp(String producer) {
+        return table.describeHistory(producer, List.of()).gapTimestamp();
+    }
+
+    @Test
+    void fencesTheSubmissionsBeforeAGapFromItsNumberOn() {
+        assertThat(table.fenceGap("user/a", 1, 500)).isFalse();
+        assertThat(table.fenceGap("user/a", 2, 500)).isTrue();
+        table.fenceGap("user/a", 3, 500);
+        restoreFromSnapshot();
+
+        assertThat(submitChecked("user/a", 1, 500)).isTrue();
+        assertThat(submitChecked("user/a", 2, 501)).isFalse();
+        assertThat(submitChecked("user/a", 2, getGapTimestamp("user/a") + 1)).isTrue();
+        assertThat(submitChecked("user/a", 3, 500)).isFalse();
+    }
+
+    @Test
+    void admitsTheNextNumberWhileHigherOnesAreRefused() {
+        table.fenceGap("user/a", 2, 500);
+        assertThat(submitChecked("user/a", 1, 500)).isTrue();
+        table.fenceGap("user/a", 3, 600);
+        table.fenceGap("user/a", 3, 700);
+
+        assertThat(submitChecked("user/a", 2, 500)).isFalse();
+        assertThat(submitChecked("user/a", 2, 501)).isTrue();
+        assertThat(submitChecked("user/a", 3, 700)).isFalse();
+    }
+
+    @Test
+    void widensAnEvictedGapFenceToAllProducers() {
+        table.fenceGap("user/a", 2, 500);
+        IntStream.range(0, GapFences.MAX_PRODUCER_COUNT).forEach(index -> table.fenceGap("other/" + index, 2, 600));
+        restoreFromSnapshot();
+
+        assertThat(getGapTimestamp("user/a")).isEqualTo(500);
+        assertThat(submitChecked("user/a", 1, 501)).isTrue();
+        assertThat(submitChecked("user/a", 2, 500)).isFalse();
+    }
+
     @Test
     void refusesAnEntryWhosePredecessorAnotherStreamHasReplaced() {
         assertThat(submitEntry("user/a", 1, 7, false)).isEqualTo("Accepted");
@@ -147,7 +195,7 @@ class ProducerTableTest {
     @Test
     void refusesTheSuccessorOfAnExpiredEntryWithoutAProducer() {
         InputEntry expired =
-                new InputEntry(null, 0, 1, 0, List.of(new BlobSlice(new BlobId(0, 1), 0, 1)), 7, false, null);
+                new InputEntry(null, 0, 1, 0, List.of(new BlobSlice(new BlobId(0, 1), 0, 1)), 7, false, null, null);
 
         assertThat(submitEntries(expired, createEntry(null, 0, 7, true), createEntry(null, 0, 8, false)))
                 .containsExactly(
