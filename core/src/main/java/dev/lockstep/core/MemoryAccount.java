@@ -1,12 +1,14 @@
 package dev.lockstep.core;
 
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /** A limit on the memory that several holders use together. Thread-safe. */
 public final class MemoryAccount {
     private final String limitName;
     private final long limitBytes;
     private final AtomicLong usedBytes = new AtomicLong();
+    private volatile HeapBudget budget = HeapBudget.UNLIMITED;
 
     /** @param limitName the setting that decides {@code limitBytes}, for error messages */
     public MemoryAccount(String limitName, long limitBytes) {
@@ -26,8 +28,19 @@ public final class MemoryAccount {
             return addedBytes == 0 || usedBytes.addAndGet(addedBytes) <= limitBytes || addedBytes < 0;
         }
 
-        /** Reserves memory before its allocation. Returns false, and changes nothing, if it does not fit. */
+        /** Returns the refusal of a growth to newSizeBytes that exceeds the account's {@link HeapBudget}, or null. */
+        public @Nullable LockstepException findBudgetRefusal(long newSizeBytes) {
+            long addedBytes = newSizeBytes - sizeBytes.get();
+            return addedBytes <= 0 || budget.admitsGrowth(newSizeBytes, addedBytes)
+                    ? null
+                    : budget.createRefusal(newSizeBytes);
+        }
+
+        /** Reserves memory before its allocation. Returns false, and changes nothing, if it does not fit the limit or the budget. */
         public boolean tryResize(long newSizeBytes) {
+            if (findBudgetRefusal(newSizeBytes) != null) {
+                return false;
+            }
             long oldSizeBytes = sizeBytes.get();
             boolean isWithinLimit = setSizeBytes(newSizeBytes);
             if (!isWithinLimit) {
@@ -44,6 +57,11 @@ public final class MemoryAccount {
         public void close() {
             setSizeBytes(0);
         }
+    }
+
+    public void joinBudget(HeapBudget shared) {
+        shared.addUsage(usedBytes::get);
+        budget = shared;
     }
 
     public Reservation openReservation() {

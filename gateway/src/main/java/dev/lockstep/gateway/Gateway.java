@@ -2,6 +2,7 @@ package dev.lockstep.gateway;
 
 import com.google.common.base.Suppliers;
 import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.HeapBudget;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.dataflow.ShardStatistics;
 import dev.lockstep.dataflow.control.FailureCause;
@@ -35,6 +36,7 @@ import dev.lockstep.query.ReadOptions;
 import dev.lockstep.query.RowScan;
 import dev.lockstep.query.Snapshot;
 import dev.lockstep.query.TransactionWriter;
+import dev.lockstep.query.budget.QueryMemory;
 import dev.lockstep.query.feed.FeedService;
 import dev.lockstep.query.read.PointQueries;
 import dev.lockstep.sequencer.ClusterHistory;
@@ -108,6 +110,13 @@ public final class Gateway implements Backend {
         workers.subscribe(new Publisher(environment, catalogs, this::publishTimestamp)::addTimestamp);
         bootstrapCatalog(initialPassword);
         ViewUpgrader.start(environment, this, workers.getCoordinator());
+    }
+
+    /** Limits the sum of this gateway's uploads and feeds, and of its process's queries. */
+    public void joinBudget(HeapBudget budget, QueryMemory queryHeap) {
+        ingest.getMemory().joinBudget(budget);
+        feeds.joinBudget(budget);
+        queryHeap.joinBudget(budget);
     }
 
     public IngestService getIngest() {

@@ -2,6 +2,7 @@ package dev.lockstep.server;
 
 import dev.lockstep.connectors.ConnectorSupervisor;
 import dev.lockstep.connectors.runtime.GatewayAccess;
+import dev.lockstep.core.HeapBudget;
 import dev.lockstep.gateway.FenceAnnouncer;
 import dev.lockstep.gateway.Gateway;
 import dev.lockstep.gateway.RequestTickets;
@@ -63,6 +64,7 @@ final class GatewayAssembly {
                 .join();
         registerQueryMetrics(metrics);
         Gateway gateway = components.gateway();
+        gateway.joinBudget(new HeapBudget(Runtime.getRuntime().maxMemory()), QueryResources.PROCESS.heap());
         gateway.setSecretCipher(new SecretCipher(options.secret()));
         ConnectorSupervisor.start(
                 new GatewayAccess(environment, gateway, components.workers().getCoordinator()), descriptor.name());

@@ -10,6 +10,7 @@ import dev.lockstep.client.protocol.Ticker;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.gateway.access.Authenticator;
+import dev.lockstep.gateway.connection.ChannelTasks;
 import dev.lockstep.gateway.connection.ConnectionContext;
 import dev.lockstep.gateway.read.CatalogCache;
 import dev.lockstep.plan.catalog.Catalog;
@@ -130,7 +131,7 @@ final class BinaryConnection extends ChannelDuplexHandler implements ProducerSes
 
     @Override
     public void endConnection(Message lastMessage) {
-        channel.eventLoop().execute(() -> sendLastMessage(lastMessage));
+        ChannelTasks.tryExecute(channel, () -> sendLastMessage(lastMessage));
     }
 
     private void sendLastMessage(Message message) {
@@ -150,7 +151,7 @@ final class BinaryConnection extends ChannelDuplexHandler implements ProducerSes
                     .setAutoRead(state == State.FAILED
                             || (channel.isWritable() && (producer == null || producer.isReadyForInput())));
         } else {
-            channel.eventLoop().execute(this::updateReading);
+            ChannelTasks.tryExecute(channel, this::updateReading);
         }
     }
 

@@ -162,8 +162,8 @@ public abstract class ChannelFeedSink extends ChannelInboundHandlerAdapter imple
     }
 
     private void scheduleDrain() {
-        if (isDrainScheduled.compareAndSet(false, true) && !channel.eventLoop().isShuttingDown()) {
-            channel.eventLoop().execute(drainTask);
+        if (isDrainScheduled.compareAndSet(false, true)) {
+            ChannelTasks.tryExecute(channel, drainTask);
         }
     }
 

@@ -140,8 +140,9 @@ final class BufferSet {
         for (ViewRouter router : changedRouters) {
             router.routeQueuedDeltas(deltaCodec, getScratch(router.getColumnCount()), account.getLimitBytes() / 2);
             if (pool.getSizeBytes() > sweepThresholdBytes) {
+                long previousBytes = poolReservation.getSizeBytes();
                 sweepPool();
-                limitPoolSize();
+                limitPoolSize(previousBytes);
             }
         }
     }
@@ -196,17 +197,28 @@ final class BufferSet {
         poolReservation.setSizeBytes(routersByViewId.isEmpty() ? 0 : pool.getSizeBytes());
     }
 
-    /** Overflows the largest buffers while the values of all take more than half of the account. */
-    private void limitPoolSize() {
-        if (pool.getSizeBytes() <= account.getLimitBytes() / 2) {
+    /** Overflows the largest buffers while the values of all take more than half of the account, or have outgrown its budget. */
+    private void limitPoolSize(long previousBytes) {
+        long sizeBytes = poolReservation.getSizeBytes();
+        poolReservation.setSizeBytes(previousBytes);
+        LockstepException refusal = poolReservation.findBudgetRefusal(sizeBytes);
+        poolReservation.setSizeBytes(sizeBytes);
+        long ownLimitBytes = account.getLimitBytes() / 2;
+        long limitBytes =
+                refusal == null ? ownLimitBytes : Math.min(ownLimitBytes, Math.max(MIN_SWEEP_BYTES, previousBytes));
+        if (pool.getSizeBytes() <= limitBytes) {
             return;
         }
         List<Map.Entry<DeltaBuffer, Long>> sizes = streamBuffers()
                 .map(buffer -> Map.entry(buffer, buffer.getRows().getSizeBytes(pool)))
                 .sorted(Map.Entry.comparingByValue())
                 .toList();
-        for (int index = sizes.size() - 1; index >= 0 && pool.getSizeBytes() > account.getLimitBytes() / 2; index--) {
-            sizes.get(index).getKey().markOverflowed(sizes.get(index).getValue());
+        for (int index = sizes.size() - 1; index >= 0 && pool.getSizeBytes() > limitBytes; index--) {
+            if (refusal == null || pool.getSizeBytes() > ownLimitBytes) {
+                sizes.get(index).getKey().markOverflowed(sizes.get(index).getValue());
+            } else {
+                sizes.get(index).getKey().markFailed(refusal);
+            }
             sweepPool();
         }
     }

@@ -174,6 +174,11 @@ final class DeltaBuffer {
             markOverflowed(sizeBytes);
             return false;
         }
+        LockstepException refusal = sizeBytes > GUARANTEED_BYTES ? reservation.findBudgetRefusal(sizeBytes) : null;
+        if (refusal != null) {
+            markFailed(refusal);
+            return false;
+        }
         reservation.setSizeBytes(sizeBytes);
         return true;
     }

@@ -1,6 +1,7 @@
 package dev.lockstep.gateway.feed;
 
 import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.HeapBudget;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.MemoryAccount;
 import dev.lockstep.plan.catalog.Catalog;
@@ -68,6 +69,11 @@ public final class FeedHub implements FeedService {
                 "lockstep.gateway.feed.buffer.limit.bytes", context.bufferAccount(), MemoryAccount::getLimitBytes);
         metrics.gauge("lockstep.gateway.subscribers.isolated", filterRouter, FilterRouter::getIsolatedCount);
         blockCounter = metrics.counter("lockstep.gateway.subscriber.blocks");
+    }
+
+    public void joinBudget(HeapBudget budget) {
+        context.bufferAccount().joinBudget(budget);
+        context.withheldAccount().joinBudget(budget);
     }
 
     @Override

@@ -2,6 +2,7 @@ package dev.lockstep.gateway.http;
 
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.gateway.connection.ChannelTasks;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFuture;
 import io.netty.handler.codec.http.HttpVersion;
@@ -45,7 +46,14 @@ final class ClientProbe {
 
     private CompletableFuture<Void> startProbe() {
         CompletableFuture<Void> outcome = new CompletableFuture<>();
-        exchange.channel.eventLoop().execute(this::writePadding);
+        if (!ChannelTasks.tryExecute(exchange.channel, () -> writeProbes(outcome))) {
+            outcome.completeExceptionally(createDisconnectError());
+        }
+        return outcome;
+    }
+
+    private void writeProbes(CompletableFuture<Void> outcome) {
+        writePadding();
         exchange.channel
                 .eventLoop()
                 .schedule(
@@ -58,7 +66,6 @@ final class ClientProbe {
                         }),
                         WRITE_INTERVAL_MILLIS,
                         TimeUnit.MILLISECONDS);
-        return outcome;
     }
 
     /** Writes what a client ignores: an interim response, or a blank before the next line. HTTP/1.0 has no interim ones. */

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.lockstep.core.ByteWriter;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.expression.text.TextOutput;
+import dev.lockstep.gateway.connection.ChannelTasks;
 import dev.lockstep.gateway.ingest.CommitListener;
 import dev.lockstep.gateway.json.JsonSupport;
 import io.netty.buffer.ByteBuf;
@@ -81,11 +82,14 @@ final class TransactionReply implements CommitListener {
     }
 
     private void updateState(Runnable update) {
-        exchange.channel.eventLoop().execute(() -> {
+        boolean isScheduled = ChannelTasks.tryExecute(exchange.channel, () -> {
             update.run();
             writeLines();
             unsentRangeCount = unsentRanges.size();
         });
+        if (!isScheduled) {
+            completion.complete(null);
+        }
     }
 
     private void writeLines() {

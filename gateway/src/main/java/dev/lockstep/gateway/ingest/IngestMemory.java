@@ -5,8 +5,10 @@ import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.annotations.VisibleForTesting;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.HeapBudget;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.MemoryAccount;
+import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -74,6 +76,10 @@ public final class IngestMemory {
         return account.openReservation();
     }
 
+    public void joinBudget(HeapBudget budget) {
+        account.joinBudget(budget);
+    }
+
     public long getUsedBytes() {
         return account.getUsedBytes();
     }
@@ -92,13 +98,14 @@ public final class IngestMemory {
         if (reservation.tryResize(sizeBytes)) {
             return null;
         }
+        LockstepException budgetRefusal = reservation.findBudgetRefusal(sizeBytes);
         return sizeBytes > account.getLimitBytes()
                 ? LockstepException.format(
                         ErrorCode.LIMIT_EXCEEDED,
                         "one change needs sizeBytes=%d of memory, more than %s",
                         sizeBytes,
                         account.describeLimit())
-                : createOverloadError(account);
+                : Objects.requireNonNullElseGet(budgetRefusal, () -> createOverloadError(account));
     }
 
     private static LockstepException createOverloadError(MemoryAccount account) {

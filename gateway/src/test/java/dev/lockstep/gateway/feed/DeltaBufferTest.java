@@ -6,6 +6,7 @@ import dev.lockstep.core.Batch;
 import dev.lockstep.core.Column;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.HeapBudget;
 import dev.lockstep.core.MemoryAccount;
 import dev.lockstep.core.TextWords;
 import dev.lockstep.core.ValuePool;
@@ -70,6 +71,20 @@ class DeltaBufferTest {
     void overflowsRetryablyWhenOtherBuffersHoldTheAccount() {
         account.openReservation().setSizeBytes(1 << 19);
         IntStream.range(1, 100).forEach(timestamp -> appendRow(timestamp, timestamp, 1));
+        assertThat(buffer.overflow.getCode()).isEqualTo(ErrorCode.OVERLOADED);
+    }
+
+    @Test
+    void overflowsRetryablyWhenOtherAccountsHoldTheBudget() {
+        HeapBudget budget = new HeapBudget(16 << 20);
+        budget.addUsage(() -> 13 << 20);
+        account.joinBudget(budget);
+
+        IntStream.range(0, 512).forEach(key -> appendRow(1, key, 1));
+        assertThat(buffer.overflow).isNull();
+        IntStream.range(512, 2048).forEach(key -> appendRow(1, key, 1));
+
+        assertThat(buffer.overflow).hasMessageContaining("that queries, feeds and uploads share");
         assertThat(buffer.overflow.getCode()).isEqualTo(ErrorCode.OVERLOADED);
     }
 

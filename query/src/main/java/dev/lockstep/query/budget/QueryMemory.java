@@ -1,7 +1,10 @@
 package dev.lockstep.query.budget;
 
+import static dev.lockstep.core.HeapBudget.MAX_SMALL_RESERVATION_BYTES;
+
 import dev.lockstep.core.AbortedException;
 import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.HeapBudget;
 import dev.lockstep.core.LockstepException;
 import java.lang.ref.Cleaner;
 import java.util.HashMap;
@@ -16,7 +19,6 @@ import org.jspecify.annotations.Nullable;
  * exclude them. The largest has a further sixteenth, so that one of several growing queries finishes. Thread-safe.
  */
 public final class QueryMemory {
-    private static final long MAX_SMALL_RESERVATION_BYTES = 256 << 10;
     private static final Cleaner CLEANER = Cleaner.create();
 
     private final String name;
@@ -26,7 +28,8 @@ public final class QueryMemory {
     /** The number of large reservations of each size. */
     private final TreeMap<Long, Integer> largeSizes = new TreeMap<>();
 
-    private long usedBytes;
+    private final AtomicLong usedBytes = new AtomicLong();
+    private HeapBudget budget = HeapBudget.UNLIMITED;
     private long refusalCount;
 
     /** @param name the kind of memory, for error messages */
@@ -82,8 +85,13 @@ public final class QueryMemory {
         return userLimitBytes + userLimitBytes / 3;
     }
 
-    public synchronized long getUsedBytes() {
-        return usedBytes;
+    public synchronized void joinBudget(HeapBudget shared) {
+        shared.addUsage(usedBytes::get);
+        budget = shared;
+    }
+
+    public long getUsedBytes() {
+        return usedBytes.get();
     }
 
     public synchronized long getRefusalCount() {
@@ -102,14 +110,18 @@ public final class QueryMemory {
                 : (largeSizes.higherKey(newSizeBytes) == null ? 17 : 16);
         if (addedBytes > 0
                 && (userBytes > userLimitBytes / 16 * sixteenths
-                        || usedBytes + addedBytes > getLimitBytes() / 16 * sixteenths
+                        || usedBytes.get() + addedBytes > getLimitBytes() / 16 * sixteenths
                         || newSizeBytes > userLimitBytes)) {
             refusalCount++;
             throw new AbortedException(createRefusal(userName, newSizeBytes, userBytes - newSizeBytes));
         }
+        if (addedBytes > 0 && !budget.admitsGrowth(newSizeBytes, addedBytes)) {
+            refusalCount++;
+            throw new AbortedException(budget.createRefusal(newSizeBytes));
+        }
         countLargeSize(share.getAndSet(newSizeBytes), -1);
         countLargeSize(newSizeBytes, 1);
-        usedBytes += addedBytes;
+        usedBytes.addAndGet(addedBytes);
         usedBytesByUser.compute(userName, (_, _) -> userBytes == 0 ? null : userBytes);
     }
 
