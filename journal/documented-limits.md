@@ -9,7 +9,7 @@ A bug's id refers to `bug-ID-*.md`, which says how much of it is fixed, and the 
 | No. | Limit | Promise | Bug | State |
 |---|---|---|---|---|
 | 7 | `AS OF` accepts a number that is no timestamp. The query's `now()` was that number, while views and retentions were at the timestamp before it. | All queries of one read agree | W54 | Fixed |
-| 25 | A gateway's memory limits add up to more than its heap, and the reconstruction of a view for `AS OF` was in no account | No query stops a node; other users' load is a retryable error | H37 | The reconstruction is fixed; the sum is a known issue |
+| 25 | A gateway's memory limits add up to more than its heap, and the reconstruction of a view for `AS OF` was in no account | No query stops a node; other users' load is a retryable error | H37 | Fixed |
 | 36 | `DROP SOURCE` leaves the replication slot if the upstream or the source's gateway is down | `DROP SOURCE` drops the slot | R43 | Fixed for an upstream's outage; else a known issue |
 
 ## Limits that are as promised
