@@ -251,9 +251,9 @@ public final class Producer implements AutoCloseable {
         channel.scheduleTask(() -> sendIfUnsent(firstCommit), delayMicros);
     }
 
-    /** Runs on the event loop, which must not wait for the lock. */
+    /** Runs on the event loop, which must not wait for the lock, and holds it if a callback has left a transaction open. */
     private void sendIfUnsent(CompletableFuture<Commit> firstCommit) {
-        if (lock.tryLock()) {
+        if (!lock.isHeldByCurrentThread() && lock.tryLock()) {
             try {
                 if (firstCommit == firstUnsentCommit) {
                     sendCommitted();

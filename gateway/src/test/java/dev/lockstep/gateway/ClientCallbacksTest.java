@@ -10,6 +10,7 @@ import dev.lockstep.client.Producer;
 import dev.lockstep.client.Subscription;
 import dev.lockstep.client.SubscriptionListener;
 import dev.lockstep.client.SubscriptionRequest;
+import dev.lockstep.client.Transaction;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TableDefinition;
@@ -20,6 +21,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -83,6 +86,39 @@ class ClientCallbacksTest {
         });
 
         assertThat(outcome.get(30, TimeUnit.SECONDS).sequence()).isEqualTo(1);
+    }
+
+    @Test
+    void keepsTheValuesOfATransactionThatStaysOpenBetweenCallbacks() throws Exception {
+        TableDefinition table = client.getTable(name);
+        Producer producer = client.createProducer(name);
+        AtomicReference<Transaction> open = new AtomicReference<>();
+        AtomicInteger eventCount = new AtomicInteger();
+        CompletableFuture<Commit> outcome = new CompletableFuture<>();
+
+        client.subscribe(request, event -> {
+            if (event.isSnapshot()) {
+                producer.beginTransaction().insert(table).set(0, 1).set(1, 1).commit();
+                open.set(producer.beginTransaction()
+                        .insert(table)
+                        .set(0, 2)
+                        .set(1, 1)
+                        .set(2, "customer number 2"));
+            } else if (open.get() != null && eventCount.incrementAndGet() == 3) {
+                open.get()
+                        .insert(table)
+                        .set(0, 3)
+                        .set(1, 1)
+                        .set(2, "customer number 3")
+                        .commit()
+                        .thenAccept(outcome::complete);
+            }
+        });
+
+        assertThat(outcome.get(30, TimeUnit.SECONDS).sequence()).isEqualTo(2);
+        assertThat(client.query("SELECT note FROM %s WHERE id > 1 ORDER BY id".formatted(name))
+                        .toList())
+                .containsExactly(List.of("customer number 2"), List.of("customer number 3"));
     }
 
     @Test

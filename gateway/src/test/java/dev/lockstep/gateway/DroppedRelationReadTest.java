@@ -44,6 +44,16 @@ class DroppedRelationReadTest {
     }
 
     @Test
+    void refusesALookupInAPlainViewThatWasCreatedLater() {
+        long timestamp = createTable();
+        execute("CREATE VIEW @_copy AS SELECT id, rate FROM @");
+        List<String> query = List.of("SELECT rate FROM %s_copy WHERE id = 1".formatted(name));
+
+        assertThatThrownBy(() -> client.query(query, new QueryOptions(timestamp, null)))
+                .hasMessageContaining("was created after");
+    }
+
+    @Test
     void preparesAQueryOfADroppedTable() {
         long timestamp = createTable();
         execute("DROP TABLE @");

@@ -70,11 +70,12 @@ public final class PointQueries {
         this.backend = backend;
     }
 
-    /** Completes empty if the query needs a {@link SqlSession}: it has another form, many rows, or meets a new catalog or a backfill. */
+    /** Completes empty if the query needs a {@link SqlSession}: it has another form or many rows, reads the past, or meets a new catalog or a backfill. */
     public CompletableFuture<Optional<Result>> runQuery(String userName, String query, ReadOptions options) {
         int prefixLength = query.length() > MAX_QUERY_LENGTH ? 0 : query.indexOf('=') + 1;
         Matcher constant = CONSTANT_PATTERN.matcher(query).region(prefixLength, query.length());
-        if (prefixLength == 0 || !constant.matches()) {
+        // As of an earlier timestamp, a name may have meant another relation, or none.
+        if (prefixLength == 0 || options.asOfTimestamp() != null || !constant.matches()) {
             return CompletableFuture.completedFuture(Optional.empty());
         }
         int group = findMatchedGroup(constant);
@@ -101,10 +102,6 @@ public final class PointQueries {
             return CompletableFuture.completedFuture(Optional.empty());
         }
         CatalogRelation relation = snapshot.catalog().getRelation(template.relationId);
-        // As of an earlier timestamp, the name may mean a table that has been dropped since.
-        if (snapshot.catalog().getRelation(relation.name()).id() != relation.id()) {
-            return CompletableFuture.completedFuture(Optional.empty());
-        }
         if (!(relation instanceof CatalogView)) {
             return scanRows(template, value, snapshot);
         }
