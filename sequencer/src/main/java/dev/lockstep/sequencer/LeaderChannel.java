@@ -22,11 +22,13 @@ import org.jspecify.annotations.Nullable;
  * Delivers idempotent requests to whichever sequencer leads.
  *
  * <p>While a response is overdue, every member is asked who leads. All pending requests are sent again, in their
- * original order, when a leader with a higher term answers, and each one also when its own attempt times out.
+ * original order, when a leader with a higher term answers, and each one also when its own attempt times out. A node whose
+ * link to the leader is cut reaches it through another member, except a member itself, for which Raft handles that.
  */
 final class LeaderChannel {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
+    private static final long LINK_CHECK_DELAY_MILLIS = 1_000;
     static final long MAX_PROBE_INTERVAL_MILLIS = 1_000;
 
     /**
@@ -144,6 +146,11 @@ final class LeaderChannel {
         }
         if (leader == null || waitMillis >= call.policy.overdueMillis) {
             probeMembers(waitMillis / call.policy.probeDivisor);
+        }
+        if (waitMillis >= LINK_CHECK_DELAY_MILLIS
+                && members.size() > 1
+                && !members.contains(messenger.getLocalAddress())) {
+            messenger.checkLinks(members);
         }
         if (leader != null && getNowMillis() - call.sentMillis >= Math.max(call.policy.resendMillis, waitMillis / 2)) {
             call.sendRequest(leader);

@@ -400,7 +400,7 @@ public final class SequencerClient {
 
     private void announcePresence() {
         Duration interval = Comparators.max(MIN_PRESENCE_INTERVAL, heartbeatInterval.multipliedBy(2));
-        messenger.multicast(
+        messenger.multicastDirectly(
                 channel.getMembers(), SequencerProtocol.PRESENCE, new SequencerProtocol.Presence(interval.toMillis()));
         environment.getScheduler().schedule(interval, this::announcePresence);
     }

@@ -215,12 +215,13 @@ class SequencerFailureTest {
     void transfersTheLeadershipToAMemberThatMoreNodesReach() {
         TestCluster cluster = new TestCluster(1, 3);
         InputEntry entry = cluster.createEntry(null, 0, 1, 0);
+        SimulatedNode leader = cluster.getLeaderMachine();
 
-        cluster.simulation
-                .getNetwork()
-                .partition(List.of(cluster.getLeaderMachine().getAddress()), List.of(new Address("client", 0)));
+        cluster.simulation.getNetwork().partition(List.of(leader.getAddress()), List.of(new Address("client", 0)));
 
         assertThat(cluster.submitEntry(entry)).isInstanceOf(EntryOutcome.Accepted.class);
+        cluster.simulation.runFor(Duration.ofSeconds(10));
+        assertThat(cluster.getLeaderMachine()).isNotSameAs(leader);
     }
 
     /** The restarted member cannot tell whether its disk lacks an entry that only the paused one has too. */
@@ -273,9 +274,8 @@ class SequencerFailureTest {
         cluster.waitUntil(sequencer::isCaughtUp);
     }
 
-    /** Followers do not relay requests, and no member reaches more nodes than the leader. */
+    /** No member reaches more nodes than the leader, so the leadership stays. */
     @Test
-    @KnownBug(id = "H13", failure = "the commit during the partitions.*no leader among sequencers")
     void commitsWhileEveryMemberLacksALinkToSomeNode() {
         TestCluster cluster = new TestCluster(1, 3);
         InputEntry entry = cluster.createEntry(null, 0, 1, 0);

@@ -1,5 +1,6 @@
 package dev.lockstep.transport.rpc;
 
+import java.util.List;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.transport.Address;
@@ -54,6 +55,7 @@ public final class Messenger {
     }
 
     private final Environment environment;
+    private final RelayRouter router;
     private final Map<Integer, Dispatcher> dispatchers = new HashMap<>();
     private final Map<CallKey, PendingCall<?>> pendingCalls = new HashMap<>();
 
@@ -63,7 +65,8 @@ public final class Messenger {
     public Messenger(Environment environment) {
         this.environment = environment;
         this.nextRequestId = environment.getRandom().nextLong();
-        environment.getNetwork().setReceiver(this::receiveMessage);
+        this.router = new RelayRouter(environment, this::receiveMessage);
+        environment.getNetwork().setReceiver(router::receiveMessage);
     }
 
     public Environment getEnvironment() {
@@ -129,6 +132,20 @@ public final class Messenger {
         }
     }
 
+    /** Like {@link #multicast}, but never through a relay, so the message shows that the link itself works. */
+    public <M> void multicastDirectly(Collection<Address> destinations, MessageType<M> type, M message) {
+        byte[] bytes = encode(type, message).bytes();
+        destinations.forEach(destination -> environment.getNetwork().sendMessage(destination, type.lane(), bytes));
+    }
+
+    /**
+     * Probes the links to {@code peers}. If one is cut, the messages to and from that peer pass through another of them until it is
+     * repaired. Call it at least once a second while a peer's response is overdue.
+     */
+    public void checkLinks(List<Address> peers) {
+        router.checkLinks(peers);
+    }
+
     /**
      * Sends a request once. The future completes on the event loop with the response, the handler's {@link
      * LockstepException}, or an {@link RpcTimeoutException}.
@@ -170,7 +187,7 @@ public final class Messenger {
     }
 
     private void transmit(Address destination, Lane lane, byte[] message) {
-        environment.getNetwork().sendMessage(destination, lane, message);
+        router.sendMessage(destination, lane, message);
     }
 
     private void sendFailure(Address destination, RpcType<?, ?> type, long requestId, Throwable cause) {
@@ -227,7 +244,7 @@ public final class Messenger {
     }
 
     /** Returns null for a malformed body, which is treated as a lost message. */
-    private static <T> @Nullable T decodeBody(RecordCodec<T> codec, Address source, ByteBuffer body) {
+    static <T> @Nullable T decodeBody(RecordCodec<T> codec, Address source, ByteBuffer body) {
         try {
             return codec.decodeRemaining(body);
         } catch (IllegalArgumentException malformed) {
