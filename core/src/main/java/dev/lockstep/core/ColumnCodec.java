@@ -1,7 +1,6 @@
 package dev.lockstep.core;
 
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes a column of words of any type, with handles written by content. The reader must know the count. The first
@@ -59,7 +58,7 @@ public final class ColumnCodec {
         }
         boolean isInline = Words.isInline(minimum);
         boolean isWide = !isInline || Long.compareUnsigned(maximum - minimum, MIN_DICTIONARY_RANGE) >= 0;
-        if (isWide && tryEncodeDictionary(words, offset, count, pool, writer)) {
+        if (isWide && count >= MIN_DICTIONARY_ROW_COUNT && tryEncodeDictionary(words, offset, count, pool, writer)) {
             return 1;
         }
         return isInline ? encodePacked(words, offset, count, minimum, maximum, writer) : VARIABLE_SIZE;
@@ -185,17 +184,7 @@ public final class ColumnCodec {
         }
     }
 
-    /** Returns the dictionary with which {@link #encode} writes words among which is a handle, or null if it writes each word. */
-    public long @Nullable [] findDictionary(long[] words, int offset, int count) {
-        int size = buildDictionary(words, offset, count);
-        return size == 0 ? null : Arrays.copyOf(dictionary, size);
-    }
-
-    /** Fills {@link #dictionary} and {@link #codes}. Returns the entry count, or 0 if the words are too few or too distinct. */
-    private int buildDictionary(long[] words, int offset, int count) {
-        if (count < MIN_DICTIONARY_ROW_COUNT) {
-            return 0;
-        }
+    private boolean tryEncodeDictionary(long[] words, int offset, int count, ValuePool pool, ByteWriter writer) {
         if (codes.length < count) {
             codes = new byte[count + count / 2];
         }
@@ -212,21 +201,13 @@ public final class ColumnCodec {
             }
             if (code < 0) {
                 if (size == maxSize) {
-                    return 0;
+                    return false;
                 }
                 code = size++;
                 dictionary[code] = word;
                 dictionarySlots[slot] = (byte) size;
             }
             codes[index] = (byte) code;
-        }
-        return size;
-    }
-
-    private boolean tryEncodeDictionary(long[] words, int offset, int count, ValuePool pool, ByteWriter writer) {
-        int size = buildDictionary(words, offset, count);
-        if (size == 0) {
-            return false;
         }
         writer.writeByte(DICTIONARY).writeByte(size);
         for (int code = 0; code < size; code++) {

@@ -20,6 +20,7 @@ final class BlockBuffer {
 
     private final Encoder encoder;
     private final ValuePool pool;
+    private final SharedValues sharedValues;
     private final RowBlock.Kind kind;
     private final long columnMask;
     private final int[] tableColumns;
@@ -35,9 +36,18 @@ final class BlockBuffer {
     private long handleBytes;
 
     /** The working memory that the buffers of one checkpoint share. */
-    record Encoder(ValuePool pool, BlockHeap heap, ColumnCodec codec, ByteWriter writer, TableCapture.Buffers buffers) {
-        Encoder(ValuePool pool, BlockHeap heap) {
-            this(pool, heap, new ColumnCodec(), new ByteWriter(), new TableCapture.Buffers());
+    record Encoder(
+            StateStore store,
+            ColumnCodec codec,
+            ByteWriter writer,
+            ByteWriter valueWriter,
+            TableCapture.Buffers buffers) {
+        Encoder(StateStore store) {
+            this(store, new ColumnCodec(), new ByteWriter(), new ByteWriter(), new TableCapture.Buffers());
+        }
+
+        BlockHeap heap() {
+            return store.getBufferHeap();
         }
     }
 
@@ -45,7 +55,8 @@ final class BlockBuffer {
 
     BlockBuffer(Encoder encoder, TableLayout layout, RowBlock.Kind kind, long columnMask) {
         this.encoder = encoder;
-        this.pool = encoder.pool();
+        this.pool = encoder.store().getPool();
+        this.sharedValues = new SharedValues(encoder.store());
         this.kind = kind;
         this.columnMask = columnMask;
         this.tableColumns = kind.listColumns(layout, columnMask);
@@ -109,8 +120,14 @@ final class BlockBuffer {
         return block;
     }
 
+    /** See {@link SharedValues#releaseValues}. */
+    boolean releaseValues() {
+        return sharedValues.releaseValues();
+    }
+
     void discard() {
         clearRows();
+        sharedValues.clear();
         firstBlock = null;
         laterBlocks.forEach(stored -> encoder.heap().free(stored.address(), stored.sizeBytes()));
         laterBlocks.clear();
@@ -143,24 +160,20 @@ final class BlockBuffer {
 
     private void encodeRows() {
         ByteWriter writer = encoder.writer();
-        boolean isOneBlock = handleBytes <= 2 * MAX_BLOCK_HANDLE_BYTES || sharesValues();
+        boolean isOneBlock = handleBytes <= 2 * MAX_BLOCK_HANDLE_BYTES;
         for (int from = 0, to; from < rowCount; from = to) {
             to = isOneBlock ? rowCount : Handles.findSizeLimit(columns, from, rowCount, MAX_BLOCK_HANDLE_BYTES, pool);
             writer.clear();
-            for (long[] words : columns) {
-                encoder.codec().encode(words, from, to - from, pool, writer);
+            ByteWriter valueWriter = encoder.valueWriter();
+            valueWriter.clear();
+            for (int column = 0; column < columns.length; column++) {
+                sharedValues.extractValues(columns[column], from, to, column, valueWriter);
+                encoder.codec().encode(columns[column], from, to - from, pool, writer);
             }
+            writer.writeRaw(valueWriter.getArray(), 0, valueWriter.getSize());
             addBlock(new RowBlock(kind, columnMask, to - from, writer.toByteArray()));
         }
         clearRows();
-    }
-
-    private boolean sharesValues() {
-        SharedValues values = new SharedValues(encoder.codec(), pool);
-        for (long[] words : columns) {
-            values.addColumn(words, rowCount);
-        }
-        return values.fitsOneBlock();
     }
 
     private void clearRows() {

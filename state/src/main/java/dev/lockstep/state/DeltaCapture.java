@@ -56,6 +56,11 @@ final class DeltaCapture implements RowCapture {
     }
 
     @Override
+    public boolean releaseValues() {
+        return buffer.releaseValues();
+    }
+
+    @Override
     public void close() {
         isClosed = true;
         buffer.discard();
@@ -71,7 +76,7 @@ final class DeltaCapture implements RowCapture {
         }
         int from = marks.takeCaptureIndex(bucket.index);
         if (from == BucketMarks.PACKED_ROWS) {
-            bucket.blocks.forEach(block -> buffer.addBlock(packed.copyBlock(block)));
+            bucket.blocks.forEach(block -> packed.copyBlock(block, buffer));
             from = 0;
         }
         int to = marks.getMarkIndex(bucket.index);

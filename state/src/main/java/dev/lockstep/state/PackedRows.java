@@ -13,7 +13,7 @@ import java.util.function.Consumer;
 /**
  * The old rows of a large {@link DeltaTable}'s buckets, in blocks that are encoded by column as in a checkpoint. That takes
  * about a fifth of the memory, which is also what a restore has to fault in. The blocks are immutable and cold, so they are the first to spill. A block keeps the references to its rows'
- * handles, so decoding it yields the same words.
+ * handles, so decoding it yields the same words. A block with long values holds the words themselves, since those are smaller than the values.
  */
 final class PackedRows {
     private static final int MAX_BLOCK_ROWS = 1024;
@@ -29,8 +29,8 @@ final class PackedRows {
     private int rowCount;
     private long sizeBytes;
 
-    /** Encoded rows. */
-    record Block(int rowCount, int firstColumnBytes, int sizeBytes, long address) {}
+    /** Encoded rows, or if {@code hasRawWords} the words of each column. */
+    record Block(int rowCount, int firstColumnBytes, int sizeBytes, long address, boolean hasRawWords) {}
 
     PackedRows(StateStore store, int width) {
         this.heap = store.getChunkHeap();
@@ -50,8 +50,10 @@ final class PackedRows {
     void putRows(Bucket bucket, long[] words, int count) {
         int blockCount = Math.ceilDiv(count, MAX_BLOCK_ROWS);
         for (int from = 0, to; from < count; from = to) {
-            to = findBlockEnd(words, from, Math.min(count, from + Math.ceilDiv(count, blockCount)));
-            bucket.addBlock(encodeBlock(words, from, to));
+            to = Math.min(count, from + Math.ceilDiv(count, blockCount));
+            boolean hasRawWords = hasLongValues(words, from, to);
+            to = hasRawWords ? to : findBlockEnd(words, from, to);
+            bucket.addBlock(encodeBlock(words, from, to, hasRawWords));
         }
         rowCount = Math.addExact(rowCount, count);
     }
@@ -91,9 +93,17 @@ final class PackedRows {
         }
     }
 
-    RowBlock copyBlock(Block block) {
-        return new RowBlock(
-                RowBlock.Kind.ROWS, 0, block.rowCount(), heap.readBytes(block.address(), block.sizeBytes()));
+    void copyBlock(Block block, BlockBuffer target) {
+        if (block.hasRawWords()) {
+            long[] words = new long[block.rowCount() * width];
+            decodeBlock(block, words, 0);
+            for (int offset = 0; offset < words.length; offset += width) {
+                target.addRow(words, offset);
+            }
+        } else {
+            target.addBlock(new RowBlock(
+                    RowBlock.Kind.ROWS, 0, block.rowCount(), heap.readBytes(block.address(), block.sizeBytes())));
+        }
     }
 
     /** Returns {@code toRow}, or the earlier row at which long values have filled a block. */
@@ -105,16 +115,18 @@ final class PackedRows {
         for (long handleBytes = 0; offset < toRow * width && handleBytes < MAX_BLOCK_HANDLE_BYTES; offset++) {
             handleBytes += Words.isHandle(words[offset]) ? pool.getByteCount(words[offset]) : 0;
         }
-        int endRow = Math.ceilDiv(offset, width);
-        return endRow == toRow || sharesValues(words, fromRow, toRow) ? toRow : endRow;
+        return Math.ceilDiv(offset, width);
     }
 
-    private boolean sharesValues(long[] words, int fromRow, int toRow) {
-        SharedValues values = new SharedValues(codec, pool);
-        for (int columnIndex = 0; columnIndex < width; columnIndex++) {
-            values.addColumn(copyColumn(words, fromRow, toRow, columnIndex), toRow - fromRow);
+    /** Returns whether the rows' long values are larger than all their words. */
+    private boolean hasLongValues(long[] words, int fromRow, int toRow) {
+        if (Handles.areInline(words, fromRow * width, toRow * width)) {
+            return false;
         }
-        return values.fitsOneBlock();
+        long valueBytes = Arrays.stream(words, fromRow * width, toRow * width)
+                .map(word -> SharedValues.getSharedByteCount(word, pool))
+                .sum();
+        return valueBytes > (long) (toRow - fromRow) * width * Long.BYTES;
     }
 
     /** Returns a scratch array that starts with one column of the rows. */
@@ -126,24 +138,32 @@ final class PackedRows {
         return columnWords;
     }
 
-    private Block encodeBlock(long[] words, int fromRow, int toRow) {
+    private Block encodeBlock(long[] words, int fromRow, int toRow, boolean hasRawWords) {
         int count = toRow - fromRow;
         int firstColumnBytes = 0;
         bytes.clear();
         for (int columnIndex = 0; columnIndex < width; columnIndex++) {
-            codec.encode(copyColumn(words, fromRow, toRow, columnIndex), 0, count, pool, bytes);
+            long[] columnWords = copyColumn(words, fromRow, toRow, columnIndex);
+            if (hasRawWords) {
+                Arrays.stream(columnWords, 0, count).forEach(bytes::writeLong);
+            } else {
+                codec.encode(columnWords, 0, count, pool, bytes);
+            }
             firstColumnBytes = columnIndex == 0 ? bytes.getSize() : firstColumnBytes;
         }
         sizeBytes += bytes.getSize();
         return new Block(
-                count, firstColumnBytes, bytes.getSize(), heap.storeBytes(bytes.getArray(), 0, bytes.getSize()));
+                count,
+                firstColumnBytes,
+                bytes.getSize(),
+                heap.storeBytes(bytes.getArray(), 0, bytes.getSize()),
+                hasRawWords);
     }
 
     private void decodeBlock(Block block, long[] words, int firstOffset) {
         ByteReader reader = readBytes(block, block.sizeBytes());
-        long[] columnWords = getColumn();
         for (int columnIndex = 0; columnIndex < width; columnIndex++) {
-            codec.decode(reader, columnWords, 0, block.rowCount(), pool);
+            long[] columnWords = decodeColumn(block, reader);
             for (int index = 0, offset = firstOffset + columnIndex;
                     index < block.rowCount();
                     index++, offset += width) {
@@ -152,9 +172,21 @@ final class PackedRows {
         }
     }
 
-    private boolean startsAnyRow(Block block, long word) {
+    /** Returns a scratch array that starts with the next column of {@code reader}. */
+    private long[] decodeColumn(Block block, ByteReader reader) {
         long[] columnWords = getColumn();
-        codec.decode(readBytes(block, block.firstColumnBytes()), columnWords, 0, block.rowCount(), pool);
+        if (block.hasRawWords()) {
+            for (int index = 0; index < block.rowCount(); index++) {
+                columnWords[index] = reader.readLong();
+            }
+        } else {
+            codec.decode(reader, columnWords, 0, block.rowCount(), pool);
+        }
+        return columnWords;
+    }
+
+    private boolean startsAnyRow(Block block, long word) {
+        long[] columnWords = decodeColumn(block, readBytes(block, block.firstColumnBytes()));
         for (int index = 0; index < block.rowCount(); index++) {
             if (columnWords[index] == word) {
                 return true;

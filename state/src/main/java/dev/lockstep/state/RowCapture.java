@@ -13,6 +13,9 @@ public interface RowCapture {
     @Nullable
     RowBlock readBlock();
 
+    /** After the last block, does a bounded part of the work of {@link #close}. Returns whether that is quick now. */
+    boolean releaseValues();
+
     /** Abandons what was not read. */
     void close();
 }

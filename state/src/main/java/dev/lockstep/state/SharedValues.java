@@ -1,44 +1,113 @@
 package dev.lockstep.state;
 
+import dev.lockstep.core.ByteReader;
+import dev.lockstep.core.ByteWriter;
 import dev.lockstep.core.ColumnCodec;
+import dev.lockstep.core.Handles;
 import dev.lockstep.core.ValuePool;
+import dev.lockstep.core.WordArray;
 import dev.lockstep.core.Words;
+import dev.lockstep.state.index.HashIndex;
+import it.unimi.dsi.fastutil.HashCommon;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Decides whether rows with long values stay in one block. A block stores a repeated value once, in its column's dictionary, so a
- * split by the sum of the values' sizes would store that value again for every few rows.
+ * The long values of a sequence of {@link RowBlock}s: those of one kind and one table in one checkpoint. Each is stored in the first
+ * block that has it, and later ones refer to it by number, so the blocks must be read in the order written. An instance either writes or
+ * reads. It retains the values, and its memory is native.
+ *
+ * <p>A block's columns have NULL in place of these values. They are followed, up to the block's end, by one entry for each such cell:
+ * its column, its row, the value's number and, if that number is new, the value.
  */
-final class SharedValues {
-    private static final long MAX_ENCODED_BYTES = 8 << 20;
-    private static final int MIN_COMPRESSION_RATIO = 4;
+public final class SharedValues {
+    private static final int MIN_BYTE_COUNT = 128;
+    private static final int MAX_RELEASE_COUNT = 1_024;
 
-    private final ColumnCodec codec;
+    private final StateStore store;
     private final ValuePool pool;
-    private long referencedBytes;
-    private long encodedBytes;
+    private final WordArray handles;
 
-    SharedValues(ColumnCodec codec, ValuePool pool) {
-        this.codec = codec;
-        this.pool = pool;
+    /** The values' numbers, under a bijective hash of their handles. */
+    private @Nullable HashIndex numbers;
+
+    private int valueCount;
+
+    public SharedValues(StateStore store) {
+        this.store = store;
+        this.pool = store.getPool();
+        this.handles = store.createWordArray();
     }
 
-    /** Adds a column of the rows: the first {@code count} of {@code words}. */
-    void addColumn(long[] words, int count) {
-        long columnBytes = sumByteCounts(words, count);
-        long[] dictionary = columnBytes == 0 ? null : codec.findDictionary(words, 0, count);
-        referencedBytes += columnBytes;
-        encodedBytes += dictionary == null ? columnBytes : sumByteCounts(dictionary, dictionary.length);
+    /** Returns the size of {@code word}'s value if it is long enough to be shared, and otherwise 0. */
+    static int getSharedByteCount(long word, ValuePool pool) {
+        int byteCount = Words.isHandle(word) ? pool.getByteCount(word) : 0;
+        return byteCount >= MIN_BYTE_COUNT ? byteCount : 0;
     }
 
-    boolean fitsOneBlock() {
-        return encodedBytes <= Math.min(MAX_ENCODED_BYTES, referencedBytes / MIN_COMPRESSION_RATIO);
-    }
-
-    private long sumByteCounts(long[] words, int count) {
-        long sizeBytes = 0;
-        for (int index = 0; index < count; index++) {
-            sizeBytes += Words.isHandle(words[index]) ? pool.getByteCount(words[index]) : 0;
+    /** Replaces the long values among {@code words[from..to)} by NULL, and writes their entries. */
+    void extractValues(long[] words, int from, int to, int column, ByteWriter entries) {
+        if (Handles.areInline(words, from, to)) {
+            return;
         }
-        return sizeBytes;
+        for (int index = from; index < to; index++) {
+            if (getSharedByteCount(words[index], pool) > 0) {
+                writeReference(words[index], entries.writeVarint(column).writeVarint(index - from));
+                words[index] = Words.NULL;
+            }
+        }
+    }
+
+    /** Sets the cells of the entries that remain in {@code reader}. */
+    public void restoreValues(ByteReader reader, long[][] columns) {
+        while (reader.hasRemaining()) {
+            long[] words = columns[reader.readVarintAsInt()];
+            int row = reader.readVarintAsInt();
+            int number = reader.readVarintAsInt();
+            if (number > valueCount) {
+                throw reader.createMalformedError("value number", number);
+            }
+            if (number == valueCount) {
+                addValue(ColumnCodec.readWord(reader, pool));
+            }
+            words[row] = handles.getWord(number);
+        }
+    }
+
+    /** After the last block, releases a bounded number of values. Returns whether none remains. */
+    boolean releaseValues() {
+        for (int count = 0; count < MAX_RELEASE_COUNT && valueCount > 0; count++) {
+            pool.release(handles.getWord(--valueCount));
+        }
+        return valueCount == 0;
+    }
+
+    /** Releases all values, after which another sequence may begin. */
+    public void clear() {
+        while (valueCount > 0) {
+            releaseValues();
+        }
+        handles.free();
+        if (numbers != null) {
+            numbers.free();
+            numbers = null;
+        }
+    }
+
+    private void writeReference(long handle, ByteWriter entries) {
+        if (numbers == null) {
+            numbers = new HashIndex(store.getAllocator());
+        }
+        int number = numbers.insertIfAbsent(HashCommon.murmurHash3((int) handle), valueCount, _ -> true);
+        entries.writeVarint(number < 0 ? valueCount : number);
+        if (number < 0) {
+            addValue(handle);
+            ColumnCodec.writeWord(handle, pool, entries);
+        }
+    }
+
+    private void addValue(long handle) {
+        pool.retain(handle);
+        handles.ensureCapacity(valueCount + 1L);
+        handles.setWord(valueCount++, handle);
     }
 }

@@ -294,7 +294,7 @@ public final class StateStore implements AutoCloseable {
 
     /** Sets a mark, and returns the changes since the confirmed checkpoint, or all rows of the tables that need it. */
     public StateCapture beginCapture(Predicate<TableSummary> needsFullCapture) {
-        BlockBuffer.Encoder encoder = new BlockBuffer.Encoder(pool, bufferHeap);
+        BlockBuffer.Encoder encoder = new BlockBuffer.Encoder(this);
         List<RowCapture> tableCaptures = new ArrayList<>();
         for (RowTable table : tables.values()) {
             // Local rows are merged by addition when they are restored, which an increment cannot express.

@@ -88,6 +88,11 @@ final class TableCapture implements RowCapture {
     }
 
     @Override
+    public boolean releaseValues() {
+        return keyBuffer.releaseValues() && rowBuffer.releaseValues() && patchBuffer.releaseValues();
+    }
+
+    @Override
     public void close() {
         table.getTracker().endCapture(this);
         nextRow = -1;

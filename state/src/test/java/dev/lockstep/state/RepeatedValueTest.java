@@ -7,10 +7,16 @@ import dev.lockstep.state.checkpoint.CheckpointManifest;
 import dev.lockstep.state.checkpoint.CheckpointRestorer;
 import dev.lockstep.state.checkpoint.CheckpointWriter;
 import dev.lockstep.state.checkpoint.ShardRange;
+import dev.lockstep.state.memory.Memory;
 import dev.lockstep.state.memory.MemoryBudget;
-import dev.lockstep.testing.KnownBug;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,7 +27,8 @@ final class RepeatedValueTest {
     private static final ShardRange WHOLE = new ShardRange(0, 1);
     private static final int ROW_COUNT = 1024;
     private static final int VALUE_BYTES = 50_000;
-    private static final long MAX_SIZE_BYTES = (long) ROW_COUNT * VALUE_BYTES / 5;
+
+    private static final TableLayout JOIN_LAYOUT = TableLayout.of(2, 1).withGroupWidth(1);
 
     private final StateStore store = new StateStore(new ValuePool(), MemoryBudget.createUnlimited());
     private final PartStore parts = new PartStore();
@@ -33,12 +40,11 @@ final class RepeatedValueTest {
 
     @ParameterizedTest
     @ValueSource(ints = {1, 20})
-    void checkpointsFewValuesOnceForEachBlock(int valueCount) {
+    void checkpointsFewValuesOnceEach(int valueCount) {
         checkCheckpoint(valueCount);
     }
 
     @Test
-    @KnownBug(id = "H39", failure = "checkpoint size")
     void checkpointsManyValuesOnceEach() {
         checkCheckpoint(100);
     }
@@ -60,28 +66,116 @@ final class RepeatedValueTest {
         assertThat(unpacked).isEqualTo(words);
     }
 
-    private void checkCheckpoint(int valueCount) {
+    /** The deleted values are swept, so their handles would denote the new ones. */
+    @Test
+    void checkpointsValuesOnceWhileTheirRowsChange() {
         store.beginStep(1);
         RowTable table = store.openTable("rows", TableLayout.of(1, 1));
-        for (int id = 0; id < ROW_COUNT; id++) {
-            table.set(table.findOrInsert(new long[] {id}), 1, store.getPool().intern(createValue(id % valueCount)));
-        }
+        setValues(table, id -> id % 100);
+        CheckpointWriter writer = new CheckpointWriter(store, WHOLE, null, new byte[0]);
+        store.beginStep(2);
+        setValues(table, id -> 100 + id % 100);
+        store.getPool().sweep();
+
+        CheckpointManifest base = parts.writeCheckpoint(writer, () -> {});
+        CheckpointManifest increment =
+                parts.writeCheckpoint(new CheckpointWriter(store, WHOLE, base, new byte[0]), () -> {});
+
+        assertThat(getWrittenBytes()).isLessThan(210L * VALUE_BYTES);
+        assertThat(checkRestore(base, WHOLE, id -> id % 100)).isEqualTo(ROW_COUNT);
+        assertThat(IntStream.range(0, 3)
+                        .map(index -> checkRestore(increment, new ShardRange(index, 3), id -> 100 + id % 100))
+                        .sum())
+                .isEqualTo(ROW_COUNT);
+        store.getPool().sweep();
+        assertThat(store.getPool().getValueCount()).isEqualTo(100);
+    }
+
+    @Test
+    void checkpointsTheValuesOfPackedRowsOnceEach() {
+        int rowCount = 200_000;
+        store.beginStep(1);
+        long[] handles = IntStream.range(0, 100)
+                .mapToLong(index -> store.getPool().intern(Arrays.copyOf(createValue(index), 1_000)))
+                .toArray();
+        long[] keys = LongStream.range(0, rowCount).toArray();
+        long[] values = Arrays.stream(keys).map(key -> handles[(int) key % 100]).toArray();
+        DeltaTable table = store.openDeltaTable("rows", JOIN_LAYOUT);
+        long[] weights = LongStream.generate(() -> 1).limit(rowCount).toArray();
+        table.appendRows(new long[][] {keys, values, weights}, rowCount);
+
         CheckpointManifest manifest =
                 parts.writeCheckpoint(new CheckpointWriter(store, WHOLE, null, new byte[0]), () -> {});
 
-        try (StateStore restored = new StateStore(new ValuePool(), MemoryBudget.createUnlimited())) {
-            CheckpointRestorer restorer = new CheckpointRestorer(restored, WHOLE, List.of(manifest));
-            restorer.getParts().forEach(part -> restorer.acceptPart(parts.readPart(part)));
-            RowTable rows = restored.findTable("rows");
-            assertThat(rows.getRowCount()).isEqualTo(ROW_COUNT);
-            for (int id = 0; id < ROW_COUNT; id++) {
-                assertThat(rows.get(rows.findOrInsert(new long[] {id}), 1))
-                        .isEqualTo(restored.getPool().intern(createValue(id % valueCount)));
+        try (StateStore packed = restoreStore(manifest, WHOLE)) {
+            assertThat(packed.openDeltaTable("rows", JOIN_LAYOUT).getSizeBytes())
+                    .isLessThan(50L * rowCount);
+            packed.beginStep(2);
+            manifest = parts.writeCheckpoint(new CheckpointWriter(packed, WHOLE, null, new byte[0]), () -> {});
+        }
+
+        assertThat(getWrittenBytes()).isLessThan(2 * 30L * rowCount);
+        try (StateStore restored = restoreStore(manifest, WHOLE)) {
+            DeltaTable rows = restored.openDeltaTable("rows", JOIN_LAYOUT);
+            assertThat(rows.getRowCount()).isEqualTo(rowCount);
+            for (int key = 0; key < rowCount; key += 997) {
+                IntArrayList found = new IntArrayList();
+                rows.findRows(new long[] {key}, found);
+                assertThat(found.size()).isOne();
+                assertThat(restored.getPool().getBytes(Memory.getWord(rows.getAddress(found.getInt(0)), 1)))
+                        .isEqualTo(Arrays.copyOf(createValue(key % 100), 1_000));
             }
         }
-        assertThat(parts.getParts().stream().mapToLong(part -> part.length).sum())
-                .as("checkpoint size")
-                .isLessThan(MAX_SIZE_BYTES);
+    }
+
+    private StateStore restoreStore(CheckpointManifest manifest, ShardRange range) {
+        StateStore restored = new StateStore(new ValuePool(), MemoryBudget.createUnlimited());
+        CheckpointRestorer restorer = new CheckpointRestorer(restored, range, List.of(manifest));
+        for (CheckpointManifest.Part part : restorer.getParts()) {
+            restorer.acceptPart(parts.readPart(part));
+            restored.getPool().sweep();
+        }
+        return restored;
+    }
+
+    private void setValues(RowTable table, IntUnaryOperator valueIndex) {
+        for (int id = 0; id < ROW_COUNT; id++) {
+            long handle = store.getPool().intern(createValue(valueIndex.applyAsInt(id)));
+            table.set(table.findOrInsert(new long[] {id}), 1, handle);
+        }
+    }
+
+    /** Returns the number of rows that {@code range} restores. */
+    private int checkRestore(CheckpointManifest manifest, ShardRange range, IntUnaryOperator valueIndex) {
+        try (StateStore restored = restoreStore(manifest, range)) {
+            RowTable rows = restored.findTable("rows");
+            Set<Long> handles = new HashSet<>();
+            for (int id = 0; id < ROW_COUNT; id++) {
+                int row = rows.find(new long[] {id});
+                if (row != RowTable.ABSENT) {
+                    handles.add(rows.get(row, 1));
+                    assertThat(restored.getPool().getBytes(rows.get(row, 1)))
+                            .isEqualTo(createValue(valueIndex.applyAsInt(id)));
+                }
+            }
+            assertThat(restored.getPool().getValueCount()).isEqualTo(handles.size());
+            return rows.getRowCount();
+        }
+    }
+
+    private long getWrittenBytes() {
+        return parts.getParts().stream().mapToLong(part -> part.length).sum();
+    }
+
+    private void checkCheckpoint(int valueCount) {
+        store.beginStep(1);
+        RowTable table = store.openTable("rows", TableLayout.of(1, 1));
+        setValues(table, id -> id % valueCount);
+        CheckpointManifest manifest =
+                parts.writeCheckpoint(new CheckpointWriter(store, WHOLE, null, new byte[0]), () -> {});
+
+        assertThat(checkRestore(manifest, WHOLE, id -> id % valueCount)).isEqualTo(ROW_COUNT);
+        assertThat(getWrittenBytes()).as("checkpoint size").isLessThan((valueCount + 1L) * VALUE_BYTES);
     }
 
     private static byte[] createValue(int index) {

@@ -20,7 +20,10 @@ import java.util.Set;
  */
 public record CheckpointManifest(
         long timestamp, ShardRange range, List<Table> tables, List<Part> rowParts, List<Log> logs, byte[] metadata) {
-    static final int FORMAT_VERSION = 3;
+    static final int FORMAT_VERSION = 4;
+
+    /** Its parts have no {@link dev.lockstep.state.SharedValues}, and are otherwise the same. */
+    private static final int OLDEST_FORMAT_VERSION = 3;
 
     /**
      * Stored bytes.
@@ -151,7 +154,7 @@ public record CheckpointManifest(
                     ErrorCode.DATA_CORRUPTED, "checkpoint manifest of sizeBytes=%d has a wrong checksum", bytes.length);
         }
         ByteReader reader = new ByteReader(bytes, 0, length);
-        reader.checkVersion("checkpoint manifest", FORMAT_VERSION);
+        reader.readVersion("checkpoint manifest", OLDEST_FORMAT_VERSION, FORMAT_VERSION);
         return new CheckpointManifest(
                 reader.readVarint(),
                 new ShardRange(reader.readVarintAsInt(), reader.readVarintAsInt()),

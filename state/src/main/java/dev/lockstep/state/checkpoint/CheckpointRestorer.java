@@ -98,8 +98,15 @@ public final class CheckpointRestorer {
         RowLoader rowLoader = new RowLoader(store, range, source, source.equals(sources.getFirst()));
         List<Part> parts = new ArrayList<>(source.rowParts());
         source.tables().stream().filter(rowLoader::isLoaded).forEach(table -> parts.addAll(table.parts()));
-        for (Part part : parts) {
-            requiredParts.add(part, reader -> rowLoader.loadPart(reader, part.timestamp()));
+        for (int index = 0; index < parts.size(); index++) {
+            Part part = parts.get(index);
+            boolean isLast = index == parts.size() - 1;
+            requiredParts.add(part, reader -> {
+                rowLoader.loadPart(reader, part.timestamp());
+                if (isLast) {
+                    rowLoader.releaseValues();
+                }
+            });
         }
         for (CheckpointManifest.Log log : source.logs()) {
             if (isRescaled()) {

@@ -11,11 +11,13 @@ import dev.lockstep.state.DeltaTable;
 import dev.lockstep.state.Partitioning;
 import dev.lockstep.state.RowBlock;
 import dev.lockstep.state.RowTable;
+import dev.lockstep.state.SharedValues;
 import dev.lockstep.state.StateStore;
 import dev.lockstep.state.TableLayout;
 import dev.lockstep.state.checkpoint.CheckpointManifest.Table;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -35,6 +37,12 @@ final class RowLoader {
     private final Map<String, Table> loadedTables = new HashMap<>();
     private final Map<Integer, Batch> batchByWidth = new HashMap<>();
     private final Set<String> reservedTables = new HashSet<>();
+    private final Map<RowBlock.Kind, SharedValues> sharedValues = new EnumMap<>(RowBlock.Kind.class);
+
+    /** The table and the checkpoint of {@link #sharedValues}. The blocks of such a pair are consecutive. */
+    private String valueTable = "";
+
+    private long valueTimestamp;
     private int[] rows = new int[0];
 
     RowLoader(StateStore store, ShardRange range, CheckpointManifest source, boolean isFirstSource) {
@@ -89,12 +97,22 @@ final class RowLoader {
             if (entry == null || partTimestamp < entry.fullTimestamp()) {
                 continue;
             }
+            if (!entry.name().equals(valueTable) || partTimestamp != valueTimestamp) {
+                releaseValues();
+                valueTable = entry.name();
+                valueTimestamp = partTimestamp;
+            }
             if (entry.isDeltaTable()) {
                 loadDeltaBlock(entry, block);
             } else {
                 loadRowBlock(entry, block, partTimestamp == entry.fullTimestamp());
             }
         }
+    }
+
+    /** Call it after the last part. */
+    void releaseValues() {
+        sharedValues.values().forEach(SharedValues::clear);
     }
 
     private void loadDeltaBlock(Table entry, RowBlock block) {
@@ -150,6 +168,9 @@ final class RowLoader {
         for (long[] words : batch.getColumns()) {
             codec.decode(reader, words, 0, block.rowCount(), pool);
         }
+        sharedValues
+                .computeIfAbsent(block.kind(), _ -> new SharedValues(store))
+                .restoreValues(reader, batch.getColumns());
         batch.setRowCount(block.rowCount());
         if (isRescaled && layout.partitioning().kind() == Partitioning.Kind.HASHED) {
             keepOwnRows(batch, layout.partitioning());

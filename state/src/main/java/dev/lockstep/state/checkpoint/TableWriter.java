@@ -42,6 +42,9 @@ final class TableWriter {
             firstPartIndex = buffer.getPartCount();
         }
         RowBlock block = capture.readBlock();
+        if (block == null && !capture.releaseValues()) {
+            return 0;
+        }
         if (block == null) {
             capture.close();
             if (hasOwnChain) {

@@ -142,7 +142,8 @@ final class RelayRouter {
         switch (frame.purpose) {
             case MESSAGE -> receiver.receiveMessage(source, frame.message);
             case PROBE -> sendControl(Purpose.PROBE_RESPONSE, source, relay, frame.probedAddress);
-            case PROBE_RESPONSE -> handleProbeResponse(frame.probedAddress == null ? source : frame.probedAddress, relay);
+            case PROBE_RESPONSE ->
+                handleProbeResponse(frame.probedAddress == null ? source : frame.probedAddress, relay);
             case BIND -> setRelay(source, relay);
             case UNBIND -> setRelay(source, null);
         }
