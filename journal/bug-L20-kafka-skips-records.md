@@ -34,15 +34,18 @@ trimmed exactly to the position is still indistinguishable: Kafka keeps nothing 
 
 ## The open case
 
-A second review checked that argument by reasoning about the protocol, without a restored broker. An idle partition whose records have all
-expired begins exactly at the position too, so any rule that reports the restore also reports that partition.
+A run on a real broker compared four partitions, each with position 10 and a recorded deletion. One was never restored. Three were restored to offset 5 and refilled to 15: in one batch, in
+two batches of two producers, and in two batches of one producer. All four were then trimmed to 10.
 
-| Evidence | Why it does not separate them |
+| Evidence | Result |
 |---|---|
-| The leader epoch | A restore may reuse it, and an ordinary restart raises it. Trimming also removes the epochs' earlier start offsets. |
-| Producer states (`DescribeProducers`) | They expire, and producers without idempotence leave none. |
-| A fetch session that has survived | It proves only that the broker has not restarted. |
-| Time since the last fetch | `DeleteRecords` and a size limit trim at any time. |
+| Topic id, log start and end offsets | Equal in all four |
+| Leader epochs of the first and last offset; a fetch with each earlier epoch | Equal, and no diverging epoch: trimming removes the earlier epochs' start offsets. |
+| The first batch | The single batch still had the offsets 5 to 9. **The source now compares its last record there**, and reported that partition. |
+| Offsets by timestamp | Only the single batch gave an offset below 10. |
+| Producer states and sequence numbers | They differed, but prove nothing: a partition that was never restored may also have producers that the source has not read, and a producer whose state has expired continues its sequence. The restart removed the states of trimmed records, and producers without idempotence leave none. |
+
+So the case stays open where a batch of the refill begins exactly at the position, as it always does when retention deletes whole segments. An idle partition whose records have all expired begins there too.
 
 Dropping the recorded deletion would report the case. But every gateway failover, `ALTER SOURCE` and broker restart would then make the
 tables of a topic with one idle partition unavailable until an operator accepts a gap, although connectors promise to continue through
@@ -53,7 +56,8 @@ The opposite error is accepted: a follower may expire the last record before its
 ## Tests
 
 `KafkaSourceIT.usesStartOffsetsOnlyAtItsFirstStart`, `stopsIfCompactionHasDeletedUnreadRecords` and
-`stopsOnlyIfItsLastRecordIsDeletedWhileItIsDisconnected`. `SavedGapTest.noticesARefillThatIsTrimmedToItsPositionAfterARecordedDeletion`
+`stopsOnlyIfItsLastRecordIsDeletedWhileItIsDisconnected`. `SavedGapTest.comparesADeletedLastRecordThatSharesItsBatchWithTheNextOne`.
+`SavedGapTest.noticesARefillThatIsTrimmedToItsPositionAfterARecordedDeletion`
 shows the open case as a known bug; the broker's responses in it equal those of a broker that was never restored.
 
 ## Throughput

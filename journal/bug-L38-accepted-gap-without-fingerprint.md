@@ -11,3 +11,5 @@
 **Cost.** If such a log does get its records back, the source resumes at the named offset: it reads them, or reports a second gap if they are deleted.
 
 **Test.** `AcceptedGapTest.readsTheRecordsThatRefillAPartitionWithoutALastRecord`.
+
+[R72](bug-R72-returned-kafka-records.md) has since removed that cost.

@@ -13,3 +13,5 @@ records. The source applied the last 5 and was `running`, without an error. An i
 that is trimmed exactly to the position remains unnoticed, as in L20.
 
 **Test.** `AcceptedGapTest.reportsARefillOfAPartitionThatWasEmptyAtItsPosition`.
+
+[R72](bug-R72-returned-kafka-records.md) has since removed that cost.

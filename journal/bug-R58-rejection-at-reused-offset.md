@@ -6,6 +6,8 @@
 
 **Cause.** The table's key is the source, the partition and the offset.
 
-**Not fixed.** Another key column changes a stored system table and needs a migration, which was not attempted. The source's tables are not affected.
+**Fix.** The row's `error` keeps the earlier errors after the new one. Another key column would need a migration of a stored system table and of the views over it, and would add no information.
 
-**Test.** `AcceptedGapTest.listsBothRejectedRecordsOfAReusedOffset` is the expected failure.
+**Cost.** One read at a connection's first rejection in a partition, and one for each rejection at or below the partition's highest rejected offset. The table's row count is that of offsets, not of records.
+
+**Test.** `AcceptedGapTest.listsBothRejectedRecordsOfAReusedOffset`. As an expected failure it required two rows; it now requires both errors.

@@ -11,3 +11,6 @@
 **Cost.** An existing source with both keeps running, and can be altered, without TLS.
 
 **Test.** `RootCertificateOptionTest`.
+
+`RESET (security_protocol)` also left an ignored certificate, and is now refused unless it resets that too. An explicit `SET (security_protocol = plaintext)` is accepted.
+`refusesAResetOfTheProtocolThatKeepsACertificate` shows it.

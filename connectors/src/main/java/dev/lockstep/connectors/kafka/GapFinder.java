@@ -12,33 +12,32 @@ import org.apache.kafka.common.TopicPartition;
 
 /** Examines partitions at their positions without applying records, so that one error can name the gaps of all. */
 record GapFinder(RecordFetcher fetcher, BatchReader batchReader) {
-    /** An open transaction in a refilled log can keep the last record's offset from being fetched. */
-    private static final Duration TIMEOUT = Duration.ofSeconds(5);
-
     /** A partition that is in neither collection could not be examined. */
     record Result(Map<TopicPartition, Reason> reasons, Map<TopicPartition, PartitionCursor> verifiedCursors) {}
 
-    /** Moves each of the dry-run cursors through one fetch, or more until its position is verified. */
+    /**
+     * Moves each of the dry-run cursors through one fetch, or more until its position is verified or timeout has elapsed. An open
+     * transaction in a refilled log can keep the last record's offset from being fetched.
+     */
     Result findGaps(
             Collection<PartitionCursor> cursors,
             Map<TopicPartition, Long> firstOffsets,
-            Map<TopicPartition, Long> endOffsets) {
+            Map<TopicPartition, Long> endOffsets,
+            Duration timeout) {
         Map<TopicPartition, Reason> reasons = new HashMap<>();
         Map<TopicPartition, PartitionCursor> verifiedCursors = new HashMap<>();
         Map<TopicPartition, PartitionCursor> pendingCursors = new HashMap<>();
         for (PartitionCursor cursor : cursors) {
             TopicPartition partition = cursor.getPartition();
             try {
-                cursor.checkEndOffset(
-                        requireNonNull(endOffsets.get(partition)),
-                        requireNonNull(fetcher.epochs().get(partition)));
+                cursor.checkEndOffset(requireNonNull(endOffsets.get(partition)));
                 cursor.rewindToLastRecord(requireNonNull(firstOffsets.get(partition)));
                 pendingCursors.put(partition, cursor);
             } catch (GapException gap) {
                 reasons.put(partition, gap.getReason());
             }
         }
-        IntervalTimer timer = new IntervalTimer(TIMEOUT);
+        IntervalTimer timer = new IntervalTimer(timeout);
         while (!pendingCursors.isEmpty() && !timer.restartIfElapsed()) {
             fetcher.pollPartitions(pendingCursors.values()).forEach((partition, data) -> {
                 PartitionCursor cursor = requireNonNull(pendingCursors.remove(partition));

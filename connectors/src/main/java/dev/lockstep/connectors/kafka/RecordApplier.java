@@ -27,6 +27,9 @@ final class RecordApplier {
     private final ChangeDraft rejectionDraft;
     private final Map<String, TargetTable> tablesByName = new HashMap<>();
 
+    /** By partition, the highest offset that had a rejection before this applier's first one there. */
+    private final Map<Integer, Long> lastRejectedOffsets = new HashMap<>();
+
     RecordApplier(ConnectorContext context, SourceWriter writer) {
         this.context = context;
         this.writer = writer;
@@ -39,13 +42,15 @@ final class RecordApplier {
 
     /** Adds the record that cursor is reading to the open transaction, which the caller commits. */
     void addRecord(PartitionCursor cursor, byte @Nullable [] value) {
+        String error = "the record has no value";
         try {
-            if (value == null || !reader.readTransaction(new ByteArrayInputStream(value))) {
-                rejectRecord(cursor, "the record has no value");
+            if (value != null && reader.readTransaction(new ByteArrayInputStream(value))) {
+                return;
             }
         } catch (LockstepException | IOException failure) {
-            rejectRecord(cursor, String.valueOf(failure.getMessage()));
+            error = String.valueOf(failure.getMessage());
         }
+        rejectRecord(cursor, error);
     }
 
     void rejectRecord(PartitionCursor cursor, String error) {
@@ -62,7 +67,28 @@ final class RecordApplier {
                 (long) context.getDefinition().id(),
                 (long) partition.partition(),
                 cursor.getReadOffset(),
-                context.redactSecrets(error));
+                context.redactSecrets(error) + fetchEarlierErrors(partition.partition(), cursor.getReadOffset()));
+    }
+
+    /** Returns what the row of a reused offset must keep, or an empty string. One applier reads each offset only once. */
+    private String fetchEarlierErrors(int partitionIndex, long offset) {
+        String rows = "FROM %s WHERE source_id = %d AND partition_index = %d"
+                .formatted(
+                        ConnectorTable.REJECTED_RECORDS.getTableName(),
+                        context.getDefinition().id(),
+                        partitionIndex);
+        long lastOffset = lastRejectedOffsets.computeIfAbsent(
+                partitionIndex, _ -> Long.parseLong(queryText("SELECT coalesce(max(record_offset), -1) " + rows)));
+        return offset > lastOffset
+                ? ""
+                : queryText("SELECT '; an earlier record at this offset: ' || error %s AND record_offset = %d"
+                        .formatted(rows, offset));
+    }
+
+    private String queryText(String query) {
+        StringBuilder text = new StringBuilder();
+        context.getCluster().readRows(query, row -> text.append(row[0]));
+        return text.toString();
     }
 
     private TargetTable resolveTable(String name) {

@@ -10,6 +10,7 @@ import dev.lockstep.connectors.kafka.GapException.Reason;
 import dev.lockstep.connectors.runtime.ConnectorContext;
 import dev.lockstep.connectors.runtime.ConnectorException;
 import dev.lockstep.connectors.source.SourceWriter;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -30,6 +31,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class TopicReader {
     private static final String TOPIC_ID_NAME = "topic_id";
+
+    /** How long a gap's error waits for the other partitions. The next error names those that it has not examined. */
+    private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(5);
+
+    /** Exceeds the timeout of a request. */
+    private static final Duration VERIFICATION_TIMEOUT = Duration.ofSeconds(15);
 
     private final ConnectorContext context;
     private final TopicMetadata metadata;
@@ -63,7 +70,9 @@ final class TopicReader {
         boolean allowsCompaction =
                 Boolean.parseBoolean(context.getDefinition().options().get("allow_compaction"));
         cursors = Maps.toMap(
-                topic.getPartitions(), partition -> new PartitionCursor(partition, writer, allowsCompaction, false));
+                topic.getPartitions(),
+                partition -> new PartitionCursor(
+                        partition, writer, allowsCompaction, requireNonNull(epochs.get(partition)), false));
     }
 
     /** Passes the losses that the saved gap has named, in one transaction with the changes of tableRevealer. */
@@ -72,11 +81,7 @@ final class TopicReader {
         Map<TopicPartition, PartitionCursor> verifiedCursors = Map.of();
         if (isDescribed && !isTopicReplaced()) {
             // A log that has got its records back keeps its position, since an earlier one would repeat them.
-            verifiedCursors = findGaps(
-                            Sets.filter(cursors.keySet(), partition -> savedGap.getResumeOffset(partition) != null),
-                            fetchFirstOffsets(),
-                            requireEndOffsets())
-                    .verifiedCursors();
+            verifiedCursors = verifyNamedPartitions();
         }
         tableRevealer.run();
         savedGap.removeLosses();
@@ -104,6 +109,24 @@ final class TopicReader {
         writer.commitTransaction(TOPIC_ID_NAME, topic.getIdHash());
     }
 
+    /** Returns the named partitions that no longer have a gap. Throws if that is unknown for one that would be read again. */
+    private Map<TopicPartition, PartitionCursor> verifyNamedPartitions() {
+        Set<TopicPartition> partitions =
+                Sets.filter(cursors.keySet(), partition -> savedGap.getResumeOffset(partition) != null);
+        GapFinder.Result result = findGaps(partitions, fetchFirstOffsets(), requireEndOffsets(), VERIFICATION_TIMEOUT);
+        for (TopicPartition partition : partitions) {
+            if (!result.verifiedCursors().containsKey(partition)
+                    && !result.reasons().containsKey(partition)
+                    && !getCursor(partition).canKeepPosition(requireNonNull(savedGap.getResumeOffset(partition)))) {
+                throw ConnectorException.createTransient(
+                        "partition=%s has not returned the offset of its last applied record within %d s;"
+                                + " the broker is slow, or an open transaction precedes that offset",
+                        partition, VERIFICATION_TIMEOUT.toSeconds());
+            }
+        }
+        return result.verifiedCursors();
+    }
+
     /**
      * Commits gap together with those of the other partitions, and returns the message that names them. It discards the open
      * transaction, and throws unless the leaders are confirmed.
@@ -120,7 +143,8 @@ final class TopicReader {
                     .forEach(partition -> reasons.put(partition, Reason.UNREAD_DELETED));
         } else {
             reasons.put(requireNonNull(gap.getPartition()), gap.getReason());
-            reasons.putAll(findGaps(cursors.keySet(), firstOffsets, endOffsets).reasons());
+            reasons.putAll(findGaps(cursors.keySet(), firstOffsets, endOffsets, REPORT_TIMEOUT)
+                    .reasons());
         }
         List<SavedGap.Loss> losses = new ArrayList<>();
         reasons.forEach((partition, reason) -> losses.add(new SavedGap.Loss(
@@ -139,13 +163,14 @@ final class TopicReader {
     private GapFinder.Result findGaps(
             Set<TopicPartition> partitions,
             Map<TopicPartition, Long> firstOffsets,
-            Map<TopicPartition, Long> endOffsets) {
+            Map<TopicPartition, Long> endOffsets,
+            Duration timeout) {
         List<PartitionCursor> dryRuns = partitions.stream()
                 .map(partition -> getCursor(partition).createDryRun())
                 .toList();
         try (BrokerClient client = clientFactory.get()) {
             GapFinder.Result result = new GapFinder(new RecordFetcher(client, topic.leaders(), epochs), batchReader)
-                    .findGaps(dryRuns, firstOffsets, endOffsets);
+                    .findGaps(dryRuns, firstOffsets, endOffsets, timeout);
             fetchUnchangedTopic();
             return result;
         }
@@ -197,8 +222,7 @@ final class TopicReader {
 
     /** Throws if the partitions end before their positions. No record may have been applied since endOffsets were fetched. */
     void checkEndOffsets(Map<TopicPartition, Long> endOffsets) {
-        endOffsets.forEach((partition, endOffset) ->
-                getCursor(partition).checkEndOffset(endOffset, requireNonNull(epochs.get(partition))));
+        endOffsets.forEach((partition, endOffset) -> getCursor(partition).checkEndOffset(endOffset));
     }
 
     boolean hasReached(Map<TopicPartition, Long> offsets) {

@@ -4,17 +4,22 @@ import static dev.lockstep.connectors.ConnectorCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.connectors.kafka.FakeBroker.Log;
-import dev.lockstep.testing.KnownBug;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** ACCEPT GAP passes only the losses that the error has named. Partition 0 starts with the ids 0 and 1, partition 1 with 10. */
 final class AcceptedGapTest extends KafkaFixture {
     private static final int COMPACTED = -1;
+
+    private int leaderEpoch;
 
     @BeforeEach
     void addPartition() {
@@ -107,10 +112,7 @@ final class AcceptedGapTest extends KafkaFixture {
 
     @Test
     void reportsARefillOfAPartitionThatWasEmptyAtItsPosition() {
-        setLogsWhileStopped(createLog(0, 0, 1), createLog(2, 10, 11));
-        waitForError("events-1 has lost the unread offsets 1 to 1");
-        acceptGap();
-        waitUntil(() -> assertThat(queryStatus("state, position")).isEqualTo("running|0:2,1:2"));
+        passDeletedRecord();
 
         setLogsWhileStopped(createLog(0, 0, 1), createLog(0, 12, 13, 14));
 
@@ -120,7 +122,6 @@ final class AcceptedGapTest extends KafkaFixture {
     }
 
     @Test
-    @KnownBug(id = "R58", failure = "the rejections at a reused offset")
     void listsBothRejectedRecordsOfAReusedOffset() {
         execute("ALTER SOURCE $t SET (on_error = reject)");
         String record = listRecords(11).getLast();
@@ -150,7 +151,9 @@ final class AcceptedGapTest extends KafkaFixture {
         assertThat(CLUSTER.queryRows("SELECT error FROM lockstep.rejected_records WHERE source_id = "
                         + CLUSTER.getCatalog().findConnector(name).id()))
                 .as("the rejections at a reused offset")
-                .hasSize(2);
+                .singleElement()
+                .asString()
+                .containsSubsequence("second", "an earlier record at this offset", "first");
     }
 
     @Test
@@ -162,6 +165,50 @@ final class AcceptedGapTest extends KafkaFixture {
         acceptGap();
 
         waitForIds(0, 1, 2, 10);
+    }
+
+    @Test
+    void repeatsNoRecordOfALogThatASlowBrokerHasGotBack() {
+        setLogsWhileStopped(createLog(0, 0), createLog(0, 10));
+        waitForError("events-0 has lost the applied offsets 1 to 1");
+        setLogs(createLog(0, 0, 1, 2), createLog(0, 10));
+        leader.setFetchDelay(Duration.ofSeconds(6));
+
+        acceptGap();
+
+        waitForIds(0, 1, 2, 10);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void continuesAfterDeletedRecordsThatHaveReturned(boolean wereReportedLost) {
+        passDeletedRecord();
+        if (wereReportedLost) {
+            leaderEpoch++;
+            setLogsWhileStopped(createLog(0, 0, 1), createLog(0));
+            waitForError("events-1 has lost the applied offsets 0 to 1");
+        }
+
+        leaderEpoch++;
+        setLogsWhileStopped(createLog(0, 0, 1), createLog(0, 10, 11, 12));
+        if (wereReportedLost) {
+            acceptGap();
+        }
+
+        waitForIds(0, 1, 10, 12);
+    }
+
+    /** A refill has a later leader's epoch, or, if the controller was restored too, a later timestamp than the deletion. */
+    @ParameterizedTest
+    @CsvSource({"1, 0", "0, 99999999999999"})
+    void reportsARefillOfDeletedOffsetsUnderALaterLeader(int recordEpoch, long timestamp) {
+        passDeletedRecord();
+
+        leaderEpoch++;
+        setLogsWhileStopped(
+                createLog(0, 0, 1), new Log(createLog(0, 12, 13, 14).values(), 0, recordEpoch, timestamp, false));
+
+        assertThat(waitForError("was truncated")).contains("events-1 before offset=2");
     }
 
     @Test
@@ -180,6 +227,14 @@ final class AcceptedGapTest extends KafkaFixture {
         waitForIds(0, 1, 10);
     }
 
+    /** Takes partition 1 to offset 2, without a record before it. */
+    private void passDeletedRecord() {
+        setLogsWhileStopped(createLog(0, 0, 1), createLog(2, 10, 11));
+        waitForError("events-1 has lost the unread offsets 1 to 1");
+        acceptGap();
+        waitUntil(() -> assertThat(queryStatus("state, position")).isEqualTo("running|0:2,1:2"));
+    }
+
     private Log createLog(int firstOffset, int... ids) {
         return new Log(
                 Arrays.stream(ids)
@@ -191,7 +246,7 @@ final class AcceptedGapTest extends KafkaFixture {
     }
 
     private void setLogs(Log... logs) {
-        FakeBroker.State state = new FakeBroker.State(List.of(leader, follower), List.of(logs), 0);
+        FakeBroker.State state = new FakeBroker.State(List.of(leader, follower), List.of(logs), leaderEpoch);
         leader.setState(state);
         follower.setState(state);
     }

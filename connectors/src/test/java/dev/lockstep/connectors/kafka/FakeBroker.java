@@ -9,6 +9,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
@@ -52,8 +53,16 @@ final class FakeBroker implements AutoCloseable {
     /** The value that stands for a record that compaction has deleted. It cannot be the last one. */
     static final String COMPACTED = "compacted";
 
-    /** One partition, with a value for each offset from 0 on. Each record has the leader epoch 0. */
-    record Log(List<String> values, int firstOffset) {}
+    /**
+     * One partition, with a value for each offset from 0 on. Each record has recordEpoch and timestamp.
+     *
+     * @param isOneBatch whether all records share a batch, of which a fetch also returns those before firstOffset
+     */
+    record Log(List<String> values, int firstOffset, int recordEpoch, long timestamp, boolean isOneBatch) {
+        Log(List<String> values, int firstOffset) {
+            this(values, firstOffset, 0, 0, false);
+        }
+    }
 
     /** The first of replicas is the leader. */
     record State(List<FakeBroker> replicas, List<Log> logs, int leaderEpoch) {
@@ -70,6 +79,7 @@ final class FakeBroker implements AutoCloseable {
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
     private final AtomicInteger connectionCount = new AtomicInteger();
     private volatile State state = new State(List.of(this), 0, List.of());
+    private volatile Duration fetchDelay = Duration.ZERO;
 
     FakeBroker() throws IOException {
         var _ = threads.submit(() -> {
@@ -88,6 +98,10 @@ final class FakeBroker implements AutoCloseable {
 
     int getConnectionCount() {
         return connectionCount.get();
+    }
+
+    void setFetchDelay(Duration delay) {
+        fetchDelay = delay;
     }
 
     void setState(State newState) {
@@ -111,6 +125,9 @@ final class FakeBroker implements AutoCloseable {
                 AbstractRequest request = AbstractRequest.parseRequest(
                                 header.apiKey(), header.apiVersion(), new ByteBufferAccessor(bytes))
                         .request;
+                if (request instanceof FetchRequest) {
+                    Thread.sleep(fetchDelay);
+                }
                 ResponseHeader responseHeader = header.toResponseHeader();
                 ByteBuffer response = RequestUtils.serialize(
                         responseHeader.data(),
@@ -221,6 +238,12 @@ final class FakeBroker implements AutoCloseable {
             return data.setRecords(
                     MemoryRecords.withRecords(baseOffset, Compression.gzip().build(), 0, records));
         }
+        if (log.isOneBatch) {
+            SimpleRecord[] records = log.values.stream()
+                    .map(value -> new SimpleRecord(log.timestamp, value.getBytes(UTF_8)))
+                    .toArray(SimpleRecord[]::new);
+            return data.setRecords(MemoryRecords.withRecords(0, Compression.NONE, log.recordEpoch, records));
+        }
         String value = log.values.get(offset);
         return switch (value) {
             case COMPACTED -> readBatch(log, offset + 1);
@@ -229,7 +252,10 @@ final class FakeBroker implements AutoCloseable {
                         offset, 0, 0, 1, (short) 0, new EndTransactionMarker(ControlRecordType.COMMIT, 0)));
             default ->
                 data.setRecords(MemoryRecords.withRecords(
-                        offset, Compression.NONE, 0, new SimpleRecord(0, value.getBytes(UTF_8))));
+                        offset,
+                        Compression.NONE,
+                        log.recordEpoch,
+                        new SimpleRecord(log.timestamp, value.getBytes(UTF_8))));
         };
     }
 }

@@ -18,4 +18,14 @@ final class OversizedRecordTest extends KafkaFixture {
         waitForRowCount(4);
         assertThat(CLUSTER.queryRows("TABLE " + name)).containsExactlyInAnyOrder("0", "1", "3", "4");
     }
+
+    @Test
+    void appliesAnUncompressedRecordAboveTheLimitOfCompressedOnes() {
+        List<String> values = new ArrayList<>(listRecords(3));
+        values.set(2, values.get(2) + " ".repeat(65 << 20));
+
+        leader.setState(new FakeBroker.State(List.of(leader, follower), 0, values));
+
+        waitForRowCount(3);
+    }
 }

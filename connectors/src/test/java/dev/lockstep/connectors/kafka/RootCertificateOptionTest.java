@@ -16,6 +16,14 @@ final class RootCertificateOptionTest extends KafkaFixture {
     }
 
     @Test
+    void refusesAResetOfTheProtocolThatKeepsACertificate() {
+        stopSource();
+
+        assertThatThrownBy(() -> execute("ALTER SOURCE $t RESET (security_protocol)"))
+                .hasMessageContaining("needs security_protocol");
+    }
+
+    @Test
     void altersASourceThatHasKeptACertificate() {
         stopSource();
 

@@ -69,6 +69,24 @@ final class SavedGapTest extends KafkaFixture {
     }
 
     @Test
+    void comparesADeletedLastRecordThatSharesItsBatchWithTheNextOne() {
+        leader.setState(new FakeBroker.State(List.of(leader, follower), 0, listRecords(2), 2));
+        waitForPosition("deleted offset of 0");
+        leader.setState(new FakeBroker.State(
+                List.of(leader, follower),
+                List.of(new FakeBroker.Log(listRecords(5).subList(2, 5), 2, 0, 0, true)),
+                0));
+
+        execute("ALTER SOURCE $t RETRY");
+
+        waitUntil(() -> assertThat(CLUSTER.queryRows(
+                        "SELECT last_error FROM lockstep.connectors WHERE name = '%s'".formatted(name)))
+                .singleElement()
+                .asString()
+                .contains("was truncated"));
+    }
+
+    @Test
     void reportsRecordsThatAreDeletedBeforeALosslessGapIsAccepted() {
         setRecords(listRecords(1));
         waitForState("failed");

@@ -84,11 +84,11 @@ final class ConnectorOptions {
         given.putAll(changes);
         Map<String, String> values = bindOptions(
                 connector.direction(), connector.system(), given, Maps.filterKeys(kept, INTERNAL_NAMES::contains));
-        checkCertificateIsUsed(changes, values);
+        checkCertificateIsUsed(resetNames.contains("security_protocol") ? values : changes, values);
         return values;
     }
 
-    /** Throws if a statement's options name a certificate that the Kafka protocol in values would ignore. */
+    /** Throws if given names a certificate that the Kafka protocol in values would ignore. */
     private static void checkCertificateIsUsed(Map<String, String> given, Map<String, String> values) {
         if (!given.getOrDefault("sslrootcert", "").isEmpty()
                 && values.getOrDefault("security_protocol", "").endsWith("plaintext")) {
