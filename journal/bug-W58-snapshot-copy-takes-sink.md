@@ -9,10 +9,17 @@
 **Fix, in part.** An attempt first reads the claims without a lock, and ends those sessions only if none is foreign. It takes a foreign cursor after 12 s instead of 4 s, which
 covers the move of the original's sink to another gateway.
 
-**Not fixed.** An original that is disconnected for longer looks to the copy like the history that a restore has discarded. One that has not committed since the copy was taken, or
-has begun a snapshot in a shared epoch, looks like a paused gateway of the copy. Telling them apart needs an operator's decision after every restore, which was not attempted.
+An original that has not committed since the copy was taken, or is reading a snapshot, has a claim that is not foreign. So a sink now sends a statement every second while its gateway's
+timestamp advances, and an attempt ends the owner's session of another epoch only after 12 s without progress. A paused or isolated gateway of the same cluster shows none.
 
-**Cost.** After a restore, a sink starts 8 s later.
+Behind a pooler that shares sessions, the owner's advisory lock stays with a session that other clients keep active, which would block a takeover. Only another session with a connector's name
+now counts as the owner. That was tested with a plain session, not with a pooler.
 
-**Tests.** In `ClusterCopyTest`: `leavesASessionOfItsOwnHistoryOpenWhileTheCursorIsForeign` and `waitsWhileTheSinkOfACopyMovesToAnotherGateway`.
-`waitsWhileACopyIsDisconnectedForAnHour` is the expected failure.
+**No fix is possible** for an original that is disconnected or stalled. Take two runs: in one, an operator copies the disks and starts the copy while the original is cut off; in the other, the original's
+site is cut off and the operator restores the same disks. Every process receives the same input in both, also after the original returns. The sink must take the tables in the second run, since it is promised
+to continue after a restore, so it takes them in the first. Only an operator's step after every restore could separate the two.
+
+**Cost.** After a restore, a sink starts 8 s later. It waits 12 s for a session of an earlier epoch that a power loss or a paused gateway has left open, and for as long as that session's statement runs.
+
+**Tests.** In `ClusterCopyTest`: `leavesASessionOfItsOwnHistoryOpenWhileTheCursorIsForeign`, `waitsWhileTheSinkOfACopyMovesToAnotherGateway`, `waitsWhileAnOwnerOfAnotherEpochSendsHeartbeats`,
+`sendsHeartbeatsWithoutATransactionWhileAViewIsInError` and `ignoresALockThatAPoolerHasPassedOnToAnotherClient`. `waitsWhileACopyIsDisconnectedForAnHour` is the expected failure.

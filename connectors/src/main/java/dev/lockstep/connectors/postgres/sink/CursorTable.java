@@ -26,11 +26,14 @@ final class CursorTable {
     /** Exceeds the time in which another gateway takes over a sink, during which its cursor is still and its owner disconnected. */
     private static final Duration TAKEOVER_TIMEOUT = Duration.ofSeconds(12);
 
-    /** Finds a session that has claimed the rows. One that has been idle for longer may belong to a machine that is gone. */
+    /**
+     * Finds a session that has claimed the rows. One that has been idle for longer may belong to a machine that is gone. A connection
+     * pooler passes a session on to other clients with its lock.
+     */
     private static final String OWNER_SESSIONS_QUERY = """
             SELECT FROM pg_locks l JOIN pg_stat_activity a USING (pid)
             WHERE locktype = 'advisory' AND classid = hashtext(?)::oid AND objid = hashtext(?)::oid AND objsubid = 2
-                AND datname = current_database()
+                AND datname = current_database() AND starts_with(application_name, 'lockstep_') AND pid <> pg_backend_pid()
                 AND (state = 'active' OR state_change > now() - interval '5 minutes') IS NOT FALSE""";
 
     private static final String CLAIM_COLUMNS = "table_name, sink_name, instance_id, cursor_timestamp";
@@ -72,11 +75,17 @@ final class CursorTable {
      */
     long claimTables() throws SQLException, InterruptedException {
         String sinkName = context.getDefinition().name();
+        StalledSessions sessions = new StalledSessions(connection, database.getInstanceName());
         // A foreign claim may be that of the running original of this copy, whose session has an epoch of this history.
         if (readClaims().stream().noneMatch(this::isForeign)) {
+            if (sessions.hasRunningOwner(name, sinkName, TAKEOVER_TIMEOUT)) {
+                throw ConnectorException.createTransient(
+                        "a copy of the cluster is running the sink: the owner of its rows in %s is active in another epoch",
+                        name);
+            }
             database.endSessionsOfHistory(connection);
         }
-        new StalledSessions(connection, database.getInstanceName()).endSessions();
+        sessions.endSessions();
         List<Claim> claims = lockClaims();
         if (claims.stream().anyMatch(this::isForeign)) {
             connection.rollback();

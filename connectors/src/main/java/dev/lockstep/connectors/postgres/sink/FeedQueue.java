@@ -1,5 +1,6 @@
 package dev.lockstep.connectors.postgres.sink;
 
+import dev.lockstep.connectors.runtime.IntervalTimer;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.gateway.feed.ColumnarFormat;
 import dev.lockstep.query.feed.FeedEvent;
@@ -7,6 +8,7 @@ import dev.lockstep.query.feed.FeedFormat;
 import dev.lockstep.query.feed.FeedRequest;
 import dev.lockstep.query.feed.FeedService;
 import dev.lockstep.query.feed.FeedSink;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -25,13 +27,17 @@ final class FeedQueue implements FeedSink, AutoCloseable {
         feed = service.openFeed(request, this);
     }
 
-    /** Waits for an event and returns all that have arrived. A failure is thrown after the events before it. */
-    synchronized List<FeedEvent> takeEvents() throws InterruptedException {
+    /** Waits up to timeout for an event, and returns all that have arrived. A failure is thrown after the events before it. */
+    synchronized List<FeedEvent> takeEvents(Duration timeout) throws InterruptedException {
+        IntervalTimer timer = new IntervalTimer(timeout);
         while (events.isEmpty() || Thread.currentThread().isInterrupted()) {
             if (failure != null) {
                 throw failure;
             }
-            wait();
+            if (timer.restartIfElapsed()) {
+                return List.of();
+            }
+            wait(timeout.toMillis());
         }
         List<FeedEvent> taken = events;
         events = new ArrayList<>();

@@ -91,8 +91,16 @@ public final class PostgresSink implements Connector {
             throws IOException, SQLException, InterruptedException {
         IntervalTimer commitTimer = new IntervalTimer(IDLE_COMMIT_INTERVAL);
         IntervalTimer holdTimer = new IntervalTimer(HOLD_INTERVAL);
+        IntervalTimer heartbeatTimer = new IntervalTimer(IDLE_COMMIT_INTERVAL);
+        long heartbeatTimestamp = 0;
         while (true) {
-            List<FeedEvent> events = feed.takeEvents();
+            List<FeedEvent> events = feed.takeEvents(IDLE_COMMIT_INTERVAL);
+            // A gateway that is cut off from its cluster stays silent, so that its successor ends its session.
+            long publishedTimestamp = cluster.gateway().getPublishedTimestamp();
+            if (publishedTimestamp > heartbeatTimestamp && heartbeatTimer.restartIfElapsed()) {
+                heartbeatTimestamp = publishedTimestamp;
+                writer.sendHeartbeat();
+            }
             FeedEvent lastConsistent = events.stream()
                     .filter(event -> event.isComplete() && event.errors().isEmpty())
                     .reduce((_, later) -> later)

@@ -91,6 +91,13 @@ final class SinkWriter implements AutoCloseable {
         cursor = timestamp;
     }
 
+    /** Shows a copy of the cluster that the sink is running, also while it cannot commit. It begins no transaction. */
+    void sendHeartbeat() throws SQLException {
+        connection.setAutoCommit(true);
+        PostgresDatabase.queryRows(connection, "SELECT", _ -> true);
+        connection.setAutoCommit(false);
+    }
+
     /** Makes the next attempt take a snapshot. The tables keep their rows until that commits. */
     void resetCursor() throws SQLException {
         cursors.compareAndSet(cursor, CursorTable.NO_CURSOR);

@@ -5,12 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.testing.KnownBug;
 import java.sql.SQLException;
+import java.util.HashSet;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 
 final class ClusterCopyTest extends SinkFixture {
+    private static final String TAKE_OWNER_LOCK = """
+            DO 'BEGIN PERFORM pg_advisory_lock_shared(classid::int, objid::int) FROM pg_locks JOIN pg_database d ON d.oid = database
+                WHERE locktype = ''advisory'' AND datname = current_database(); END'""";
+
     /** The parameter is the owner's sink id and snapshot revision: this sink after a RESNAPSHOT or during one, or an older sink. */
     @ParameterizedTest
     @ValueSource(strings = {"\\2/99", "\\2/-1", "0/0"})
@@ -69,11 +75,11 @@ final class ClusterCopyTest extends SinkFixture {
         executeInTarget("""
                 BEGIN;
                 LOCK TABLE lockstep_cursors;
-                DO 'BEGIN PERFORM pg_advisory_lock_shared(classid::int, objid::int) FROM pg_locks JOIN pg_database d ON d.oid = database
-                    WHERE locktype = ''advisory'' AND datname = current_database(); END';
+                SET application_name = lockstep_copy;
+                %s;
                 UPDATE $v SET value = 7;
                 UPDATE lockstep_cursors SET instance_id = regexp_replace(instance_id, '[^/]*$', '12345');
-                COMMIT""");
+                COMMIT""".formatted(TAKE_OWNER_LOCK));
 
         waitUntil(() -> assertThat(
                         CLUSTER.queryRows(expandName("SELECT last_error FROM lockstep.connectors WHERE name = '$v'")))
@@ -84,6 +90,57 @@ final class ClusterCopyTest extends SinkFixture {
 
         queryTarget("SELECT pg_advisory_unlock_all()");
         waitForValue("1");
+    }
+
+    @Test
+    void ignoresALockThatAPoolerHasPassedOnToAnotherClient() throws SQLException {
+        createViewAndSink(CLUSTER, "1");
+        waitForValue("1");
+
+        executeInTarget("""
+                BEGIN;
+                LOCK TABLE lockstep_cursors;
+                %s;
+                UPDATE $v SET value = 7;
+                UPDATE lockstep_cursors SET instance_id = regexp_replace(instance_id, '[^/]*$', '12345');
+                COMMIT""".formatted(TAKE_OWNER_LOCK));
+
+        waitForValue("1");
+    }
+
+    /** The cursor stays in this cluster's history, as it does while the original has a view in error or reads a snapshot. */
+    @Test
+    void waitsWhileAnOwnerOfAnotherEpochSendsHeartbeats() throws SQLException {
+        createViewAndSink(CLUSTER, "1");
+        waitForValue("1");
+        executeInTarget(TAKE_OWNER_LOCK + "; SET application_name = " + fetchSessionNameOfOtherEpoch());
+
+        CLUSTER.execute(expandName("ALTER SINK $v RETRY"));
+
+        waitUntil(() -> {
+            executeInTarget("SET work_mem = DEFAULT");
+            assertThat(queryLastError()).contains("is active in another epoch");
+        });
+        // A silent owner is a paused gateway.
+        waitUntil(() -> assertThat(
+                        CLUSTER.queryRows(expandName("SELECT state FROM lockstep.connectors WHERE name = '$v'")))
+                .containsExactly("running"));
+    }
+
+    @Test
+    void sendsHeartbeatsWithoutATransactionWhileAViewIsInError() throws SQLException {
+        CLUSTER.execute(expandName("CREATE TABLE $v_input (divisor int)"));
+        CLUSTER.execute(expandName("INSERT INTO $v_input VALUES (0)"));
+        createViewAndSink(CLUSTER, "(SELECT 1 / divisor FROM $v_input)");
+        waitForFailure(CLUSTER, "is in error");
+        String query = """
+                SELECT state_change FROM pg_stat_activity WHERE state = 'idle' AND pid IN (%s)""".formatted(SINK_SESSIONS_QUERY);
+
+        Set<String> changeTimes = new HashSet<>();
+        waitUntil(() -> {
+            changeTimes.addAll(queryTarget(query));
+            assertThat(changeTimes).hasSizeGreaterThan(2);
+        });
     }
 
     @Test
@@ -110,10 +167,7 @@ final class ClusterCopyTest extends SinkFixture {
     void endsASessionOfADiscardedHistoryThatHasStalledInACopyCommand() throws SQLException {
         createViewAndSink(CLUSTER, "1");
         waitForValue("1");
-        String sessionName = queryTarget("SELECT application_name FROM pg_stat_activity WHERE pid IN (%s)"
-                        .formatted(SINK_SESSIONS_QUERY))
-                .getFirst()
-                .replaceFirst("[^_]*$", "12345");
+        String sessionName = fetchSessionNameOfOtherEpoch();
         CLUSTER.execute(expandName("ALTER SINK $v SET (user = absent)"));
         waitForFailure(CLUSTER, "does not exist");
         waitUntil(() -> assertThat(queryTarget(SINK_SESSIONS_QUERY)).isEmpty());
@@ -167,6 +221,13 @@ final class ClusterCopyTest extends SinkFixture {
         assertThat(queryTarget("SELECT value FROM $v"))
                 .as("the rows of the disconnected owner")
                 .containsExactly("7");
+    }
+
+    private String fetchSessionNameOfOtherEpoch() throws SQLException {
+        return queryTarget("SELECT application_name FROM pg_stat_activity WHERE pid IN (%s)"
+                        .formatted(SINK_SESSIONS_QUERY))
+                .getFirst()
+                .replaceFirst("[^_]*$", "12345");
     }
 
     private String queryLastError() {
