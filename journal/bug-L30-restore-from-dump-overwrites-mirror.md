@@ -13,3 +13,5 @@ keeps the tables (`--data-only`) is ordinary writing. For a physical restore whi
 [L37](bug-L37-restore-while-awaiting-snapshot.md).
 
 **Test.** `UpstreamFailureTest.stopsAfterARestoreFromADumpDuringWhichTheTableWasMissing` and `stopsAfterARestoreWhileItAwaitsASnapshot`.
+
+[R73](bug-R73-recreated-table-needs-resnapshot.md) has since limited the gap to tables that a dump may have created.

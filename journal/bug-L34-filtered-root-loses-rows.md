@@ -9,9 +9,12 @@
 **Fix.** Attaching and detaching rewrite the `pg_attribute` rows of all columns. Under `publish_via_partition_root`, the source takes a snapshot if those of the
 first two columns of the table, or of its topmost ancestor, have both changed.
 
-One case is open: the mirrored table is a partition all along, and its root is added to the publication with a filter and removed again between two reads
-of the catalog. That leaves no row in the catalog and nothing in the stream. Only refusing all mirrored partitions under that option would close it.
+A second case leaves no visible row: the mirrored table is a partition all along, and its root is added to the publication with a filter and removed again between two reads
+of the catalog. It was first thought to be undetectable. But the deleted row of `pg_publication_rel` [keeps its index entry](deleted-catalog-rows.md), and the source takes a snapshot if
+an ancestor has one. If such an entry exists already before a snapshot, the source saves the highest OID of any membership, and then also requires an entry above it.
 
-**Cost.** A statement that alters both of those columns, such as a `GRANT` on them, causes a snapshot under that option.
+**Cost.** A statement that alters both of those columns, such as a `GRANT` on them, causes a snapshot under that option. A mirrored partition under that option costs one query, and five round trips
+for each ancestor, in each verification. While an ancestor's old entry lasts, adding any table to any publication causes a snapshot, and after a wraparound of OIDs a second brief membership may be missed.
 
-**Test.** `TransientHierarchyTest.copiesARowThatTheFilterOfAFormerRootHasSuppressed`; `copiesARowThatTheFilterOfABrieflyPublishedRootHasSuppressed` shows the open case.
+**Tests.** In `TransientHierarchyTest`: `copiesARowThatTheFilterOfAFormerRootHasSuppressed`, `copiesARowThatTheFilterOfABrieflyPublishedRootHasSuppressed` and
+`noticesEachBriefMembershipOfARootButNoOtherTables`.

@@ -22,3 +22,5 @@ a change to another publication if the former is gone and the slot lags. A sourc
 
 **Tests.** In `UpstreamFailureTest`: `stopsAfterARestoreOfADroppedTableWhoseNewLogHasPassedThePosition`, `stopsAfterARestoreThatCoincidesWithAChangeOfThePublication`
 and `takesASnapshotAfterACrashWhileItAwaitsOneAndRetainsNoLog`.
+
+[R66](bug-R66-restart-during-slot-creation.md) and [R71](bug-R71-renamed-publication-is-a-gap.md) have since removed most of those false gaps.

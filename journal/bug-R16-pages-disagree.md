@@ -42,3 +42,7 @@
 **Test.** This change has only prose. A one-off script checked the relative links and anchors. The known issues that were added here have expected-to-fail tests in
 `UnattendedRecoveryTest`, `ReadAvailabilityTest`, `BoundedReadDuringBackfillTest`, `ClusterRestartTest`, `LateDuplicateKeyTest` and `PublicHealthTest`. The standby's clock skew has one
 with injected times, in `ProbeTest`. The interval of a feed on hundreds of machines has none.
+
+**The standby's lag has no fix with the documented privileges.** A standby that is 45 s behind a primary whose clock is 45 s ahead replays the same commit times, at the same moments, as a current standby of a
+primary with the right clock. Only `pg_stat_wal_receiver` relates the two clocks. It needs `pg_read_all_stats`, has no row while the standby is disconnected, and cannot tell a delay in the network from skew.
+This is reasoning; no skewed primary was run.

@@ -10,7 +10,10 @@ Each `TRUNCATE` that the source met at the start of a stream caused another snap
 **Fix.** `RewriteVerifier` defers the check until the stream has delivered the transaction, and nothing is committed meanwhile. The proof is in
 [W14](bug-W14-mirror-keeps-what-upstream-lacks.md).
 
-**What is left.** A reload that the proof does not cover still causes a snapshot each time: above 256 MiB, with updates or savepoints, or without
-`SELECT` on the whole table. A publication that names the table avoids it.
+That proof does not cover reloads above 256 MiB, or with updates or savepoints. But `SET UNLOGGED` creates and drops a table `pg_temp_OID`, which `TRUNCATE` does not, and its row in `pg_class`
+[keeps its index entry](deleted-catalog-rows.md). Without such an entry, a new file needs no proof.
 
-**Test.** `UnreportedChangeTest.needsNoSnapshotForRepeatedReloads`.
+**What is left.** A mirrored partition under `publish_via_partition_root` still needs the proof for each reload, since its `TRUNCATE` is not reported while an ancestor is published, also through its schema.
+
+**Tests.** In `UnreportedChangeTest`: `needsNoSnapshotForRepeatedReloads`, `needsNoSnapshotForAReloadThatUpdatesItsRows` and `needsNoSnapshotForAReloadAfterARewrite`.
+`needsNoSnapshotForAReloadOfAMirroredPartitionThatUpdatesItsRows` is the expected failure.

@@ -8,6 +8,8 @@ failed over", and needed `RESNAPSHOT`. The previous release takes its snapshot a
 **Cause.** `InitialSnapshot.importSnapshot` drops the marker slot before it creates the logical one. That creation waits for all open transactions that have written, and the slot
 does not survive a restart until it ends. So the time without a slot is as long as the longest such transaction.
 
-**Not fixed.** No fix was attempted. Keeping the marker until the new slot exists needs a second free slot, and a saved generation of its own. No data is lost.
+**Fix.** The marker has a saved generation of its own, and stays until the snapshot is complete.
 
-**Test.** `UpstreamFailureTest.takesASnapshotAfterACrashWhileItsSlotAwaitsAnOpenTransaction` is the expected failure.
+**Cost.** An automatic snapshot uses two slots. On a server without a free one it drops the marker first, and a restart during the creation is then still a gap.
+
+**Tests.** In `UpstreamFailureTest`: `takesASnapshotAfterACrashWhileItsSlotAwaitsAnOpenTransaction` and `takesASnapshotIfItsMarkerHasTheLastFreeSlot`.

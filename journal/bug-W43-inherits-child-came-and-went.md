@@ -34,3 +34,5 @@ reconnection. The backlog at the upgrade itself has no saved version, and is pro
 
 `TransientHierarchyTest.publishesNoTotalWithoutTheRowsOfADroppedChild`, `publishesNoTotalWithoutTheRowsOfAChildWhoseTraceAnalyzeHasCleared`
 and `publishesNoTotalWithoutTheRowsOfAChildThatCameAndWentWhileTheStreamWasPaused`.
+
+[R74](bug-R74-backlog-applied-as-one-transaction.md) has since limited the merging to tables that have had a child.

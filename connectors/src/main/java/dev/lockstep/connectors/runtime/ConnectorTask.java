@@ -23,9 +23,13 @@ public final class ConnectorTask {
     private static final Duration MAX_PERMANENT_RETRY_DELAY = Duration.ofMinutes(5);
     private static final Duration MAX_RELEASE_RETRY_DELAY = Duration.ofMinutes(1);
     private static final Duration RELEASE_TIMEOUT = Duration.ofDays(1);
+    private static final Duration LATE_RELEASE_RETRY_DELAY = Duration.ofHours(1);
 
     /** Connection failures, rollbacks, lack of resources, objects in use, shutdowns and I/O errors. */
     private static final String TRANSIENT_SQL_STATES = "(08|40|53|57|58)...|55006|55P03";
+
+    /** A refused login, and a missing privilege. */
+    private static final String LOGIN_SQL_STATES = "28...|42501";
 
     private final ConnectorContext context;
     private final Connector connector;
@@ -110,17 +114,25 @@ public final class ConnectorTask {
         return isTransient ? TRANSIENT_RETRY_DELAY : permanentRetryDelay;
     }
 
-    /** Retries transient failures with a growing delay. The catalog no longer has the connector, so no other gateway can take over. */
+    /**
+     * Retries with a growing delay. The catalog no longer has the connector, so no other gateway can take over. One that has never
+     * copied anything probably has wrong options, so it gives up at a refused login, and after {@link #RELEASE_TIMEOUT}.
+     */
     private void releaseResources() {
         Thread.interrupted();
         IntervalTimer timeout = new IntervalTimer(RELEASE_TIMEOUT);
+        boolean hasCopied = getStatus().currentAsOf() > 0;
+        boolean isLate = false;
         Duration retryDelay = TRANSIENT_RETRY_DELAY;
         for (boolean isRetry = false; ; isRetry = true) {
             try {
                 connector.releaseResources(isRetry);
                 return;
             } catch (SQLException | RuntimeException failure) {
-                boolean isFinal = !isTransient(failure) || timeout.restartIfElapsed();
+                isLate |= timeout.restartIfElapsed();
+                boolean isFinal = hasCopied
+                        ? !isTransient(failure) && !hasSqlState(failure, LOGIN_SQL_STATES)
+                        : !isTransient(failure) || isLate;
                 if (isFinal || !isRetry) {
                     LOGGER.warn(
                             "{} with instance_id={} was dropped, but its replication slot or history hold may remain{}: {}",
@@ -133,7 +145,7 @@ public final class ConnectorTask {
                     return;
                 }
             }
-            Uninterruptibles.sleepUninterruptibly(retryDelay);
+            Uninterruptibles.sleepUninterruptibly(isLate ? LATE_RELEASE_RETRY_DELAY : retryDelay);
             retryDelay = Comparators.min(retryDelay.multipliedBy(2), MAX_RELEASE_RETRY_DELAY);
         }
     }
@@ -142,10 +154,14 @@ public final class ConnectorTask {
         return switch (failure) {
             case ConnectorException exception -> exception.isTransient();
             case LockstepException exception -> exception.getCode().isRetryable();
-            case SQLException exception ->
-                Objects.toString(exception.getSQLState(), "").matches(TRANSIENT_SQL_STATES);
+            case SQLException _ -> hasSqlState(failure, TRANSIENT_SQL_STATES);
             default -> failure instanceof RetriableException;
         };
+    }
+
+    private static boolean hasSqlState(Exception failure, String pattern) {
+        return failure instanceof SQLException exception
+                && Objects.toString(exception.getSQLState(), "").matches(pattern);
     }
 
     private static String describeFailure(Exception failure) {

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * available --hideTables--> snapshot required --revealTables--> available
  * available --hideUntilVerified--> hidden --hideTables or RESNAPSHOT--> snapshot required
+ *                                  hidden --revealTables--> available
  * available --RESNAPSHOT--> snapshot required
  * any       --saveGap-----> gap --RESNAPSHOT--> snapshot required
  *                           gap --ACCEPT GAP, revealTables--> available
@@ -146,8 +147,8 @@ public final class SourceState {
     }
 
     /** Like {@link #hideTables}, but requires no snapshot yet, since one would conceal a gap that has not been found. */
-    public void hideUntilVerified(String reason) {
-        hideTables(reason, false);
+    public void hideUntilVerified(String reason, boolean isPartialChange) {
+        hideTables(reason, isPartialChange);
         writer.putPosition(AWAITS_VERIFICATION, 1);
     }
 
@@ -155,6 +156,7 @@ public final class SourceState {
     public void revealTables() {
         source.relationIds().forEach(tableId -> Drafts.deleteRow(draft, (long) source.id(), (long) tableId));
         inheritedEntries.forEach(entry -> Drafts.deleteRow(draft, entry.sourceId(), entry.tableId()));
+        writer.removePosition(AWAITS_VERIFICATION);
         writer.removePosition(GAP_REVISION);
         writer.putPosition(ConnectorTable.HANDLED_REVISION, source.getRevision(Request.RETRY));
         hiddenReason = null;

@@ -52,6 +52,7 @@ final class CatalogVerifier {
     private final Connection connection;
     private final Publication publication;
     private final SourceWriter writer;
+    private final CatalogIndexes indexes;
 
     /** What has arrived since the last verification. */
     private final Set<Integer> xids = new HashSet<>();
@@ -86,6 +87,7 @@ final class CatalogVerifier {
         this.connection = connection;
         this.publication = publication;
         this.writer = writer;
+        indexes = new CatalogIndexes(connection);
     }
 
     /** Returns the tables as of the last verification. */
@@ -165,8 +167,8 @@ final class CatalogVerifier {
     }
 
     private boolean compareCatalog(Probe probe, boolean canWait) throws SQLException {
-        List<String> descriptions =
-                probe.hasCommitsSince(verifiedProbe) ? publication.fetchDescriptions() : verifiedDescriptions;
+        boolean hasCommits = probe.hasCommitsSince(verifiedProbe);
+        List<String> descriptions = hasCommits ? publication.fetchDescriptions() : verifiedDescriptions;
         Probe laterProbe = probe;
         if (mappings.isEmpty() || !descriptions.equals(verifiedDescriptions)) {
             laterProbe = Probe.fetchProbe(connection);
@@ -184,6 +186,9 @@ final class CatalogVerifier {
         }
         for (TableMapping mapping : mappings) {
             checkStreamedChanges(mapping, laterProbe);
+            if (hasCommits) {
+                checkFormerMemberships(mapping);
+            }
         }
         partitionVerifiers.forEach((name, verifier) -> {
             if (!rewrites.hasRewrite(name)) {
@@ -285,8 +290,18 @@ final class CatalogVerifier {
         }
     }
 
+    /** While the publication names an ancestor, that ancestor's row filter applies to the table's changes. */
+    private void checkFormerMemberships(TableMapping mapping) throws SQLException {
+        if (indexes.mayHaveListedAncestor(mapping.source(), publication.getName())
+                && indexes.hasMembershipAfter(Positions.getValue(writer, Positions.LAST_MEMBERSHIP))) {
+            throw createFailure(mapping, "may have been written while the publication named one of its ancestors");
+        }
+    }
+
     private void checkColumns(TableMapping mapping) {
-        HistoryVerifier.checkSameTable(writer, mapping);
+        if (!HistoryVerifier.isSameTable(writer, mapping)) {
+            throw HistoryVerifier.createReplacementFailure(mapping);
+        }
         if (hasChanged(TableValue.FINGERPRINT, mapping)) {
             throw DivergenceException.createGap(
                     "incompatible schema: source table \"%s\" has changed the type of a column since the snapshot",
@@ -356,8 +371,9 @@ final class CatalogVerifier {
         }
         SourceTable source = mapping.source();
         PartitionVerifier verifier = getPartitionVerifier(source.name());
-        boolean hasStayedLogged =
-                source.isListed() || (source.toastOid() != 0 && !hasChanged(TableValue.TOAST, mapping));
+        boolean hasStayedLogged = source.isListed()
+                || (source.toastOid() != 0 && !hasChanged(TableValue.TOAST, mapping))
+                || !indexes.mayHaveBeenRewritten(source);
         boolean hasKeptRows = !rewrites.hasRewrite(source.name())
                 && ((hasStayedLogged && !source.mayPublishViaAncestor())
                         || (verifiedProbe != null && verifier.hasOldRow(source.getRootPartition(), verifiedProbe)));
@@ -403,7 +419,7 @@ final class CatalogVerifier {
                     mapping.source().partitions()));
         }
         mappings = newMappings;
-        classVersions = Positions.hashClassVersions(mappings);
+        classVersions = Positions.hashClassVersions(mappings, indexes);
         mayHaveHadDescendants =
                 mappings.stream().anyMatch(mapping -> mapping.source().mayHaveHadDescendants());
         uncommittedValues = Positions.computeTableValues(mappings);

@@ -5,6 +5,8 @@ import dev.lockstep.connectors.runtime.ConnectorException;
 import dev.lockstep.connectors.source.SourceWriter;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Collections;
+import java.util.List;
 
 /**
  * Detects an upstream that was restored to an earlier state and has since written another log, on any timeline.
@@ -63,29 +65,33 @@ final class HistoryVerifier {
     }
 
     /**
-     * Throws if the upstream may have been restored while the tables awaited a snapshot: it has restarted, and lacks the slot that
-     * was created after the last verification.
+     * Throws if the upstream may have been restored while the tables awaited a snapshot: it has restarted, and lacks the slots that
+     * were created after the last verification.
      */
     static void checkNotRestored(SourceWriter writer, ReplicationSlots slots, long startTime) throws SQLException {
         Long verifiedStartTime = writer.getPosition(Positions.VERIFIED_START_TIME);
         long generation = Positions.getValue(writer, Positions.SLOT_GENERATION);
         if (verifiedStartTime != null
                 && verifiedStartTime != startTime
-                && !slots.listGenerations().contains(generation)) {
+                && Collections.disjoint(
+                        slots.listGenerations(),
+                        List.of(generation, Positions.getValue(writer, Positions.MARKER_GENERATION)))) {
             throw DivergenceException.createGap(
                     "the upstream was restored or has failed over: it has restarted without replication slot \"%s\"",
                     slots.getSlotName(generation));
         }
     }
 
-    /** Throws if the upstream's table is not the one of the snapshot, as after a restore from a dump. */
-    static void checkSameTable(SourceWriter writer, TableMapping mapping) {
-        Long savedOid = writer.getPosition(Positions.TableValue.OID.getPositionName(mapping));
-        if (savedOid == null || savedOid != mapping.source().oid()) {
-            throw DivergenceException.createGap(
-                    "incompatible schema: source table \"%s\" was replaced since the snapshot",
-                    mapping.table().name());
-        }
+    /** Returns whether the upstream's table is the one of the snapshot. After a restore from a dump, it is not. */
+    static boolean isSameTable(SourceWriter writer, TableMapping mapping) {
+        return Long.valueOf(mapping.source().oid())
+                .equals(writer.getPosition(Positions.TableValue.OID.getPositionName(mapping)));
+    }
+
+    static DivergenceException createReplacementFailure(TableMapping mapping) {
+        return DivergenceException.createGap(
+                "incompatible schema: source table \"%s\" was replaced since the snapshot",
+                mapping.table().name());
     }
 
     boolean isVerified() {
@@ -101,15 +107,6 @@ final class HistoryVerifier {
     void verifyFromSlot(ReplicationSlots slots, long generation, String publicationName) throws SQLException {
         slots.peekLastCommit(generation, savedLsn, publicationName).ifPresent(this::addRepeatedTransaction);
         advanceTo(savedLsn);
-    }
-
-    /** Throws unless the slot has confirmed the last applied transaction, in which case none needs to be repeated. */
-    void checkConfirmed() {
-        if (Positions.getValue(writer, Positions.LAST_COMMIT_LSN) > confirmedLsn) {
-            throw DivergenceException.createGap(
-                    "the former publication no longer exists, so the transactions after lsn=%s cannot be verified",
-                    Positions.formatLsn(confirmedLsn));
-        }
     }
 
     /** Notes that every transaction whose commit record starts before lsn has arrived. Throws if the histories differ. */

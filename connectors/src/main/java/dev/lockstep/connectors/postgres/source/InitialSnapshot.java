@@ -41,10 +41,24 @@ record InitialSnapshot(
             SELECT sum(pg_relation_size(oid)), bool_and(relfilenode = pg_relation_filenode(oid)) IS NOT FALSE
             FROM pg_class WHERE oid = ?::oid OR oid = ANY (?::bigint[]::oid[])""";
 
+    /** The command that created the key is -1 unless the table's transaction created it, and another one the publication. */
+    private static final String CREATION_QUERY = """
+            SELECT age(p.xmin) > age(a.xmin), k.oid IS NOT NULL,
+                CASE WHEN k.xmin = a.xmin AND NOT p.xmin = a.xmin THEN k.cmin::text::bigint ELSE -1 END,
+                a.xmin::text::bigint, has_table_privilege(attrelid, 'SELECT')
+            FROM pg_publication p, pg_attribute a LEFT JOIN pg_constraint k ON k.oid = ?::oid
+            WHERE attrelid = ?::oid AND attname = 'ctid' AND pubname = ?""";
+
+    /** Finds a row that a transaction wrote before a command. A loaded table begins with such rows. */
+    private static final String EARLY_ROWS_QUERY = """
+            SELECT FROM (SELECT xmin::text::bigint, cmin::text::bigint FROM %s LIMIT 1000) AS r(xid, command_id)
+            WHERE xid = ? AND command_id < ? LIMIT 1""";
+
     void copyTables(ReplicationSlots slots) throws SQLException {
         // A wrong definition fails here, before it hides the tables or leaves a slot behind.
+        long lastMembership;
         try {
-            publication.mapTables(publication.fetchDescriptions());
+            lastMembership = findLastMembership(publication.mapTables(publication.fetchDescriptions()));
         } catch (DivergenceException failure) {
             throw ConnectorException.createPermanent("%s", failure.getMessage());
         }
@@ -55,12 +69,17 @@ record InitialSnapshot(
         long lsn = importSnapshot(slots);
         List<TableMapping> mappings = lockTables();
         if (isAutomatic()) {
-            mappings.forEach(mapping -> HistoryVerifier.checkSameTable(writer, mapping));
+            for (TableMapping mapping : mappings) {
+                if (!HistoryVerifier.isSameTable(writer, mapping) && mayBeRestoredFromDump(mapping.source())) {
+                    throw HistoryVerifier.createReplacementFailure(mapping);
+                }
+            }
         }
         Positions.computeTableValues(mappings).forEach(writer::putPosition);
-        writer.putPosition(Positions.CLASS_VERSIONS, Positions.hashClassVersions(mappings));
+        writer.putPosition(
+                Positions.CLASS_VERSIONS, Positions.hashClassVersions(mappings, new CatalogIndexes(connection)));
+        writer.putPosition(Positions.LAST_MEMBERSHIP, lastMembership);
         state.hideTables(REASON, true);
-        writer.removePosition(Positions.VERIFIED_START_TIME);
         writer.commitPart();
 
         // A small table, such as exchange rates, would join with all rows of a large one at a single timestamp.
@@ -74,6 +93,8 @@ record InitialSnapshot(
         // Queries resolve names and partitions in the current catalog, not in the snapshot's.
         new CatalogVerifier(database, connection, publication, writer).verifyCatalog(false);
         state.revealTables();
+        writer.removePosition(Positions.VERIFIED_START_TIME);
+        writer.removePosition(Positions.MARKER_GENERATION);
         writer.putPosition(Positions.LAST_COMMIT_LSN, 0);
         writer.putPosition(SourceFreshness.POSITION_NAME, startTimestamp);
         writer.commitTransaction(Positions.LSN, lsn);
@@ -83,6 +104,53 @@ record InitialSnapshot(
     /** Returns whether the snapshot replaces copied rows without an operator's request. They may be the only copy. */
     private boolean isAutomatic() {
         return Positions.getValue(writer, Positions.LSN) != 0 && !state.isSnapshotRequested();
+    }
+
+    /** Returns the {@link Positions#LAST_MEMBERSHIP}. It must precede the slot, since no snapshot applies to it. */
+    private long findLastMembership(List<TableMapping> mappings) throws SQLException {
+        CatalogIndexes indexes = new CatalogIndexes(connection);
+        for (TableMapping mapping : mappings) {
+            if (indexes.mayHaveListedAncestor(mapping.source(), publication.getName())) {
+                return indexes.findLastMembership();
+            }
+        }
+        return 0;
+    }
+
+    /**
+     * Returns false only if the table was not created as pg_dump's output does it: the table, then its rows, its key and the
+     * publication, in one transaction or in one each.
+     */
+    private boolean mayBeRestoredFromDump(SourceTable table) throws SQLException {
+        record Creation(boolean isPublicationOlder, boolean hasKey, long keyCommandId, long xid, boolean canScan) {}
+        Creation creation = queryRows(
+                        connection,
+                        CREATION_QUERY,
+                        row -> new Creation(
+                                row.getBoolean(1),
+                                row.getBoolean(2),
+                                row.getLong(3),
+                                row.getLong(4),
+                                row.getBoolean(5)),
+                        table.keyOid(),
+                        table.oid(),
+                        publication.getName())
+                .getFirst();
+        String name = database.qualifyName(table.name());
+        if (!creation.hasKey) {
+            return !creation.isPublicationOlder
+                    || !queryRows(connection, "SELECT FROM %s LIMIT 1".formatted(name), _ -> true)
+                            .isEmpty();
+        }
+        return creation.keyCommandId < 0
+                || !creation.canScan
+                || !queryRows(
+                                connection,
+                                EARLY_ROWS_QUERY.formatted(name),
+                                _ -> true,
+                                creation.xid,
+                                creation.keyCommandId)
+                        .isEmpty();
     }
 
     /** Creates a slot, starts a transaction at its snapshot, and returns its first LSN. */
@@ -98,22 +166,19 @@ record InitialSnapshot(
             if (writer.getPosition(Positions.VERIFIED_START_TIME) != null) {
                 writer.putPosition(Positions.VERIFIED_START_TIME, startTime);
             }
-            List<Long> obsoleteGenerations = slots.listGenerations();
+            // The new slot waits for all open transactions, and does not survive a restart until then.
+            List<Long> markerGenerations = List.of(Positions.getValue(writer, Positions.MARKER_GENERATION));
+            List<Long> obsoleteGenerations = slots.listGenerations().stream()
+                    .filter(other -> !markerGenerations.contains(other))
+                    .toList();
             long generation = writer.getSequence();
             state.hideTables(REASON, false);
             writer.putPosition(Positions.SYSTEM_IDENTIFIER, systemIdentifier);
-            writer.putPosition(Positions.PUBLICATION, Positions.hashPublication(database.context()));
+            Positions.putPublication(writer, publication.getName());
             writer.commitTransaction(Positions.SLOT_GENERATION, generation);
             writer.saveCommitted();
             slots.dropSlots(obsoleteGenerations);
-            ReplicationSlotInfo slot = replication
-                    .unwrap(PGConnection.class)
-                    .getReplicationAPI()
-                    .createReplicationSlot()
-                    .logical()
-                    .withSlotName(slots.getSlotName(generation))
-                    .withOutputPlugin("pgoutput")
-                    .make();
+            ReplicationSlotInfo slot = slots.createLogicalSlot(replication, generation, markerGenerations);
             connection.setAutoCommit(false);
             executeUpdate(connection, "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ ONLY");
             executeUpdate(

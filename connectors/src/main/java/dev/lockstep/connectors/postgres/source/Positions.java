@@ -5,11 +5,12 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Ascii;
 import com.google.common.hash.Hashing;
-import dev.lockstep.connectors.runtime.ConnectorContext;
 import dev.lockstep.connectors.source.SourceWriter;
+import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.postgresql.replication.LogSequenceNumber;
 
 /** The values that a PostgreSQL source keeps in {@code lockstep.source_positions}. */
@@ -20,18 +21,24 @@ final class Positions {
     static final String SLOT_GENERATION = "slot_generation";
     static final String SYSTEM_IDENTIFIER = "system_identifier";
 
-    /** The start time of the last server whose history was verified. Present while complete tables await a snapshot. */
+    /** The start time of the last server whose history was verified. Present from then until the end of an automatic snapshot. */
     static final String VERIFIED_START_TIME = "verified_start_time";
 
-    /** A hash of the name of the publication through which the transactions were applied. */
-    static final String PUBLICATION = "publication";
+    /** The generation of the marker slot that was created on that server. */
+    static final String MARKER_GENERATION = "marker_generation";
+
+    /** The memberships in publications up to this OID precede the snapshot. It is 0 unless one of them may be an ancestor's. */
+    static final String LAST_MEMBERSHIP = "last_membership";
+
+    /** Followed by the name of the publication through which the transactions were applied. The value is unused. */
+    private static final String PUBLICATION_PREFIX = "publication ";
 
     /** The end LSN and the commit time of the last applied transaction, or 0 after a snapshot. */
     static final String LAST_COMMIT_LSN = "last_commit_lsn";
 
     static final String LAST_COMMIT_TIME = "last_commit_time";
 
-    /** A hash of the versions of the tables' pg_class rows at the snapshot, or at the last boundary of merged transactions. */
+    /** The result of {@link #hashClassVersions} at the snapshot, or at the last boundary of merged transactions. */
     static final String CLASS_VERSIONS = "class_versions";
 
     /** What is saved of each {@link SourceTable}. */
@@ -79,15 +86,29 @@ final class Positions {
         return Hashing.sha256().hashString(text, UTF_8).asLong();
     }
 
-    static long hashPublication(ConnectorContext context) {
-        return hashText(context.getOption("publication"));
+    /** Returns the name of the publication through which the transactions were applied. Earlier releases did not save it. */
+    static Optional<String> findPublication(SourceWriter writer) {
+        return writer.getPositions().keySet().stream()
+                .filter(name -> name.startsWith(PUBLICATION_PREFIX))
+                .map(name -> name.substring(PUBLICATION_PREFIX.length()))
+                .findFirst();
     }
 
-    static long hashClassVersions(List<TableMapping> mappings) {
-        return mappings.stream()
-                .mapToLong(mapping ->
-                        hashText(mapping.source().oid() + "/" + mapping.source().classXid()))
-                .sum();
+    /** Replaces the saved name of the publication in the open transaction. */
+    static void putPublication(SourceWriter writer, String publicationName) {
+        findPublication(writer).ifPresent(name -> writer.removePosition(PUBLICATION_PREFIX + name));
+        writer.putPosition(PUBLICATION_PREFIX + publicationName, 1);
+    }
+
+    /** Hashes the versions of the pg_class rows of the tables that may have had descendants. Returns 0 if there is none. */
+    static long hashClassVersions(List<TableMapping> mappings, CatalogIndexes indexes) throws SQLException {
+        long hash = 0;
+        for (TableMapping mapping : mappings) {
+            if (indexes.mayHaveHadDescendants(mapping.source())) {
+                hash += hashText(mapping.source().oid() + "/" + mapping.source().classXid());
+            }
+        }
+        return hash;
     }
 
     /** Returns a committed value, or 0 if there is none. */

@@ -1,5 +1,6 @@
 package dev.lockstep.connectors.postgres.source;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lockstep.connectors.postgres.PostgresDatabase;
 import dev.lockstep.connectors.runtime.Connector;
 import dev.lockstep.connectors.runtime.ConnectorContext;
@@ -13,7 +14,6 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
 import org.postgresql.PGConnection;
 
 /**
@@ -24,6 +24,9 @@ import org.postgresql.PGConnection;
  */
 public final class PostgresSource implements Connector {
     private static final String RETENTION_CAUSE = "a table lacks the rows that its former retention has dropped";
+
+    /** How long after wal_sender_timeout a walsender without a client may still have its slot. */
+    private static final Duration WALSENDER_EXIT_DELAY = Duration.ofSeconds(5);
 
     private final ConnectorContext context;
     private final PostgresDatabase database;
@@ -62,7 +65,7 @@ public final class PostgresSource implements Connector {
             }
             state.saveMissingRevision();
             if (lacksExpiredRows(state) && !state.isHidden()) {
-                state.hideUntilVerified(RETENTION_CAUSE);
+                state.hideUntilVerified(RETENTION_CAUSE, false);
                 writer.commitPart();
                 writer.saveCommitted();
             }
@@ -80,11 +83,20 @@ public final class PostgresSource implements Connector {
         }
     }
 
-    /** A retry leaves a slot that another session uses: this cluster may be a copy whose original streams from it. */
+    /** A retry leaves a slot that another session keeps using: this cluster may be a copy whose original streams from it. */
     @Override
     public void releaseResources(boolean isRetry) throws SQLException {
         try (Connection connection = isRetry ? database.connect() : database.connectExclusively()) {
             ReplicationSlots slots = new ReplicationSlots(connection, database.getInstanceName());
+            if (isRetry && slots.listActivePids().stream().anyMatch(pid -> pid != walsenderPid)) {
+                // The walsender of an earlier gateway or definition of this source ends by itself.
+                long timeoutMillis = PostgresDatabase.queryRows(
+                                connection,
+                                "SELECT setting::bigint FROM pg_settings WHERE name = 'wal_sender_timeout'",
+                                row -> row.getLong(1))
+                        .getFirst();
+                Uninterruptibles.sleepUninterruptibly(WALSENDER_EXIT_DELAY.plusMillis(timeoutMillis));
+            }
             for (int pid : isRetry ? slots.listActivePids() : List.<Integer>of()) {
                 if (pid != walsenderPid) {
                     throw ConnectorException.createPermanent("the slot is in use by another session");
@@ -126,13 +138,14 @@ public final class PostgresSource implements Connector {
             if (lacksExpiredRows(state)) {
                 throw new DivergenceException(RETENTION_CAUSE, false);
             }
+            if (state.isHidden()) {
+                throw new DivergenceException("a large transaction was interrupted", false);
+            }
             CatalogVerifier catalog = new CatalogVerifier(database, connection, publication, writer);
             catalog.verifyCatalog(false);
-            if (writer.getPosition(Positions.PUBLICATION) == null) {
-                writer.commitTransaction(Positions.PUBLICATION, Positions.hashPublication(context));
-            }
-            if (writer.getPosition(Positions.CLASS_VERSIONS) == null) {
-                writer.commitTransaction(Positions.CLASS_VERSIONS, catalog.getClassVersions());
+            if (Positions.findPublication(writer).isEmpty()) {
+                Positions.putPublication(writer, publication.getName());
+                writer.commitPart();
             }
             walsenderPid = replication.unwrap(PGConnection.class).getBackendPID();
             new ChangeStream(context, connection, writer, catalog, history)
@@ -140,13 +153,10 @@ public final class PostgresSource implements Connector {
         } catch (DivergenceException divergence) {
             // A restore can also cause any other divergence, whose snapshot would overwrite the lost transactions.
             if (!divergence.needsOperator() && history != null && !history.isVerified()) {
-                Optional<String> publicationName = findAppliedPublication(connection, writer);
-                if (publicationName.isPresent()) {
-                    connection.setNetworkTimeout(Runnable::run, 0);
-                    history.verifyFromSlot(slots, generation, publicationName.get());
-                } else {
-                    history.checkConfirmed();
-                }
+                connection.setNetworkTimeout(Runnable::run, 0);
+                // Another publication than that of the applied transactions would repeat other ones.
+                history.verifyFromSlot(
+                        slots, generation, Positions.findPublication(writer).orElse(publication.getName()));
             }
             throw divergence;
         }
@@ -160,21 +170,9 @@ public final class PostgresSource implements Connector {
         return state.hasUnhandledRevision(context.getDefinition().getRetentionRevision());
     }
 
-    /** Returns the publication of the applied transactions. Another one repeats others, so it cannot verify the history. */
-    private Optional<String> findAppliedPublication(Connection connection, SourceWriter writer) throws SQLException {
-        Long savedHash = writer.getPosition(Positions.PUBLICATION);
-        if (savedHash == null || savedHash == Positions.hashPublication(context)) {
-            return Optional.of(context.getOption("publication"));
-        }
-        return PostgresDatabase.queryRows(connection, "SELECT pubname FROM pg_publication", row -> row.getString(1))
-                .stream()
-                .filter(name -> Positions.hashText(name) == savedHash)
-                .findFirst();
-    }
-
     /**
-     * Hides the tables, drops the slot, which would only retain WAL, and returns the failure of the attempt. Until an automatic
-     * snapshot, a marker slot shows that the upstream was not restored.
+     * Hides the tables, drops the slot, which would only retain WAL, and returns the failure of the attempt. Until the end of an
+     * automatic snapshot, a marker slot shows that the upstream was not restored.
      *
      * @param startTime the start time of the server on which the attempt has run
      */
@@ -190,8 +188,10 @@ public final class PostgresSource implements Connector {
             failure = state.saveGap(cause);
         } else {
             state.hideTables(cause, false);
+            // The former slot is also in earlier backups, so it must not count as a marker.
+            writer.putPosition(Positions.SLOT_GENERATION, markerGeneration);
             writer.putPosition(Positions.VERIFIED_START_TIME, startTime);
-            writer.commitTransaction(Positions.SLOT_GENERATION, markerGeneration);
+            writer.commitTransaction(Positions.MARKER_GENERATION, markerGeneration);
             writer.saveCommitted();
             failure = ConnectorException.createTransient("%s; taking a new snapshot", cause);
         }

@@ -69,6 +69,10 @@ final class Publication {
                     ('enable_hashjoin', 'off'), ('enable_mergejoin', 'off')) AS settings(name, value) USING (name)""", _ -> true);
     }
 
+    String getName() {
+        return name;
+    }
+
     List<TableDefinition> getTables() {
         return tables;
     }

@@ -11,6 +11,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
+import org.postgresql.PGConnection;
+import org.postgresql.replication.ReplicationSlotInfo;
 
 /**
  * A source's slots. Each attempt at the snapshot has a slot of its own, named by the sequence number of the transaction
@@ -19,6 +21,8 @@ import java.util.concurrent.locks.LockSupport;
  */
 record ReplicationSlots(Connection connection, String instanceName) {
     private static final String OBJECT_IN_USE = "55006";
+    private static final String UNDEFINED_OBJECT = "42704";
+    private static final String CONFIGURATION_LIMIT_EXCEEDED = "53400";
     private static final int MAX_ATTEMPT_COUNT = 100;
     private static final Duration RETRY_DELAY = Duration.ofMillis(50);
 
@@ -46,20 +50,32 @@ record ReplicationSlots(Connection connection, String instanceName) {
         return confirmedLsns.getFirst();
     }
 
-    /** Returns the last commit between the slot's confirmed LSN and lsn, and leaves the slot where it is. */
+    /**
+     * Returns the last commit between the slot's confirmed LSN and lsn, and leaves the slot where it is. PostgreSQL resolves
+     * publicationName as of each transaction, so the publication may have been renamed or dropped since.
+     */
     Optional<PgoutputDecoder.Commit> peekLastCommit(long generation, long lsn, String publicationName)
             throws SQLException {
-        return queryUnusedSlots(
-                        """
+        try {
+            return queryUnusedSlots(
+                            """
                 SELECT substring(data FROM 2)
                 FROM pg_logical_slot_peek_binary_changes(?, ?::pg_lsn, NULL, 'proto_version', '1', 'publication_names', ?)
                 WHERE get_byte(data, 0) = ascii('C') ORDER BY lsn DESC LIMIT 1""",
-                        row -> PgoutputDecoder.Commit.readFrom(ByteBuffer.wrap(row.getBytes(1))),
-                        getSlotName(generation),
-                        Positions.formatLsn(lsn),
-                        SqlText.quoteIdentifier(publicationName))
-                .stream()
-                .findFirst();
+                            row -> PgoutputDecoder.Commit.readFrom(ByteBuffer.wrap(row.getBytes(1))),
+                            getSlotName(generation),
+                            Positions.formatLsn(lsn),
+                            SqlText.quoteIdentifier(publicationName))
+                    .stream()
+                    .findFirst();
+        } catch (SQLException failure) {
+            if (!UNDEFINED_OBJECT.equals(failure.getSQLState())) {
+                throw failure;
+            }
+            throw DivergenceException.createGap(
+                    "the upstream was restored or has failed over: it cannot repeat what was applied through lsn=%s: %s",
+                    Positions.formatLsn(lsn), failure.getMessage());
+        }
     }
 
     List<Long> listGenerations() throws SQLException {
@@ -75,6 +91,27 @@ record ReplicationSlots(Connection connection, String instanceName) {
                 "SELECT active_pid FROM pg_replication_slots WHERE active AND starts_with(slot_name, ?)",
                 row -> row.getInt(1),
                 instanceName + "_");
+    }
+
+    /** Creates a snapshot's slot. It first drops those of expendableGenerations only if the server has no free slot. */
+    ReplicationSlotInfo createLogicalSlot(Connection replication, long generation, List<Long> expendableGenerations)
+            throws SQLException {
+        try {
+            return replication
+                    .unwrap(PGConnection.class)
+                    .getReplicationAPI()
+                    .createReplicationSlot()
+                    .logical()
+                    .withSlotName(getSlotName(generation))
+                    .withOutputPlugin("pgoutput")
+                    .make();
+        } catch (SQLException failure) {
+            if (!CONFIGURATION_LIMIT_EXCEEDED.equals(failure.getSQLState()) || expendableGenerations.isEmpty()) {
+                throw failure;
+            }
+            dropSlots(expendableGenerations);
+            return createLogicalSlot(replication, generation, List.of());
+        }
     }
 
     /** Creates a slot that retains no WAL. It survives a restart of the server, but no earlier backup has it. */

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * snapshot under which the catalog was verified, the boundary, and the transactions between two boundaries are merged.
  *
  * <p>A former INHERITS child leaves a flag in its parent's pg_class row, and once ANALYZE has cleared that, only a new version of
- * the row. So transactions are also merged while the flag is set, and from any new version of the row to the next boundary.
+ * the row and an entry in {@link CatalogIndexes}. So transactions are also merged while the flag is set, and from any new version of
+ * the row that has such an entry to the next boundary.
  */
 final class TransactionMerger {
     private final TransactionSplitter transactions;
@@ -104,8 +105,9 @@ final class TransactionMerger {
     }
 
     private boolean isBoundaryDue() {
+        long versions = catalog.getClassVersions();
         return catalog.hasUnverifiedRewrites()
-                || catalog.getClassVersions() != Positions.getValue(writer, Positions.CLASS_VERSIONS);
+                || (versions != 0 && versions != Positions.getValue(writer, Positions.CLASS_VERSIONS));
     }
 
     private void commitBoundary() {

@@ -25,7 +25,7 @@ record TransactionSplitter(SourceWriter writer, SourceState state, BulkWriter bu
     }
 
     void commitPart() {
-        state.hideTables("a large transaction is being applied", true);
+        state.hideUntilVerified("a large transaction is being applied", true);
         writer.commitPart();
     }
 

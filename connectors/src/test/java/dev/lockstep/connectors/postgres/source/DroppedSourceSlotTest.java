@@ -3,11 +3,17 @@ package dev.lockstep.connectors.postgres.source;
 import static dev.lockstep.connectors.ConnectorCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.google.common.base.Stopwatch;
+import dev.lockstep.change.ChangeSegmentBuilder;
 import dev.lockstep.connectors.runtime.ConnectorContext;
 import dev.lockstep.connectors.runtime.ConnectorException;
+import dev.lockstep.connectors.runtime.Drafts;
+import dev.lockstep.plan.catalog.ConnectorTable;
 import dev.lockstep.testing.KnownBug;
 import java.sql.SQLException;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -35,12 +41,10 @@ final class DroppedSourceSlotTest extends MirrorFixture {
     void keepsASlotThatIsInUseAtARetry() throws Exception {
         startMirror();
         List<String> sessions = listSlotSessions();
-        ConnectorContext copy = new ConnectorContext(
-                CLUSTER.getAccess(),
-                CLUSTER.getCatalog().findConnector(name),
-                new ConnectorContext.Status(ConnectorContext.State.STARTING, null, null, 0));
+        // This shortens the retry's wait, and does not apply to the running walsender.
+        executeUpstream("ALTER DATABASE $t SET wal_sender_timeout = '1s'");
 
-        assertThatThrownBy(() -> new PostgresSource(copy).releaseResources(true))
+        assertThatThrownBy(() -> createSuccessor().releaseResources(true))
                 .isInstanceOfSatisfying(
                         ConnectorException.class,
                         failure -> assertThat(failure.isTransient()).isFalse())
@@ -59,8 +63,7 @@ final class DroppedSourceSlotTest extends MirrorFixture {
             waitForState("retrying", "");
 
             executeLocally("DROP SOURCE $t");
-            waitUntil(() -> assertThat(task.getStackTrace())
-                    .anyMatch(frame -> frame.getMethodName().equals("sleepUninterruptibly")));
+            waitUntil(() -> assertThat(isAwaitingRetry(task)).isTrue());
             proxy.endPartition();
 
             task.join();
@@ -69,7 +72,6 @@ final class DroppedSourceSlotTest extends MirrorFixture {
     }
 
     @Test
-    @KnownBug(id = "R43", failure = "the slots after the drop")
     void dropsTheSlotOfASourceThatCouldNotLogIn() throws Exception {
         useOwnServer();
         createTables(KEYED_TABLE, """
@@ -80,10 +82,82 @@ final class DroppedSourceSlotTest extends MirrorFixture {
         executeUpstream("ALTER USER $t NOLOGIN");
 
         executeLocally("DROP SOURCE $t");
-        task.join();
+        waitUntil(() -> assertThat(!task.isAlive() || isAwaitingRetry(task)).isTrue());
         executeUpstream("ALTER USER $t LOGIN");
+        task.join();
 
         assertThat(listSlots()).as("the slots after the drop").isEmpty();
+    }
+
+    @Test
+    void outwaitsTheWalsenderOfAnEarlierDefinition() throws Exception {
+        createTables(
+                KEYED_TABLE, "CREATE PUBLICATION $t FOR TABLE $t", "ALTER DATABASE $t SET wal_sender_timeout = '10s'");
+        try (PartitioningProxy proxy = new PartitioningProxy(server.getPort())) {
+            createSource(getOptions(proxy.getPort(), "postgres"));
+            waitForStreaming();
+            PostgresSource successor = createSuccessor();
+            Thread task = findTaskThread();
+            proxy.startPartition();
+            executeLocally("ALTER SOURCE $t SET (user = absent)");
+            task.join();
+            proxy.endPartition();
+
+            successor.releaseResources(true);
+
+            assertThat(listSlots()).isEmpty();
+        }
+    }
+
+    @Test
+    @KnownBug(id = "R43", failure = "the slots after the drop")
+    void dropsTheSlotOfASourceWhoseGatewayIsDown() throws Exception {
+        useOwnServer();
+        startMirror();
+        Thread task = findTaskThread();
+        long sourceId = CLUSTER.getCatalog().findConnector(name).id();
+        // The source stops once its lease names another gateway, and resumes when that lease has been still for 4 s.
+        Stopwatch leaseAge = Stopwatch.createUnstarted();
+        waitUntil(() -> {
+            leaseAge.reset().start();
+            ChangeSegmentBuilder builder = new ChangeSegmentBuilder();
+            long timestamp = CLUSTER.getAccess().gateway().getPublishedTimestamp();
+            Drafts.insertRow(
+                    CLUSTER.getAccess().createDraft(ConnectorTable.STATUS, builder),
+                    sourceId,
+                    name,
+                    "stopped gateway",
+                    timestamp,
+                    "running",
+                    null,
+                    null,
+                    0L);
+            CLUSTER.getAccess()
+                    .gateway()
+                    .beginTransaction()
+                    .commit(builder.buildChunk())
+                    .join();
+            assertThat(task.isAlive()).isFalse();
+        });
+
+        executeLocally("DROP SOURCE $t");
+        assumeTrue(leaseAge.elapsed().toSeconds() < 3, "the lease may have expired before the drop");
+
+        waitForRows("SELECT id FROM lockstep.connectors WHERE name = '$t'", List.of());
+        assertThat(listSlots()).as("the slots after the drop").isEmpty();
+    }
+
+    /** Returns another instance of the source, which has run no attempt. */
+    private PostgresSource createSuccessor() {
+        return new PostgresSource(new ConnectorContext(
+                CLUSTER.getAccess(),
+                CLUSTER.getCatalog().findConnector(name),
+                new ConnectorContext.Status(ConnectorContext.State.STARTING, null, null, 0)));
+    }
+
+    private static boolean isAwaitingRetry(Thread task) {
+        return Arrays.stream(task.getStackTrace())
+                .anyMatch(frame -> frame.getMethodName().equals("sleepUninterruptibly"));
     }
 
     private void startMirror() throws SQLException {

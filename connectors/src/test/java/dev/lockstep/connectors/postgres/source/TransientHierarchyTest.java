@@ -3,11 +3,13 @@ package dev.lockstep.connectors.postgres.source;
 import static dev.lockstep.connectors.ConnectorCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.lockstep.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The mirrored table has a parent or a child only between two reads of the upstream's catalog. */
 final class TransientHierarchyTest extends MirrorFixture {
@@ -60,7 +62,6 @@ final class TransientHierarchyTest extends MirrorFixture {
     }
 
     @Test
-    @KnownBug(id = "L34", failure = "(?s)rows after the root was published with a filter")
     void copiesARowThatTheFilterOfABrieflyPublishedRootHasSuppressed() throws Exception {
         createTables(KEYED_TABLE, FILTERED_ROOT, "ALTER TABLE parent ATTACH PARTITION $t DEFAULT");
         createSource();
@@ -74,6 +75,53 @@ final class TransientHierarchyTest extends MirrorFixture {
         assertThat(queryLocally("TABLE $t"))
                 .as("rows after the root was published with a filter")
                 .hasSize(2);
+    }
+
+    @Test
+    void noticesEachBriefMembershipOfARootButNoOtherTables() throws Exception {
+        createTables(KEYED_TABLE, FILTERED_ROOT, "ALTER TABLE parent ATTACH PARTITION $t DEFAULT");
+        createSource();
+        waitForStreaming();
+        List<String> slots = listSlots();
+        executeUpstream(
+                "CREATE TABLE other (); ALTER PUBLICATION $t ADD TABLE other; CREATE PUBLICATION other FOR TABLE parent",
+                "DROP TABLE other; DROP PUBLICATION other; INSERT INTO $t VALUES (0, 5)");
+        waitForEquality();
+        assertThat(listSlots()).isEqualTo(slots);
+
+        for (int id = 1; id <= 2; id++) {
+            executeWhileDisconnected("""
+                    ALTER PUBLICATION $t ADD TABLE parent WHERE (id < 0);
+                    INSERT INTO $t VALUES (%d, 5);
+                    ALTER PUBLICATION $t DROP TABLE parent""".formatted(id), "VACUUM pg_publication_rel");
+            waitForStreaming();
+        }
+
+        slots = listSlots();
+        executeUpstream("INSERT INTO $t VALUES (3, 5)");
+        waitForEquality();
+        assertThat(listSlots()).isEqualTo(slots);
+    }
+
+    /** As one transaction, the backlog would exceed 64 MiB, and so be written in parts while the table is unavailable. */
+    @ParameterizedTest
+    @ValueSource(strings = {"TRUNCATE $t", "GRANT SELECT ON $t TO PUBLIC", "ALTER TABLE $t ADD extra int"})
+    void appliesABacklogSinglyIfTheTableHasHadNoChild(String statement) throws Exception {
+        createTables(TABLE, "INSERT INTO $t VALUES (0, 1, '')");
+        createSource();
+        waitForStreaming();
+        String partQuery = """
+                SELECT value FROM lockstep.source_positions p JOIN lockstep.connectors c ON id = source_id
+                WHERE c.name = '$t' AND p.name = 'part'""";
+        List<String> lastPart = queryLocally(partQuery);
+        List<String> scripts = new ArrayList<>(List.of(statement, "INSERT INTO $t VALUES (1, 1, '')"));
+        scripts.addAll(Collections.nCopies(10, LARGE_UPDATE));
+        scripts.add("UPDATE $t SET amount = 2 WHERE id = 1");
+
+        executeWhileDisconnected(scripts.toArray(String[]::new));
+
+        waitForRows("SELECT amount FROM $t WHERE id = 1", List.of("2"));
+        assertThat(queryLocally(partQuery)).isEqualTo(lastPart);
     }
 
     @Test
@@ -121,7 +169,11 @@ final class TransientHierarchyTest extends MirrorFixture {
             String total = Integer.toString(1000 + round);
             expectedTotals.add(total);
             executeWhileDisconnected(
-                    MOVE_TO_CHILD, LARGE_UPDATE, "DROP TABLE child; UPDATE $t SET amount = " + total, lastScript);
+                    MOVE_TO_CHILD,
+                    LARGE_UPDATE,
+                    "DROP TABLE child; UPDATE $t SET amount = " + total,
+                    lastScript,
+                    "VACUUM pg_inherits");
 
             waitUntil(() -> assertThat(totals).endsWith(total));
             assertThat(totals).as("published totals").isEqualTo(expectedTotals);

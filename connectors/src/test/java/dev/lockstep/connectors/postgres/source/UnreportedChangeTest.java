@@ -296,8 +296,20 @@ final class UnreportedChangeTest extends MirrorFixture {
         assertThat(listSlots()).isEqualTo(slots);
     }
 
+    /** VACUUM FULL leaves the same trace as SET UNLOGGED, so only the rows can prove the reload. */
     @Test
-    @KnownBug(id = "R37", failure = "(?s)slots after a reload with an update")
+    void needsNoSnapshotForAReloadAfterARewrite() throws Exception {
+        startMirrorOfAllTables(KEYED_TABLE);
+        List<String> slots = listSlots();
+
+        executeWhileDisconnected(
+                "VACUUM FULL $t", "TRUNCATE $t; INSERT INTO $t VALUES (2, 6)", "INSERT INTO $t VALUES (3, 6)");
+
+        waitForEquality();
+        assertThat(listSlots()).isEqualTo(slots);
+    }
+
+    @Test
     void needsNoSnapshotForAReloadThatUpdatesItsRows() throws Exception {
         startMirrorOfAllTables(KEYED_TABLE);
         List<String> slots = listSlots();
@@ -306,6 +318,23 @@ final class UnreportedChangeTest extends MirrorFixture {
 
         waitForEquality();
         assertThat(listSlots()).as("slots after a reload with an update").isEqualTo(slots);
+    }
+
+    @Test
+    @KnownBug(id = "R37", failure = "slots after a reload of a partition")
+    void needsNoSnapshotForAReloadOfAMirroredPartitionThatUpdatesItsRows() throws Exception {
+        createTables(
+                KEYED_TABLE,
+                "CREATE TABLE parent (LIKE $t INCLUDING ALL) PARTITION BY RANGE (id)",
+                "ALTER TABLE parent ATTACH PARTITION $t DEFAULT");
+        createSource();
+        waitForStreaming();
+        List<String> slots = listSlots();
+
+        executeUpstream("TRUNCATE $t; INSERT INTO $t VALUES (2, 6); UPDATE $t SET amount = 7");
+
+        waitForEquality();
+        assertThat(listSlots()).as("slots after a reload of a partition").isEqualTo(slots);
     }
 
     @Test

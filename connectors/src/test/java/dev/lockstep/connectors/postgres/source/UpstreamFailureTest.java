@@ -69,16 +69,78 @@ final class UpstreamFailureTest extends MirrorFixture {
         waitForRows("TABLE $t", List.of("1|5"));
     }
 
-    @Test
-    void stopsAfterARestoreFromADumpDuringWhichTheTableWasMissing() throws Exception {
+    /** The statements are in pg_dump's order, and each line is a transaction. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "CREATE TABLE $t (id int, amount int)\nINSERT INTO $t VALUES (0, 1)\nALTER TABLE $t ADD PRIMARY KEY (id)\nALTER PUBLICATION $t ADD TABLE $t",
+                "CREATE TABLE $t (id int, amount int)\nALTER TABLE $t ADD PRIMARY KEY (id)\nALTER PUBLICATION $t ADD TABLE $t",
+                "CREATE TABLE $t (id int, amount int); INSERT INTO $t VALUES (0, 1); ALTER TABLE $t ADD PRIMARY KEY (id); ALTER PUBLICATION $t ADD TABLE $t",
+                "DROP PUBLICATION $t\nCREATE TABLE $t (id int, amount int); ALTER TABLE $t ADD PRIMARY KEY (id); CREATE PUBLICATION $t FOR TABLE $t"
+            })
+    void stopsAfterARestoreFromADumpDuringWhichTheTableWasMissing(String dump) throws Exception {
         startMirror();
         executeUpstream("DROP TABLE $t");
         waitForState("failed", "is not published");
 
-        executeUpstream(KEYED_TABLE, "ALTER PUBLICATION $t ADD TABLE $t");
+        executeUpstream(dump.lines().toArray(String[]::new));
         executeLocally("ALTER SOURCE $t RETRY");
 
         assertGapLastsUntilSnapshot("was replaced");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                KEYED_TABLE + "\nINSERT INTO $t VALUES (2, 6)\nALTER PUBLICATION $t ADD TABLE $t",
+                KEYED_TABLE + "; INSERT INTO $t VALUES (2, 6); ALTER PUBLICATION $t ADD TABLE $t",
+                KEYED_TABLE + "\nDROP PUBLICATION $t; CREATE PUBLICATION $t FOR TABLE $t"
+            })
+    void takesASnapshotOfADroppedTableThatIsCreatedAgain(String script) throws Exception {
+        startMirror();
+        executeUpstream("DROP TABLE $t");
+        waitForState("failed", "is not published");
+
+        executeUpstream(script.lines().toArray(String[]::new));
+        executeLocally("ALTER SOURCE $t RETRY");
+
+        waitForEquality();
+    }
+
+    @Test
+    void takesASnapshotOfAKeylessTableThatIsCreatedAgainButNotOfARestoredOne() throws Exception {
+        String definition = "CREATE TABLE $t (amount int)";
+        createTables(definition, "INSERT INTO $t VALUES (5)");
+        createSource();
+        waitForEquality();
+        executeUpstream("DROP TABLE $t");
+        waitForState("failed", "is not published");
+
+        executeUpstream(definition, "ALTER PUBLICATION $t ADD TABLE $t");
+        waitForStreaming();
+        executeUpstream("DROP TABLE $t");
+        waitForState("failed", "is not published");
+        executeUpstream(definition, "INSERT INTO $t VALUES (5)", "ALTER PUBLICATION $t ADD TABLE $t");
+
+        assertGapLastsUntilSnapshot("was replaced");
+    }
+
+    @Test
+    @KnownBug(id = "R73", failure = "the status after the correction.*was replaced")
+    void takesASnapshotOfADroppedTableThatIsCreatedAgainAndGetsItsKeyLater() throws Exception {
+        startMirror();
+        executeUpstream("DROP TABLE $t");
+        waitForState("failed", "is not published");
+
+        executeUpstream(
+                "CREATE TABLE $t (id int, amount int)",
+                "ALTER TABLE $t ADD PRIMARY KEY (id); ALTER PUBLICATION $t ADD TABLE $t");
+
+        String statusQuery = "SELECT state, last_error FROM lockstep.connectors WHERE name = '$t'";
+        waitUntil(() -> assertThat(queryLocally(statusQuery).getFirst()).containsAnyOf("running|", "was replaced"));
+        assertThat(queryLocally(statusQuery).getFirst())
+                .as("the status after the correction")
+                .startsWith("running|");
     }
 
     @Test
@@ -137,7 +199,6 @@ final class UpstreamFailureTest extends MirrorFixture {
     }
 
     @Test
-    @KnownBug(id = "R66", failure = "the status after the crash[\\s\\S]*restarted without replication slot")
     void takesASnapshotAfterACrashWhileItsSlotAwaitsAnOpenTransaction() throws Exception {
         useOwnServer();
         startMirror();
@@ -180,7 +241,73 @@ final class UpstreamFailureTest extends MirrorFixture {
         }
         executeLocally("ALTER SOURCE $t SET (user = postgres, publication = other)");
 
-        assertGapLastsUntilSnapshot(dropsFormerPublication ? "cannot be verified" : "the upstream was restored");
+        assertGapLastsUntilSnapshot("the upstream was restored");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ALTER PUBLICATION $t RENAME TO other",
+                "DROP PUBLICATION $t; CREATE PUBLICATION other FOR TABLE $t"
+            })
+    void takesASnapshotFromAnotherPublicationWhileItsSlotLags(String script) throws Exception {
+        useOwnServer();
+        startMirror();
+        executeUpstream("INSERT INTO $t VALUES (2, 5)");
+        waitForEquality();
+
+        // The crash takes the slot back to before the insert.
+        disconnectSource();
+        server.crash();
+        server.restart();
+        executeUpstream(script, "INSERT INTO $t VALUES (3, 5)");
+        executeLocally("ALTER SOURCE $t SET (user = postgres, publication = other)");
+
+        waitForEquality();
+    }
+
+    @Test
+    void takesASnapshotIfItsMarkerHasTheLastFreeSlot() throws Exception {
+        useOwnServer();
+        startMirror();
+        executeUpstream("""
+                SELECT pg_create_physical_replication_slot('other_' || index)
+                FROM generate_series(2, current_setting('max_replication_slots')::int) AS index""");
+
+        executeUpstream("ALTER TABLE $t ALTER amount TYPE int USING amount * 2");
+
+        waitForEquality();
+    }
+
+    /** The second script's transaction is applied in parts. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ALTER TABLE $t ALTER body TYPE text USING %s",
+                "INSERT INTO $t SELECT id, repeat('x', 1000000) FROM generate_series(10, 109) AS id; INSERT INTO $t VALUES (3, %s)"
+            })
+    void stopsAfterARestoreWhileItsTablesArePartial(String script) throws Exception {
+        useOwnServer();
+        createTables("CREATE TABLE $t (id int PRIMARY KEY, body text)", "CREATE PUBLICATION $t FOR TABLE $t");
+        try (PausingProxy proxy = new PausingProxy(server.getPort(), Duration.ofHours(1))) {
+            createSource(getOptions(proxy.getPort(), "postgres"));
+            waitForStreaming();
+            server.saveBackup();
+            server.restart();
+            executeUpstream("INSERT INTO $t VALUES (2, '')");
+            waitForEquality();
+            executeUpstream(script.formatted("'%s' || repeat('x', 100000)".formatted(PausingProxy.TRIGGER.repeat(2))));
+            waitForRows("SELECT is_partial FROM lockstep.unavailable_tables WHERE table_name = '$t'", List.of("t"));
+
+            executeLocally("ALTER SOURCE $t SET (user = absent, port = %d)".formatted(server.getPort()));
+            waitForState("failed", "\"absent\" does not exist");
+        }
+        server.restoreBackup();
+        server.restart();
+        executeUpstream("CREATE TABLE other ()", "SELECT pg_switch_wal()", "DROP TABLE other");
+        reconnectSource();
+
+        assertGapLastsUntilSnapshot("the upstream was restored");
     }
 
     @Test
