@@ -49,11 +49,6 @@ record InitialSnapshot(
             FROM pg_publication p, pg_attribute a LEFT JOIN pg_constraint k ON k.oid = ?::oid
             WHERE attrelid = ?::oid AND attname = 'ctid' AND pubname = ?""";
 
-    /** Finds a row that a transaction wrote before a command. A loaded table begins with such rows. */
-    private static final String EARLY_ROWS_QUERY = """
-            SELECT FROM (SELECT xmin::text::bigint, cmin::text::bigint FROM %s LIMIT 1000) AS r(xid, command_id)
-            WHERE xid = ? AND command_id < ? LIMIT 1""";
-
     void copyTables(ReplicationSlots slots) throws SQLException {
         // A wrong definition fails here, before it hides the tables or leaves a slot behind.
         long lastMembership;
@@ -142,14 +137,13 @@ record InitialSnapshot(
                     || !queryRows(connection, "SELECT FROM %s LIMIT 1".formatted(name), _ -> true)
                             .isEmpty();
         }
+        // A loaded table begins with the rows of the load.
+        String earlyRowsQuery = """
+                SELECT FROM (SELECT xmin::text::bigint, cmin::text::bigint FROM %s LIMIT 1000) AS r(xid, command_id)
+                WHERE xid = ? AND command_id < ? LIMIT 1""".formatted(name);
         return creation.keyCommandId < 0
                 || !creation.canScan
-                || !queryRows(
-                                connection,
-                                EARLY_ROWS_QUERY.formatted(name),
-                                _ -> true,
-                                creation.xid,
-                                creation.keyCommandId)
+                || !queryRows(connection, earlyRowsQuery, _ -> true, creation.xid, creation.keyCommandId)
                         .isEmpty();
     }
 
