@@ -20,10 +20,12 @@ such as the `n` of `repeat(body, n)` that another transaction raises in the same
 by evaluating only the number and the conditions of any `CASE` around it. Measuring the real results instead would have to stop within a batch, whose order
 differs between replicas.
 
-Still open: a pattern's cost is not a function of its length, and a count that is itself expensive to compute is not evaluated ahead.
-An expensive predicate counts every row, matching or not, so the count also misses rows that have just begun to match.
+A count or a `CASE` condition that is computed from text was at first not evaluated ahead, because that is itself unbounded work. It now is, in a second pass over a batch, after the
+sizes of its values have passed the limit's check, and unless its own estimate is large. Predicates and assignments have [separate counters](bug-H40-costly-predicate-hides-rows.md).
 
-**Cost.** Batches with many scans of a large table get `54000`. A transaction with over 32 scans of one table makes one more round trip.
+Still open: a pattern's cost is not a function of its length. Only the matcher's step count shows it, and a limit on that in the vote would make the outcome of logged writes depend on the release.
+
+**Cost.** Batches with many scans of a large table get `54000`. A transaction with over 32 scans of one table makes one more round trip. A count that is computed from text is evaluated up to three times, which counts against the limit.
 
 **Test.** `WriteLimitsTest.refusesAnExpensiveStatementWhoseRowsArriveAfterItsCheck`, `metersAgainAStatementThatAConcurrentNumberMakesExpensive`, `commitsACheapStatementWhoseRowsArriveAfterItsCheck` and
-`refusesManyScansOfALargeTableWhateverTheyMatch`.
+`refusesManyScansOfALargeTableWhateverTheyMatch`; `metersAgainAStatementThatAConcurrentTextMakesExpensive`. `refusesAStatementThatAConcurrentPatternMakesExpensive` is an expected failure.

@@ -1,5 +1,8 @@
 package dev.lockstep.change;
 
+import java.util.TreeMap;
+import java.util.HashMap;
+import java.util.Map;
 import dev.lockstep.core.ByteReader;
 import dev.lockstep.core.ByteWriter;
 import java.util.BitSet;
@@ -69,19 +72,33 @@ public record CommitConditions(
     /**
      * Bounds the rows that expensive statements may meet, beyond those on which the gateway has metered their work.
      *
-     * @param costlyStatements the indexes of the statements whose rule has no bounded cost
-     * @param costlyPredicates those among them whose predicate has none
+     * @param costlyAssignments the indexes of the statements whose assignments have no bounded cost
+     * @param costlyPredicates those whose predicate has none
+     * @param slackUnits the units by which all counters together may exceed {@code allowedUnitsByCounter}
      */
-    public record InputLimit(BitSet costlyStatements, BitSet costlyPredicates, long maxUnits) {
+    public record InputLimit(BitSet costlyAssignments, BitSet costlyPredicates, Map<Integer, Long> allowedUnitsByCounter, long slackUnits) {
+        public static void writeUnits(Map<Integer, Long> unitsByCounter, ByteWriter writer) {
+            writer.writeVarint(unitsByCounter.size());
+            new TreeMap<>(unitsByCounter).forEach((counter, units) -> writer.writeVarint(counter).writeVarint(units));
+        }
+
+        public static Map<Integer, Long> readUnits(ByteReader reader) {
+            Map<Integer, Long> unitsByCounter = new HashMap<>();
+            for (int remainingCount = reader.readVarintAsInt(); remainingCount > 0; remainingCount--) {
+                unitsByCounter.put(reader.readVarintAsInt(), reader.readVarint());
+            }
+            return unitsByCounter;
+        }
+
         void writeTo(ByteWriter writer) {
-            writer.writeBytes(costlyStatements.toByteArray())
-                    .writeBytes(costlyPredicates.toByteArray())
-                    .writeVarint(maxUnits);
+            writer.writeBytes(costlyAssignments.toByteArray()).writeBytes(costlyPredicates.toByteArray());
+            writeUnits(allowedUnitsByCounter, writer);
+            writer.writeVarint(slackUnits);
         }
 
         static InputLimit readFrom(ByteReader reader) {
             return new InputLimit(
-                    BitSet.valueOf(reader.readBytes()), BitSet.valueOf(reader.readBytes()), reader.readVarint());
+                    BitSet.valueOf(reader.readBytes()), BitSet.valueOf(reader.readBytes()), readUnits(reader), reader.readVarint());
         }
     }
 

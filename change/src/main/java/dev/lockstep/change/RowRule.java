@@ -20,16 +20,14 @@ public record RowRule(List<Assignment> assignments, Expression predicate) {
     }
 
     /**
-     * Returns whether evaluating the rule costs, for every row, about as much as reading that row.
+     * Returns whether evaluating the assignments costs, for every row, about as much as reading that row.
      *
      * @param hasOneRow whether the statement names one row, so that a long assigned literal is stored only once
      */
-    public boolean hasBoundedCost(boolean hasOneRow) {
-        return ExpressionCosts.hasBoundedCost(predicate)
-                && assignments.stream()
-                        .map(Assignment::value)
-                        .allMatch(value -> (hasOneRow && value instanceof Expression.Literal)
-                                || ExpressionCosts.hasBoundedCost(value));
+    public boolean hasBoundedAssignments(boolean hasOneRow) {
+        return assignments.stream()
+                .map(Assignment::value)
+                .allMatch(value -> (hasOneRow && value instanceof Expression.Literal) || ExpressionCosts.hasBoundedCost(value));
     }
 
     byte[] encode() {

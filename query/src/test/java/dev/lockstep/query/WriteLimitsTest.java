@@ -146,33 +146,44 @@ final class WriteLimitsTest {
                 .isEqualTo(expectedOutcome);
     }
 
-    @Test
-    @KnownBug(id = "H18", failure = "(?s).*the outcome of the expensive update.*")
-    void refusesAStatementThatAConcurrentComputedCountMakesExpensive() {
-        runScript(backend.openSession(), """
-                CREATE TABLE jobs (body text, repetitions text);
-                INSERT INTO jobs SELECT md5(id::text), '000001' FROM generate_series(1, 100) id""");
-        SqlSession session = InterceptedSessions.openSession(
-                backend, _ -> runScript(backend.openSession(), "UPDATE jobs SET repetitions = '100000'"));
+    /** The status keeps its length. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            body = md5(repeat(body, trim(status)::integer))                                        | 54000
+            body = md5(repeat(body, 100000)) WHERE lower(status) = '100000'                        | 54000
+            body = CASE WHEN lower(status) = '100000' THEN md5(repeat(body, 100000)) END           | 54000
+            body = CASE WHEN lower(status) = '000001' THEN body ELSE md5(repeat(body, 100000)) END | 54000
+            body = upper(body); UPDATE jobs SET body = md5(repeat(body, 100000)) WHERE lower(status) = '100000' | 54000
+            body = upper(body) WHERE lower(status) = '100000'                                      | ok
+            body = repeat('-', length(body) * length(status))                                      | ok
+            """)
+    void metersAgainAStatementThatAConcurrentTextMakesExpensive(String clauses, String expectedOutcome) {
+        SqlSession session = openSessionWithConcurrentStatus("000001", "100000");
 
-        assertThat(findOutcome(session, "UPDATE jobs SET body = md5(repeat(body, trim(repetitions)::integer))"))
+        assertThat(findOutcome(session, "UPDATE jobs SET " + clauses))
                 .as("the outcome of the expensive update")
-                .isEqualTo("54000");
+                .isEqualTo(expectedOutcome);
     }
 
     @Test
-    @KnownBug(id = "H40", failure = "(?s).*the outcome of the expensive update.*")
-    void refusesAStatementWhoseExpensivePredicateBeginsToMatch() {
+    @KnownBug(id = "H18", failure = "(?s).*the outcome of the expensive update.*")
+    void refusesAStatementThatAConcurrentPatternMakesExpensive() {
+        SqlSession session = openSessionWithConcurrentStatus("z(.{0,001}){0,1}z", ".(.{0,200}){0,9}z");
+        String update = "UPDATE jobs SET body = body WHERE repeat(body, 20) ~ status";
+
+        String racingOutcome = findOutcome(session, update);
+
+        assertThat(findOutcome(backend.openSession(), update)).isEqualTo("54000");
+        assertThat(racingOutcome).as("the outcome of the expensive update").isEqualTo("54000");
+    }
+
+    /** Returns a session whose first commit is preceded by another session's change of all statuses. */
+    private SqlSession openSessionWithConcurrentStatus(String oldStatus, String newStatus) {
         runScript(backend.openSession(), """
                 CREATE TABLE jobs (body text, status text);
-                INSERT INTO jobs SELECT md5(id::text), 'new' FROM generate_series(1, 100) id""");
-        SqlSession session = InterceptedSessions.openSession(
-                backend, _ -> runScript(backend.openSession(), "UPDATE jobs SET status = 'open'"));
-
-        assertThat(findOutcome(
-                        session, "UPDATE jobs SET body = md5(repeat(body, 100000)) WHERE lower(status) = 'open'"))
-                .as("the outcome of the expensive update")
-                .isEqualTo("54000");
+                INSERT INTO jobs SELECT md5(id::text), '%s' FROM generate_series(1, 100) id""".formatted(oldStatus));
+        return InterceptedSessions.openSession(
+                backend, _ -> runScript(backend.openSession(), "UPDATE jobs SET status = '%s'".formatted(newStatus)));
     }
 
     /** Returns a session whose first commit is preceded by another session's insert. */

@@ -1,5 +1,9 @@
 package dev.lockstep.dataflow.write;
 
+import dev.lockstep.core.Batch;
+import java.util.EnumMap;
+import java.util.Map;
+import dev.lockstep.dataflow.write.InputMeter.Clause;
 import dev.lockstep.change.ChangeKind;
 import dev.lockstep.change.ChangeShape;
 import dev.lockstep.change.RowRule;
@@ -37,7 +41,8 @@ final class ChangeEvaluator {
     private final ChangeKind kind;
     private final RowHasher hasher;
     private final @Nullable Evaluator predicate;
-    private final @Nullable ExpansionEstimator expansion;
+    private final Map<Clause, InputSize> inputSizes = new EnumMap<>(Clause.class);
+    private final ChangeShape shape;
     private final boolean updatesOnConflict;
     private final BitSet readColumns = new BitSet();
     private final List<Assignment> assignments = new ArrayList<>();
@@ -53,6 +58,7 @@ final class ChangeEvaluator {
     private record Assignment(int column, ValueSource source, ValueChecker checker, boolean isComputed) {}
 
     ChangeEvaluator(ChangeShape shape, TableDefinition table, ValuePool pool) {
+        this.shape = shape;
         this.table = table;
         this.pool = pool;
         kind = shape.getKind();
@@ -64,7 +70,6 @@ final class ChangeEvaluator {
         } else {
             addPlainAssignments(shape);
         }
-        expansion = kind.hasRule() ? ExpansionEstimator.create(listExpressions(shape.getRule()), pool) : null;
         updatesOnConflict = kind == ChangeKind.INSERT_ON_CONFLICT
                 && !(assignments.isEmpty() && shape.getRule().predicate().equals(Expressions.FALSE));
         results = new long[assignments.size()];
@@ -131,8 +136,7 @@ final class ChangeEvaluator {
             boolean isInterruptible) {
         loadRuleInput(row);
         InputMeter meter = transaction.getInputMeter();
-        boolean hasCostlyPredicate = meter.hasCostlyPredicate(statementIndex);
-        if (hasCostlyPredicate && !admitRow(meter, isInterruptible)) {
+        if (!admitRow(meter, statementIndex, Clause.PREDICATE, isInterruptible)) {
             return false;
         }
         long condition = predicate == null ? Words.TRUE : predicate.evaluate(ruleInput);
@@ -140,7 +144,7 @@ final class ChangeEvaluator {
             transaction.recordFailure(statementIndex, hashRow(row), () -> describeError(condition, row, ""));
         }
         if (condition != Words.TRUE
-                || (meter.isCostly(statementIndex) && !hasCostlyPredicate && !admitRow(meter, isInterruptible))
+                || !admitRow(meter, statementIndex, Clause.ASSIGNMENTS, isInterruptible)
                 || !computeResults(transaction, statementIndex, row, changeWords)) {
             return false;
         }
@@ -163,27 +167,42 @@ final class ChangeEvaluator {
         return true;
     }
 
-    /** Returns the size of the values that the rule reads, given the word of each column, plus that to which numbers expand them. */
-    long measureInput(IntToLongFunction words, ValuePool wordPool) {
-        long inputBytes = readColumns.stream()
-                .mapToLong(words)
-                .filter(Words::isHandle)
-                .map(wordPool::getByteCount)
-                .sum();
-        if (expansion == null) {
-            return inputBytes;
-        }
-        long[] row = new long[ruleInput.length];
-        readColumns.stream()
-                .forEach(column ->
-                        row[column] = toRuleWord(pool.importWord(words.applyAsLong(column), wordPool), column));
-        return inputBytes + expansion.estimateBytes(row, inputBytes);
+    /** Counts the {@code selection} of stored rows as the input of a costly clause. */
+    void meterRows(InputMeter meter, int statementIndex, Clause clause, Batch rows, BitSet selection, ValuePool rowPool) {
+        meterInputs(
+                meter,
+                statementIndex,
+                clause,
+                selection.stream()
+                        .<IntToLongFunction>mapToObj(index -> column -> column < rows.getColumnCount() ? rows.getWord(column, index) : Words.NULL)
+                        .toList(),
+                rowPool);
     }
 
-    /** Counts {@link #ruleInput}, and returns whether to evaluate it. */
-    private boolean admitRow(InputMeter meter, boolean isInterruptible) {
-        meter.addCostlyRow(measureInput(column -> ruleInput[column], pool));
+    /** Counts {@link #ruleInput} if the clause is costly, and returns whether to evaluate that. */
+    private boolean admitRow(InputMeter meter, int statementIndex, Clause clause, boolean isInterruptible) {
+        if (!meter.isCostly(statementIndex, clause)) {
+            return true;
+        }
+        meterInputs(meter, statementIndex, clause, List.of(column -> ruleInput[column]), pool);
         return !isInterruptible || !meter.exceedsLimit();
+    }
+
+    /**
+     * Counts the values that a clause reads, given the word of each column of each row. Then it counts the size to which numbers expand
+     * them, which takes an evaluation, and so only within the limit.
+     */
+    private void meterInputs(InputMeter meter, int statementIndex, Clause clause, List<IntToLongFunction> rows, ValuePool rowPool) {
+        InputSize size = inputSizes.computeIfAbsent(clause, _ -> InputSize.create(listExpressions(clause), pool));
+        rows.forEach(words -> meter.addCostlyRow(statementIndex, clause, size.measureValues(words, rowPool)));
+        ExpansionEstimator expansion = size.expansion();
+        for (int index = 0; expansion != null && index < rows.size() && !meter.exceedsLimit(); index++) {
+            IntToLongFunction words = rows.get(index);
+            long[] row = new long[ruleInput.length];
+            size.columns().stream()
+                    .forEach(column -> row[column] = toRuleWord(pool.importWord(words.applyAsLong(column), rowPool), column));
+            meter.addCostlyBytes(statementIndex, clause, expansion.estimateBytes(row, size.measureValues(words, rowPool)));
+        }
     }
 
     /** Fills {@link #results}, and returns false if an assignment fails. */
@@ -256,10 +275,11 @@ final class ChangeEvaluator {
         return hash;
     }
 
-    private static List<Expression> listExpressions(RowRule rule) {
-        return Stream.concat(
-                        Stream.of(rule.predicate()), rule.assignments().stream().map(RowRule.Assignment::value))
-                .toList();
+    private List<Expression> listExpressions(Clause clause) {
+        RowRule rule = shape.getRule();
+        return clause == Clause.PREDICATE
+                ? List.of(rule.predicate())
+                : rule.assignments().stream().map(RowRule.Assignment::value).toList();
     }
 
     private Evaluator createEvaluator(Expression expression) {

@@ -1,5 +1,9 @@
 package dev.lockstep.dataflow.write;
 
+import java.util.stream.Stream;
+import dev.lockstep.core.DataType;
+import dev.lockstep.expression.Expression.When;
+import dev.lockstep.expression.Expression.Literal;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Values;
 import dev.lockstep.core.Words;
@@ -16,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Estimates the bytes that an expression produces by the magnitude of a number, such as the count of {@code repeat}, which the size
- * of its input does not show. It evaluates only that number and the conditions around it, and only if those are cheap.
+ * of its input does not show. It evaluates only that number and the conditions around it, and neither if its own estimate is large.
  */
 @FunctionalInterface
 interface ExpansionEstimator {
@@ -27,6 +31,9 @@ interface ExpansionEstimator {
 
     /** The size of an operand whose word holds its text. */
     long INLINE_BYTES = 8;
+
+    /** An expression with a larger estimate is not evaluated for another estimate. */
+    long MAX_EVALUATED_BYTES = 1 << 12;
 
     /** @param inputBytes the size of the long values in {@code row} that the rule reads */
     long estimateBytes(long[] row, long inputBytes);
@@ -43,12 +50,14 @@ interface ExpansionEstimator {
                 continue;
             }
             Expression magnitude = findMagnitude(expression);
+            List<Expression> operands = new ArrayList<>(expression.getChildren());
             if (magnitude != null) {
                 parts.add(createForCall((Call) expression, magnitude, pool));
+                operands.remove(magnitude);
             }
-            ExpansionEstimator operands = create(expression.getChildren(), pool);
-            if (operands != null) {
-                parts.add(operands);
+            ExpansionEstimator operandSize = create(operands, pool);
+            if (operandSize != null) {
+                parts.add(operandSize);
             }
         }
         return parts.isEmpty()
@@ -58,44 +67,58 @@ interface ExpansionEstimator {
                         .sum();
     }
 
+    /** Covers the result of {@code call} and the computation of its {@code magnitude}. */
     private static ExpansionEstimator createForCall(Call call, Expression magnitude, ValuePool pool) {
         Evaluator evaluator = Evaluator.create(magnitude, pool);
+        ExpansionEstimator magnitudeSize = createOrZero(magnitude, pool);
         return (row, inputBytes) -> {
-            long word = evaluator.evaluate(row);
-            if (!(Values.toObject(word, magnitude.type(), pool) instanceof Number number)) {
-                return 0;
+            long magnitudeBytes = magnitudeSize.estimateBytes(row, inputBytes);
+            if (magnitudeBytes > MAX_EVALUATED_BYTES
+                    || !(Values.toObject(evaluator.evaluate(row), magnitude.type(), pool) instanceof Number number)) {
+                return magnitudeBytes;
             }
             double value = number.doubleValue();
-            return switch (call.function()) {
-                case REPEAT -> Math.clamp((long) (value * (inputBytes + INLINE_BYTES)), 0, MAX_TEXT_BYTES);
+            long operandBytes = call.arguments().getFirst() instanceof Literal(String text, DataType _) ? text.length() : inputBytes + INLINE_BYTES;
+            return magnitudeBytes + switch (call.function()) {
+                case REPEAT -> Math.clamp((long) (value * operandBytes), 0, MAX_TEXT_BYTES);
                 case LPAD, RPAD -> Math.clamp((long) value, 0, MAX_TEXT_BYTES);
                 default -> Math.min((long) Math.abs(value), MAX_DIGIT_COUNT);
             };
         };
     }
 
-    /** A branch whose condition is not cheap counts, and so do those after it. */
+    /** A condition that is not cheap is evaluated only if the results among which it chooses are large. Otherwise they all count. */
     private static ExpansionEstimator createForCase(Case conditional, ValuePool pool) {
-        record Branch(
-                ExpansionEstimator conditionSize, @Nullable Evaluator condition, ExpansionEstimator resultSize) {}
-        List<Branch> branches = conditional.branches().stream()
+        record Branch(ExpansionEstimator conditionSize, Evaluator condition, boolean isCheap, ExpansionEstimator resultSize) {}
+        record Candidate(Evaluator condition, long resultBytes) {}
+        List<Branch> branches = Stream.concat(conditional.branches().stream(), Stream.of(new When(Expressions.TRUE, conditional.otherwise())))
                 .map(branch -> new Branch(
                         createOrZero(branch.condition(), pool),
-                        isCheap(branch.condition()) ? Evaluator.create(branch.condition(), pool) : null,
+                        Evaluator.create(branch.condition(), pool),
+                        ExpressionCosts.hasBoundedCost(branch.condition()),
                         createOrZero(branch.result(), pool)))
                 .toList();
-        ExpansionEstimator otherwiseSize = createOrZero(conditional.otherwise(), pool);
         return (row, inputBytes) -> {
-            long sizeBytes = 0;
+            long conditionBytes = 0;
+            List<Candidate> candidates = new ArrayList<>();
             for (Branch branch : branches) {
-                sizeBytes += branch.conditionSize.estimateBytes(row, inputBytes);
-                if (branch.condition == null) {
-                    sizeBytes += branch.resultSize.estimateBytes(row, inputBytes);
-                } else if (branch.condition.evaluate(row) == Words.TRUE) {
-                    return sizeBytes + branch.resultSize.estimateBytes(row, inputBytes);
+                conditionBytes += branch.conditionSize.estimateBytes(row, inputBytes);
+                if (!branch.isCheap || branch.condition.evaluate(row) == Words.TRUE) {
+                    candidates.add(new Candidate(branch.condition, branch.resultSize.estimateBytes(row, inputBytes)));
+                    if (branch.isCheap) {
+                        break;
+                    }
                 }
             }
-            return sizeBytes + otherwiseSize.estimateBytes(row, inputBytes);
+            long resultBytes = candidates.stream().mapToLong(Candidate::resultBytes).sum();
+            if (resultBytes > MAX_EVALUATED_BYTES && conditionBytes <= MAX_EVALUATED_BYTES) {
+                resultBytes = candidates.stream()
+                        .filter(candidate -> candidate.condition.evaluate(row) == Words.TRUE)
+                        .mapToLong(Candidate::resultBytes)
+                        .findFirst()
+                        .orElseThrow();
+            }
+            return conditionBytes + resultBytes;
         };
     }
 
@@ -104,22 +127,17 @@ interface ExpansionEstimator {
         return estimator == null ? (_, _) -> 0 : estimator;
     }
 
-    /** Returns the cheap operand whose value decides the size of the result of {@code node}, if it has one. */
+    /** Returns the operand whose value decides the size of the result of {@code node}, if it has one. */
     private static @Nullable Expression findMagnitude(Expression node) {
         if (!(node instanceof Call call) || call.type().isFloatingPoint()) {
             return null;
         }
         List<Expression> arguments = call.arguments();
-        Expression operand = switch (call.function()) {
+        return switch (call.function()) {
             case REPEAT, LPAD, RPAD, POWER -> arguments.get(1);
             case ROUND, TRUNC -> arguments.size() == 2 && !call.type().isFixedPoint() ? arguments.get(1) : null;
             case EXP -> arguments.getFirst();
             default -> null;
         };
-        return operand != null && isCheap(operand) ? operand : null;
-    }
-
-    private static boolean isCheap(Expression expression) {
-        return ExpressionCosts.hasBoundedCost(expression instanceof Cast cast ? cast.operand() : expression);
     }
 }

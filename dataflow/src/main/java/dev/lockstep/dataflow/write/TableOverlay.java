@@ -1,5 +1,6 @@
 package dev.lockstep.dataflow.write;
 
+import dev.lockstep.dataflow.write.InputMeter.Clause;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import dev.lockstep.change.ChangeKind;
@@ -174,16 +175,16 @@ public final class TableOverlay {
      * order the rows of a batch differently, so a rule is dropped only between batches.
      */
     private boolean scanRows(List<Rule> scanningRules, RuleSelector selector, Batch rows, ValuePool rowPool) {
-        for (Rule rule : scanningRules) {
-            if (!rule.transaction.exceedsLimit()) {
-                meterBatch(rule, selector, rows, rowPool);
+        scanningRules.forEach(rule -> meterPredicate(rule, rows, rowPool));
+        List<BitSet> selections = scanningRules.stream().map(rule -> selectRows(rule, selector, rows, rowPool)).toList();
+        List<Rule> activeRules = new ArrayList<>();
+        BitSet candidates = new BitSet();
+        for (int index = 0; index < scanningRules.size(); index++) {
+            if (!scanningRules.get(index).transaction.exceedsLimit()) {
+                activeRules.add(scanningRules.get(index));
+                candidates.or(selections.get(index));
             }
         }
-        List<Rule> activeRules = scanningRules.stream()
-                .filter(rule -> !rule.transaction.exceedsLimit())
-                .toList();
-        BitSet candidates = new BitSet();
-        activeRules.forEach(rule -> selector.selectRows(rule.shape, rows, rowPool, candidates));
         for (int index = candidates.nextSetBit(0); index >= 0; index = candidates.nextSetBit(index + 1)) {
             row.loadStoredRow(rows, index, rowPool, pool);
             if (store.findEntry(row) == OverlayStore.ABSENT) {
@@ -195,21 +196,30 @@ public final class TableOverlay {
     }
 
     /** Counts a batch before its evaluation, which cannot be interrupted. */
-    private static void meterBatch(Rule rule, RuleSelector selector, Batch rows, ValuePool rowPool) {
-        InputMeter meter = rule.transaction.getInputMeter();
-        meter.addScannedRows(rule.scanIndex, rows.getRowCount());
-        if (!meter.isCostly(rule.statementIndex)) {
+    private static void meterPredicate(Rule rule, Batch rows, ValuePool rowPool) {
+        if (rule.transaction.exceedsLimit()) {
             return;
         }
-        BitSet costlyRows = new BitSet();
-        if (meter.hasCostlyPredicate(rule.statementIndex)) {
-            costlyRows.set(0, rows.getRowCount());
-        } else {
-            selector.selectRows(rule.shape, rows, rowPool, costlyRows);
+        InputMeter meter = rule.transaction.getInputMeter();
+        meter.addScannedRows(rule.scanIndex, rows.getRowCount());
+        if (meter.isCostly(rule.statementIndex, Clause.PREDICATE)) {
+            BitSet allRows = new BitSet();
+            allRows.set(0, rows.getRowCount());
+            rule.evaluator.meterRows(meter, rule.statementIndex, Clause.PREDICATE, rows, allRows, rowPool);
         }
-        costlyRows.stream()
-                .forEach(index -> meter.addCostlyRow(rule.evaluator.measureInput(
-                        column -> column < rows.getColumnCount() ? rows.getWord(column, index) : Words.NULL, rowPool)));
+    }
+
+    /** Returns the rows for which the rule's predicate is true or fails, and counts them for its assignments. */
+    private static BitSet selectRows(Rule rule, RuleSelector selector, Batch rows, ValuePool rowPool) {
+        BitSet selection = new BitSet(0);
+        if (!rule.transaction.exceedsLimit()) {
+            selector.selectRows(rule.shape, rows, rowPool, selection);
+            InputMeter meter = rule.transaction.getInputMeter();
+            if (meter.isCostly(rule.statementIndex, Clause.ASSIGNMENTS)) {
+                rule.evaluator.meterRows(meter, rule.statementIndex, Clause.ASSIGNMENTS, rows, selection, rowPool);
+            }
+        }
+        return selection;
     }
 
     private void applyNewRules() {

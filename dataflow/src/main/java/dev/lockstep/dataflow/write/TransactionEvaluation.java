@@ -115,7 +115,7 @@ public final class TransactionEvaluation {
     boolean isEmpty() {
         return failure == null
                 && growthBytes == 0
-                && input.getUnits() == 0
+                && input.getUnitsByCounter().isEmpty()
                 && (digests == null || digests.isEmpty())
                 && offsets.offsetsByStatement().isEmpty();
     }

@@ -126,7 +126,7 @@ final class OutcomePredictor implements AutoCloseable {
         }
     }
 
-    /** Notes that a registered change of {@code table} has a rule without a {@linkplain dev.lockstep.change.RowRule#hasBoundedCost bounded cost}. */
+    /** Notes that a registered change of {@code table} has a rule without a bounded cost. */
     void markUnboundedCost(TableDefinition table) {
         requireNonNull(tables.get(table.id())).hasUnboundedCost = true;
     }

@@ -254,10 +254,8 @@ public final class PendingWrites {
         builder.addChange(shape, words);
         finishChange(shape.getKind());
         boolean hasOneRow = earlierChangeCount == 0 && !shape.getKind().isBroadcast();
-        if (earlierChangeCount <= 1
-                && shape.getKind().hasRule()
-                && !shape.getRule().hasBoundedCost(hasOneRow)) {
-            outcomes.markUnboundedCost(statement, shape.getRule());
+        if (earlierChangeCount <= 1 && shape.getKind().hasRule()) {
+            outcomes.registerRule(statement, shape.getRule(), hasOneRow);
         }
     }
 

@@ -48,7 +48,7 @@ final class StatementOutcomes implements AutoCloseable {
     /** The reported inserts that were too large to be checked for duplicate keys before the commit. */
     private final BitSet uncheckedStatements = new BitSet();
 
-    private final BitSet costlyStatements = new BitSet();
+    private final BitSet costlyAssignments = new BitSet();
     private final BitSet costlyPredicates = new BitSet();
     private int reportedCount;
     private boolean isCheckedForCommit;
@@ -78,11 +78,13 @@ final class StatementOutcomes implements AutoCloseable {
         }
     }
 
-    /** Notes a statement whose rule has no bounded cost. */
-    void markUnboundedCost(PendingStatement statement, RowRule rule) {
-        predictor.markUnboundedCost(statement.table);
-        costlyStatements.set(statement.index);
+    /** Notes which clauses of a statement's rule have no bounded cost. See {@link RowRule#hasBoundedAssignments} for {@code hasOneRow}. */
+    void registerRule(PendingStatement statement, RowRule rule, boolean hasOneRow) {
+        costlyAssignments.set(statement.index, !rule.hasBoundedAssignments(hasOneRow));
         costlyPredicates.set(statement.index, !ExpressionCosts.hasBoundedCost(rule.predicate()));
+        if (costlyAssignments.get(statement.index) || costlyPredicates.get(statement.index)) {
+            predictor.markUnboundedCost(statement.table);
+        }
     }
 
     void keepAllChunks() {
@@ -204,7 +206,7 @@ final class StatementOutcomes implements AutoCloseable {
                     null);
         }
         predictor.restartEvaluation();
-        InputMeter meter = new InputMeter(new InputLimit(costlyStatements, costlyPredicates, Long.MAX_VALUE));
+        InputMeter meter = new InputMeter(new InputLimit(costlyAssignments, costlyPredicates, Map.of(), Long.MAX_VALUE));
         predictor.getEvaluation().setInputMeter(meter);
         List<TableDefinition> meteredTables = predictor.listTablesWithUnboundedCost();
         evaluateTables(meteredTables, createSnapshotSupplier());
@@ -219,12 +221,14 @@ final class StatementOutcomes implements AutoCloseable {
                 backend.getWriteHeadroomBytes(),
                 rowChecks.findCheck(),
                 locks,
-                meteredTables.isEmpty()
-                        ? null
-                        : new InputLimit(
-                                costlyStatements,
-                                costlyPredicates,
-                                2 * (meter.getUnits() + predictor.getScanUnits()) + slackUnits));
+                meteredTables.isEmpty() ? null : createInputLimit(meter, slackUnits));
+    }
+
+    private InputLimit createInputLimit(InputMeter meter, long slackUnits) {
+        Map<Integer, Long> allowedUnits = new HashMap<>(meter.getUnitsByCounter());
+        allowedUnits.merge(InputMeter.SCAN_COUNTER, predictor.getScanUnits(), Long::sum);
+        allowedUnits.replaceAll((_, units) -> 2 * units);
+        return new InputLimit(costlyAssignments, costlyPredicates, allowedUnits, slackUnits);
     }
 
     /** Returns the chunks so far, or null if they have exceeded the memory. */
