@@ -1,12 +1,12 @@
 package dev.lockstep.change;
 
-import java.util.TreeMap;
-import java.util.HashMap;
-import java.util.Map;
 import dev.lockstep.core.ByteReader;
 import dev.lockstep.core.ByteWriter;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,10 +76,15 @@ public record CommitConditions(
      * @param costlyPredicates those whose predicate has none
      * @param slackUnits the units by which all counters together may exceed {@code allowedUnitsByCounter}
      */
-    public record InputLimit(BitSet costlyAssignments, BitSet costlyPredicates, Map<Integer, Long> allowedUnitsByCounter, long slackUnits) {
+    public record InputLimit(
+            BitSet costlyAssignments,
+            BitSet costlyPredicates,
+            Map<Integer, Long> allowedUnitsByCounter,
+            long slackUnits) {
         public static void writeUnits(Map<Integer, Long> unitsByCounter, ByteWriter writer) {
             writer.writeVarint(unitsByCounter.size());
-            new TreeMap<>(unitsByCounter).forEach((counter, units) -> writer.writeVarint(counter).writeVarint(units));
+            new TreeMap<>(unitsByCounter)
+                    .forEach((counter, units) -> writer.writeVarint(counter).writeVarint(units));
         }
 
         public static Map<Integer, Long> readUnits(ByteReader reader) {
@@ -98,7 +103,10 @@ public record CommitConditions(
 
         static InputLimit readFrom(ByteReader reader) {
             return new InputLimit(
-                    BitSet.valueOf(reader.readBytes()), BitSet.valueOf(reader.readBytes()), readUnits(reader), reader.readVarint());
+                    BitSet.valueOf(reader.readBytes()),
+                    BitSet.valueOf(reader.readBytes()),
+                    readUnits(reader),
+                    reader.readVarint());
         }
     }
 

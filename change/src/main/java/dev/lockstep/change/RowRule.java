@@ -27,7 +27,8 @@ public record RowRule(List<Assignment> assignments, Expression predicate) {
     public boolean hasBoundedAssignments(boolean hasOneRow) {
         return assignments.stream()
                 .map(Assignment::value)
-                .allMatch(value -> (hasOneRow && value instanceof Expression.Literal) || ExpressionCosts.hasBoundedCost(value));
+                .allMatch(value ->
+                        (hasOneRow && value instanceof Expression.Literal) || ExpressionCosts.hasBoundedCost(value));
     }
 
     byte[] encode() {

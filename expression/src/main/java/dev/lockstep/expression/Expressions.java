@@ -82,6 +82,11 @@ public final class Expressions {
                 : predicate;
     }
 
+    /** Applies {@link #rejectNullConjuncts} only if a conjunct can fail, so that other predicates keep their size. */
+    public static Expression guardFallibleConjuncts(Expression predicate) {
+        return predicate instanceof And && isFallible(predicate) ? rejectNullConjuncts(predicate) : predicate;
+    }
+
     /** Rewrites bottom-up: {@code rule} sees each node after its operands, and must preserve the node's type. */
     public static Expression transform(Expression expression, UnaryOperator<Expression> rule) {
         List<Expression> children = expression.getChildren();

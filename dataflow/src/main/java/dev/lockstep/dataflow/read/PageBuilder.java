@@ -74,7 +74,9 @@ final class PageBuilder implements AutoCloseable {
         this.predicate = Expressions.bindNow(request.filter(), request.timestamp());
         this.pool = pool;
         this.keys = Equalities.findKeySet(predicate, pool);
-        this.selector = keys == null ? new RowSelector(predicate, scanRowCount, pool) : null;
+        this.selector = keys == null
+                ? new RowSelector(Expressions.guardFallibleConjuncts(predicate), scanRowCount, pool)
+                : null;
         this.columns = Ints.toArray(request.columns());
         this.output = new Batch(columns.length);
     }

@@ -1,13 +1,10 @@
 package dev.lockstep.dataflow.write;
 
-import dev.lockstep.core.Batch;
-import java.util.EnumMap;
-import java.util.Map;
-import dev.lockstep.dataflow.write.InputMeter.Clause;
 import dev.lockstep.change.ChangeKind;
 import dev.lockstep.change.ChangeShape;
 import dev.lockstep.change.RowRule;
 import dev.lockstep.change.ValueChecker;
+import dev.lockstep.core.Batch;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.Hashing;
@@ -17,15 +14,17 @@ import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Words;
 import dev.lockstep.dataflow.table.ColumnAdder;
 import dev.lockstep.dataflow.table.RowDescriptions;
+import dev.lockstep.dataflow.write.InputMeter.Clause;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.expression.evaluation.Evaluator;
 import dev.lockstep.expression.value.FixedPoint;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntToLongFunction;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -168,13 +167,15 @@ final class ChangeEvaluator {
     }
 
     /** Counts the {@code selection} of stored rows as the input of a costly clause. */
-    void meterRows(InputMeter meter, int statementIndex, Clause clause, Batch rows, BitSet selection, ValuePool rowPool) {
+    void meterRows(
+            InputMeter meter, int statementIndex, Clause clause, Batch rows, BitSet selection, ValuePool rowPool) {
         meterInputs(
                 meter,
                 statementIndex,
                 clause,
                 selection.stream()
-                        .<IntToLongFunction>mapToObj(index -> column -> column < rows.getColumnCount() ? rows.getWord(column, index) : Words.NULL)
+                        .<IntToLongFunction>mapToObj(index ->
+                                column -> column < rows.getColumnCount() ? rows.getWord(column, index) : Words.NULL)
                         .toList(),
                 rowPool);
     }
@@ -192,7 +193,8 @@ final class ChangeEvaluator {
      * Counts the values that a clause reads, given the word of each column of each row. Then it counts the size to which numbers expand
      * them, which takes an evaluation, and so only within the limit.
      */
-    private void meterInputs(InputMeter meter, int statementIndex, Clause clause, List<IntToLongFunction> rows, ValuePool rowPool) {
+    private void meterInputs(
+            InputMeter meter, int statementIndex, Clause clause, List<IntToLongFunction> rows, ValuePool rowPool) {
         InputSize size = inputSizes.computeIfAbsent(clause, _ -> InputSize.create(listExpressions(clause), pool));
         rows.forEach(words -> meter.addCostlyRow(statementIndex, clause, size.measureValues(words, rowPool)));
         ExpansionEstimator expansion = size.expansion();
@@ -200,8 +202,10 @@ final class ChangeEvaluator {
             IntToLongFunction words = rows.get(index);
             long[] row = new long[ruleInput.length];
             size.columns().stream()
-                    .forEach(column -> row[column] = toRuleWord(pool.importWord(words.applyAsLong(column), rowPool), column));
-            meter.addCostlyBytes(statementIndex, clause, expansion.estimateBytes(row, size.measureValues(words, rowPool)));
+                    .forEach(column ->
+                            row[column] = toRuleWord(pool.importWord(words.applyAsLong(column), rowPool), column));
+            meter.addCostlyBytes(
+                    statementIndex, clause, expansion.estimateBytes(row, size.measureValues(words, rowPool)));
         }
     }
 

@@ -1,21 +1,20 @@
 package dev.lockstep.dataflow.write;
 
-import java.util.stream.Stream;
 import dev.lockstep.core.DataType;
-import dev.lockstep.expression.Expression.When;
-import dev.lockstep.expression.Expression.Literal;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Values;
 import dev.lockstep.core.Words;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.Call;
 import dev.lockstep.expression.Expression.Case;
-import dev.lockstep.expression.Expression.Cast;
+import dev.lockstep.expression.Expression.Literal;
+import dev.lockstep.expression.Expression.When;
 import dev.lockstep.expression.ExpressionCosts;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.expression.evaluation.Evaluator;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,20 +77,28 @@ interface ExpansionEstimator {
                 return magnitudeBytes;
             }
             double value = number.doubleValue();
-            long operandBytes = call.arguments().getFirst() instanceof Literal(String text, DataType _) ? text.length() : inputBytes + INLINE_BYTES;
-            return magnitudeBytes + switch (call.function()) {
-                case REPEAT -> Math.clamp((long) (value * operandBytes), 0, MAX_TEXT_BYTES);
-                case LPAD, RPAD -> Math.clamp((long) value, 0, MAX_TEXT_BYTES);
-                default -> Math.min((long) Math.abs(value), MAX_DIGIT_COUNT);
-            };
+            long operandBytes = call.arguments().getFirst() instanceof Literal(String text, DataType _)
+                    ? text.length()
+                    : inputBytes + INLINE_BYTES;
+            return magnitudeBytes
+                    + switch (call.function()) {
+                        case REPEAT -> Math.clamp((long) (value * operandBytes), 0, MAX_TEXT_BYTES);
+                        case LPAD, RPAD -> Math.clamp((long) value, 0, MAX_TEXT_BYTES);
+                        default -> Math.min((long) Math.abs(value), MAX_DIGIT_COUNT);
+                    };
         };
     }
 
     /** A condition that is not cheap is evaluated only if the results among which it chooses are large. Otherwise they all count. */
     private static ExpansionEstimator createForCase(Case conditional, ValuePool pool) {
-        record Branch(ExpansionEstimator conditionSize, Evaluator condition, boolean isCheap, ExpansionEstimator resultSize) {}
+        record Branch(
+                ExpansionEstimator conditionSize,
+                Evaluator condition,
+                boolean isCheap,
+                ExpansionEstimator resultSize) {}
         record Candidate(Evaluator condition, long resultBytes) {}
-        List<Branch> branches = Stream.concat(conditional.branches().stream(), Stream.of(new When(Expressions.TRUE, conditional.otherwise())))
+        List<Branch> branches = Stream.concat(
+                        conditional.branches().stream(), Stream.of(new When(Expressions.TRUE, conditional.otherwise())))
                 .map(branch -> new Branch(
                         createOrZero(branch.condition(), pool),
                         Evaluator.create(branch.condition(), pool),
@@ -110,7 +117,8 @@ interface ExpansionEstimator {
                     }
                 }
             }
-            long resultBytes = candidates.stream().mapToLong(Candidate::resultBytes).sum();
+            long resultBytes =
+                    candidates.stream().mapToLong(Candidate::resultBytes).sum();
             if (resultBytes > MAX_EVALUATED_BYTES && conditionBytes <= MAX_EVALUATED_BYTES) {
                 resultBytes = candidates.stream()
                         .filter(candidate -> candidate.condition.evaluate(row) == Words.TRUE)

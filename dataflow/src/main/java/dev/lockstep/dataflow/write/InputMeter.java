@@ -64,7 +64,10 @@ public final class InputMeter {
 
     void addCostlyBytes(int statementIndex, Clause clause, long sizeBytes) {
         addUnits(
-                SCAN_COUNTER + 1 + 2 * (statementIndex % COUNTED_STATEMENT_COUNT) + (clause == Clause.PREDICATE ? 0 : 1),
+                SCAN_COUNTER
+                        + 1
+                        + 2 * (statementIndex % COUNTED_STATEMENT_COUNT)
+                        + (clause == Clause.PREDICATE ? 0 : 1),
                 UNITS_PER_COSTLY_BYTE * sizeBytes);
     }
 

@@ -1,6 +1,5 @@
 package dev.lockstep.dataflow.write;
 
-import dev.lockstep.dataflow.write.InputMeter.Clause;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import dev.lockstep.change.ChangeKind;
@@ -16,6 +15,7 @@ import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Words;
 import dev.lockstep.core.WorkBudget;
 import dev.lockstep.dataflow.table.KeyNormalizer;
+import dev.lockstep.dataflow.write.InputMeter.Clause;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -176,7 +176,9 @@ public final class TableOverlay {
      */
     private boolean scanRows(List<Rule> scanningRules, RuleSelector selector, Batch rows, ValuePool rowPool) {
         scanningRules.forEach(rule -> meterPredicate(rule, rows, rowPool));
-        List<BitSet> selections = scanningRules.stream().map(rule -> selectRows(rule, selector, rows, rowPool)).toList();
+        List<BitSet> selections = scanningRules.stream()
+                .map(rule -> selectRows(rule, selector, rows, rowPool))
+                .toList();
         List<Rule> activeRules = new ArrayList<>();
         BitSet candidates = new BitSet();
         for (int index = 0; index < scanningRules.size(); index++) {

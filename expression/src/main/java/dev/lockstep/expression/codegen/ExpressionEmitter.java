@@ -128,12 +128,13 @@ public final class ExpressionEmitter {
                     .orElseThrow();
             source.append("if (%s) %s = %s; else ".formatted(guard, result, propagated));
         }
-        String assignment = "%s = %s;\n".formatted(result, JavaSource.formatInvocation(invocation, operands));
-        source.append(
-                invocation.fallible()
-                        ? "try { %s } catch (%s failure) { %s = %s.fromError(failure.getCode()); }\n"
-                                .formatted(assignment, LockstepException.class.getName(), result, WORDS)
-                        : assignment);
+        // Like the interpreter, this does not rely on Invocation.fallible, which ignores the limits of extreme values.
+        source.append("try { %1$s = %2$s; } catch (%3$s failure) { %1$s = %4$s.fromError(failure.getCode()); }\n"
+                .formatted(
+                        result,
+                        JavaSource.formatInvocation(invocation, operands),
+                        LockstepException.class.getName(),
+                        WORDS));
         return result;
     }
 

@@ -12,6 +12,9 @@ import java.util.List;
 
 /** Selects the method of a cast. A cast to a bounded type is the unbounded cast followed by a check. */
 final class CastLowering {
+    /** A numeric with at most this many digits neither overflows nor underflows a double. */
+    private static final int MAX_DOUBLE_EXPONENT = 308;
+
     private CastLowering() {}
 
     static Invocation lowerCast(Expression operand, DataType target) {
@@ -33,7 +36,8 @@ final class CastLowering {
             case DOUBLE ->
                 source.kind() == TypeKind.REAL
                         ? invokeCast("keepWord", operand, target)
-                        : invokeCast("convertDecimalToDouble", operand, target).withFallible(!isBounded(source));
+                        : invokeCast("convertDecimalToDouble", operand, target)
+                                .withFallible(!isBounded(source) || source.precision() > MAX_DOUBLE_EXPONENT);
             case BOOLEAN -> invokeCast("convertIntegerToBoolean", operand, target);
             case DATE -> Invocation.create(DateTimes.class, "getDate", target, List.of(operand));
             default ->

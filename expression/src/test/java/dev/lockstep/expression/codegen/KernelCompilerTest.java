@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.Interval;
 import dev.lockstep.core.TextWords;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Words;
@@ -15,10 +16,13 @@ import dev.lockstep.expression.Expression.When;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.expression.ScalarFunction;
 import dev.lockstep.expression.binding.Calls;
+import dev.lockstep.expression.text.TextInput;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class KernelCompilerTest {
     private static final long DIVISION_BY_ZERO = Words.fromError(ErrorCode.DIVISION_BY_ZERO);
@@ -59,6 +63,24 @@ class KernelCompilerTest {
         assertThat(Arrays.copyOf(output.getColumn(0), output.getRowCount())).containsExactly(5);
         assertThat(errors.copyRow(0)).containsExactly(DIVISION_BY_ZERO);
         assertThat(errors.getWeight(0)).isEqualTo(-2);
+    }
+
+    /** The planner takes this call to be infallible. */
+    @Test
+    void yieldsTheErrorOfAnyCall() {
+        Expression normalized = Calls.normalizeKey(new ColumnReference(0, DataType.INTERVAL));
+        long word = new Interval(Integer.MAX_VALUE, Integer.MAX_VALUE, Long.MAX_VALUE).toWord(pool);
+        assertThat(Words.isError(projectRows(normalized, word)[0])).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"400, 0, 1e309", "400, 400, 1e-400"})
+    void yieldsTheErrorOfANumericBeyondTheRangeOfDouble(int precision, int scale, String text) {
+        DataType type = DataType.numeric(precision, scale);
+        Expression cast = new Expression.Cast(new ColumnReference(0, type), DataType.DOUBLE);
+        assertThat(projectRows(cast, TextInput.parse(text, type, pool)))
+                .containsExactly(Words.fromError(ErrorCode.NUMERIC_OUT_OF_RANGE));
+        assertThat(Expressions.isFallible(cast)).isTrue();
     }
 
     @Test

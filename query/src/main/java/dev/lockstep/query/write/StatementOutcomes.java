@@ -206,7 +206,8 @@ final class StatementOutcomes implements AutoCloseable {
                     null);
         }
         predictor.restartEvaluation();
-        InputMeter meter = new InputMeter(new InputLimit(costlyAssignments, costlyPredicates, Map.of(), Long.MAX_VALUE));
+        InputMeter meter =
+                new InputMeter(new InputLimit(costlyAssignments, costlyPredicates, Map.of(), Long.MAX_VALUE));
         predictor.getEvaluation().setInputMeter(meter);
         List<TableDefinition> meteredTables = predictor.listTablesWithUnboundedCost();
         evaluateTables(meteredTables, createSnapshotSupplier());

@@ -81,7 +81,7 @@ public record WriteTranslator(PendingWrites writes, LongSupplier nowTimestamp) {
     public PendingStatement addDelete(Statement.Delete delete) {
         TableDefinition table = delete.table().definition();
         Statement.KeySelection selection = delete.selection();
-        Expression predicate = bindNow(delete.predicate(), nowTimestamp);
+        Expression predicate = bindPredicate(delete.predicate());
         writes.beginStatement(table, "DELETE");
         if (selection == null) {
             writes.addChange(ChangeShape.forDeleteWhere(table, predicate));
@@ -223,7 +223,12 @@ public record WriteTranslator(PendingWrites writes, LongSupplier nowTimestamp) {
                         .map(assignment -> new RowRule.Assignment(
                                 assignment.columnIndex(), bindNow(assignment.value(), nowTimestamp)))
                         .toList(),
-                bindNow(predicate, nowTimestamp));
+                bindPredicate(predicate));
+    }
+
+    /** The guard is part of the logged rule, so that the rules of earlier releases replay with their outcomes. */
+    private Expression bindPredicate(Expression predicate) {
+        return Expressions.guardFallibleConjuncts(bindNow(predicate, nowTimestamp));
     }
 
     private static Expression bindNow(Expression expression, LongSupplier nowTimestamp) {

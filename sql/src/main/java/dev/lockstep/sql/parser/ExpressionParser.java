@@ -4,6 +4,7 @@ import dev.lockstep.sql.SqlErrors;
 import dev.lockstep.sql.parser.Token.Kind;
 import dev.lockstep.sql.syntax.ExpressionSyntax;
 import dev.lockstep.sql.syntax.ExpressionSyntax.BooleanTest;
+import dev.lockstep.sql.syntax.ExpressionSyntax.ColumnName;
 import dev.lockstep.sql.syntax.ExpressionSyntax.Conjunction;
 import dev.lockstep.sql.syntax.ExpressionSyntax.Disjunction;
 import dev.lockstep.sql.syntax.ExpressionSyntax.DistinctTest;
@@ -264,7 +265,7 @@ final class ExpressionParser {
         return match;
     }
 
-    /** All text has the C collation, so naming that collation changes nothing. */
+    /** All text has the C collation, so naming that collation changes no value. */
     private ExpressionSyntax parseCollation(ExpressionSyntax operand) {
         tokens.expect("collate");
         tokens.accept("pg_catalog", ".");
@@ -272,7 +273,7 @@ final class ExpressionParser {
         if (!Set.of("C", "POSIX", "default", "ucs_basic").contains(name)) {
             throw SqlErrors.createUnsupported("COLLATE \"" + name + "\"");
         }
-        return operand;
+        return operand instanceof ColumnName column ? new ColumnName(column.qualifier(), column.name(), true) : operand;
     }
 
     private static ExpressionSyntax negateIf(boolean negated, ExpressionSyntax operand) {

@@ -48,9 +48,12 @@ final class Comparisons {
     /** Applies an operator under ANY or ALL to each of {@code elements}, which are those of an array or of an IN list. */
     static Expression applyQuantified(
             String symbol, boolean isAll, List<Expression> operand, List<List<Expression>> elements, boolean isArray) {
-        // The operand does not change the type of an array, which decides whether trailing spaces count.
+        // The operand does not change the type of an array, which decides whether trailing spaces count, and
+        // whether its elements are rounded to real.
         boolean keepsTypes = isArray
-                && (Coercions.containsPaddedText(operand) || elements.stream().anyMatch(Coercions::containsPaddedText));
+                && (operand.getFirst().type().equals(DataType.REAL)
+                        || Coercions.containsPaddedText(operand)
+                        || elements.stream().anyMatch(Coercions::containsPaddedText));
         List<Expression> comparisons = (keepsTypes ? elements : unifyConstants(operand, elements))
                 .stream()
                         .map(element -> applyPredicate(symbol, operand, element))

@@ -69,6 +69,14 @@ record Scope(
                 qualifier == null ? column.name() : qualifier + "." + column.name());
     }
 
+    /** Returns whether the name of {@code output} also resolves to columns, none of which is its value. */
+    boolean hasOtherColumn(NamedValue output) {
+        List<NamedValue> columns = namespace.columns().stream()
+                .filter(column -> column.name().equals(output.name()))
+                .toList();
+        return columns.isEmpty() ? parent != null && parent.hasOtherColumn(output) : !columns.contains(output);
+    }
+
     Expression bind(ExpressionSyntax syntax) {
         return new ExpressionBinder(this).bind(syntax);
     }

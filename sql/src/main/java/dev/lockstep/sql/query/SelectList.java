@@ -125,7 +125,7 @@ final class SelectList {
                                 .distinct()
                                 .toList(),
                         column.name());
-                yield found == null ? null : found.value();
+                yield found == null || (column.isCollated() && scope.hasOtherColumn(found)) ? null : found.value();
             }
             case StringConstant _, NullConstant _, BooleanConstant _ ->
                 throw new LockstepException(

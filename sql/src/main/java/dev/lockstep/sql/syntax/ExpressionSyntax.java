@@ -21,7 +21,12 @@ public sealed interface ExpressionSyntax {
     /** The keyword DEFAULT in INSERT and UPDATE. */
     record DefaultMarker() implements ExpressionSyntax {}
 
-    record ColumnName(@Nullable String qualifier, String name) implements ExpressionSyntax {}
+    /** @param isCollated whether COLLATE follows, which makes a sort key an expression instead of an output's name */
+    record ColumnName(@Nullable String qualifier, String name, boolean isCollated) implements ExpressionSyntax {
+        public ColumnName(@Nullable String qualifier, String name) {
+            this(qualifier, name, false);
+        }
+    }
 
     /** {@code *} or {@code qualifier.*}. */
     record AllColumns(@Nullable String qualifier) implements ExpressionSyntax {}

@@ -1,0 +1,15 @@
+# H43: an error in a compiled predicate halted all workers
+
+**Found by** an independent model-run test of SQL on real clusters.
+
+**How it showed.** `DELETE ... WHERE value::double precision < 0` on 120,001 rows, one of them a `numeric(400)` of 1e309, halted both workers, and again at every restart.
+
+**Cause.** Generated code had an exception handler only around calls that are marked as fallible, whereas the interpreter has one around every call. The cast of any bounded numeric
+was marked infallible, and so are other calls that fail only at extreme values: the normalization of an interval, `LIKE` beyond its step limit, and arithmetic at the limit of `numeric`.
+
+**Fix.** Generated code handles the error of every call, so both evaluators agree whatever the marks say, and an affected log replays: its statement fails with `22003`. The cast is
+fallible above 308 digits. The other marks stay, because they let the planner move common predicates; such an error may therefore be raised for a row that a later join would drop.
+
+**Cost.** A few bytes of bytecode for each call.
+
+**Tests.** `KernelCompilerTest.yieldsTheErrorOfAnyCall` and `yieldsTheErrorOfANumericBeyondTheRangeOfDouble`.
