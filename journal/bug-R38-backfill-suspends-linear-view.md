@@ -6,8 +6,14 @@
 
 **Fix.** The rows of a step get the 500 µs of live rows. A backfill of only constants gets none, because a large `generate_series` would stall all views; see [R2](bug-R2-healthy-views-suspended.md).
 
-**Cost.** The step that reaches the expensive rows delays all views, by about 3 s for `power` and by 16 s at most for each shard whose rows meet on one.
+**Cost.** The step that reached the expensive rows delayed all views for seconds, which was [R63](bug-R63-backfill-step-delays-all-views.md).
 
-**Not fixed.** A few rows with a large and expensive fan-out. The first step is fixed by the logged semantics, and an allowance for every pair would let one `CREATE` stall all views for minutes.
+**An expensive fan-out** of few rows failed in the first step. Since [R62](bug-R62-backfill-of-expensive-rows-fails.md) such a backfill starts with one row.
 
-**Tests.** `SuspendedViewTest.backfillsExpensiveRowsThatFollowCheapOnes`; `backfillsAnExpensiveFanOutOfFewRows` is expected to fail.
+**Not fixed.**
+
+- A row that takes 50 ms or more. A step reads a range of hashes, so the smallest one has several rows now and then; 300 rows with 3,600 powers each still failed after that fix. Exempting such steps would
+  delay every timestamp of all views by a second for as long as the backfill runs.
+- Plain functions of very large values, whose cost the plan does not show. Starting every backfill with one row would make each `CREATE` on a small table take about 15 timestamps instead of one.
+
+**Tests.** In `SuspendedViewTest`: `backfillsExpensiveRowsThatFollowCheapOnes` and `backfillsAnExpensiveFanOutOfFewRows`. `backfillsRowsWhoseFanOutTakesASecondEach` and `backfillsPlainFunctionsOfLargeTexts` are expected to fail.

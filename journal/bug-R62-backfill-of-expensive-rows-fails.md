@@ -4,6 +4,15 @@
 
 **Cause.** The rest of [R38](bug-R38-backfill-suspends-linear-view.md): the first step has 1,024 rows whatever they cost, and `WorkLimiter` allows each 500 µs.
 
-**Not fixed, and not attempted.** A smaller first step changes the logged semantics, and a larger allowance lengthens the stall of [R63](bug-R63-backfill-step-delays-all-views.md).
+**Fix.** R38, R62, R63 and R64 have one cause: rows are chosen by their number before anything is known of their cost, and then judged by CPU time. `ExpensiveCalls` counts the functions in a plan that can take
+a thousand times as long as a usual row. A backfill with one starts with one row, and grows by its measurements. It is never done at once, unless its tables are empty.
 
-**Test.** `SuspendedViewTest.backfillsRowsThatTakeMillisecondsEach` is expected to fail.
+| Option | Verdict |
+|---|---|
+| A larger allowance for the first step | It stalls all views for as long as 1,024 rows take. |
+| End a step when its charged work passes a bound | The charges depend on chunk boundaries and compiled code, so replicas would read different rows. |
+| Fail the step and rebuild the view more slowly | It expires the cursors of the existing views that the backfill moves. |
+
+**Cost.** Such a `CREATE` on a small table takes 10 to 20 timestamps instead of one. The activation timestamp is part of the semantics, so this applies from revision 3.
+
+**Test.** `SuspendedViewTest.backfillsRowsThatTakeMillisecondsEach`.

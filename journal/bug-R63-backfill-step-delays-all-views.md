@@ -4,6 +4,9 @@
 
 **Cause.** The step grows to 32,768 rows over the cheap rows. Since the fix for R38, `WorkLimiter` allows such a step 16 s; before it, the `CREATE` failed.
 
-**Not fixed, and not attempted.** A step's size is logged before its rows are read, so pacing by the rows that reach an operator needs new semantics. R38's fix stays, because without it such a view could never be built.
+**Fix.** Only a table without a key is read in insertion order; elsewhere the earlier rows are a sample of the later ones. For such a table the pacer proposes no more rows than would take half a second if all needed the plan's
+[expensive calls](bug-R62-backfill-of-expensive-rows-fails.md). The size is logged, so no semantics change. Reading the chunks in a shuffled order was rejected, because it changes the stored cursors.
 
-**Test.** `BackfillPacerTest.keepsStepsShortWhenExpensiveRowsFollowCheapOnes` is expected to fail.
+**Cost.** Where most rows skip those calls, the backfill takes 4 to 32 times as many steps. The bound is never below 1,024 rows, so with more than 8 calls a step can exceed half a second.
+
+**Test.** `BackfillPacerTest.keepsStepsShortWhenExpensiveRowsFollowCheapOnes`.

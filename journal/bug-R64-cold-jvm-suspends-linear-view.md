@@ -4,6 +4,9 @@
 
 **Cause.** `WorkLimiter` counts the CPU time of interpreted code. Replicas that restart together are both cold, so they agree on the failure.
 
-**Not fixed, and not attempted.** A larger allowance for an operator's first seconds would also let each new quadratic view delay all others for that long, so it needs the isolation benchmark.
+**Fix.** An operator's allowance grows by 2 ms for each of its numeric [expensive calls](bug-R62-backfill-of-expensive-rows-fails.md) and rows, up to 3 s in a timestamp, within which the JVM compiles them. It does not depend on
+the age of the process, since the first such call may come late. A quadratic join and a view that cannot keep up are judged as before.
 
-**Test.** `ShardTest.keepsALinearViewOnAColdJvm` is expected to fail. It models the interpreter by a slower clock.
+**Cost.** A view with such calls that is suspended after all delays one timestamp by up to 3 s more.
+
+**Test.** `ShardTest.keepsALinearViewOnAColdJvm` runs the reported 150 rows of 16 powers on a slower clock. Its expected-to-fail predecessor slowed a join of 900,000 pairs to an hour, which no interpreter does.

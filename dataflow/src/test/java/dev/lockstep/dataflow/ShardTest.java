@@ -159,23 +159,36 @@ final class ShardTest {
         }
     }
 
-    /** The view is expensive but within its allowance once compiled, and takes 10 times as long in the interpreter. */
-    @Test
-    @KnownBug(id = "R64", failure = "the views that a cold JVM suspends")
-    void keepsALinearViewOnAColdJvm() {
-        assertThat(runExpensiveFanOut(1)).isEmpty();
-        assertThat(runExpensiveFanOut(10))
-                .as("the views that a cold JVM suspends")
-                .isEmpty();
-    }
-
-    private List<Integer> runExpensiveFanOut(int slowdownFactor) {
-        catalog = Catalog.EMPTY;
+    /** 150 rows with 16 numeric powers each take 150 ms once compiled, and about 10 times as long in the interpreter. */
+    @ParameterizedTest
+    @CsvSource({"1500, false", "15000, true"})
+    void keepsALinearViewOnAColdJvm(long durationMillis, boolean isSuspended) {
+        Expression base = Coercions.coerce(number(0), DataType.NUMERIC, CoercionContext.EXPLICIT);
+        List<Expression> powers = IntStream.range(0, 16)
+                .mapToObj(index -> toBigint(Calls.bindFunction(
+                        "power", List.of(base, call("/", base, literal(1_000 + index))))))
+                .toList();
+        PhysicalPlan plan = createPlan(builder -> builder.add(
+                createSink(SUM_VIEW, List.of(number(0)), List.of(), false),
+                builder.add(
+                        new Operator.Exchange(List.of(0)),
+                        builder.add(new Operator.Project(powers), builder.addScan(FACTS, List.of(0))))));
         TestSupervisor supervisor = new TestSupervisor();
-        try (ReplicatedEngine engine = startSlowJoin(supervisor, 300_000)) {
-            supervisor.nanosPerReading *= 100L * slowdownFactor;
-            insertRows(OTHERS, 0, 3, id -> 0);
-            return listFailedViews(step(engine, null));
+        try (ReplicatedEngine engine = new ReplicatedEngine(ShardConfiguration.of(0, 1), random, supervisor)) {
+            step(engine, plan);
+            while (engine.getShards().getFirst().isBackfilling()) {
+                step(engine, null);
+            }
+            supervisor.nanosPerReading = 1;
+            insertRows(FACTS, 100, 250, _ -> 0);
+            long startNanos = supervisor.getNanos();
+            step(engine, null);
+            long readingCountPerReplica = (supervisor.getNanos() - startNanos) / 2;
+
+            supervisor.nanosPerReading = durationMillis * 1_000_000 / readingCountPerReplica;
+            insertRows(FACTS, 250, 400, _ -> 0);
+
+            assertThat(listFailedViews(step(engine, null))).hasSize(isSuspended ? 1 : 0);
         }
     }
 

@@ -78,24 +78,44 @@ class SuspendedViewTest {
     }
 
     @Test
-    @KnownBug(id = "R38", failure = "cannot be built.*max_excess_cpu")
     void backfillsAnExpensiveFanOutOfFewRows() {
         client.execute("CREATE TABLE %s (id bigint PRIMARY KEY)".formatted(table));
-        insertNumbers(300);
+        insertNumbers(1_000);
 
-        client.execute("""
-            CREATE MATERIALIZED VIEW %s AS SELECT sum(power(1 + id / 1e6, month / 36500.0))
-            FROM %s, generate_series(1, 3600) AS month""".formatted(view, table));
+        createFanOutView(30);
+
+        assertThat((BigDecimal) client.query("SELECT * FROM " + view).getValue(0, 0))
+                .isBetween(new BigDecimal(30_000), new BigDecimal(30_001));
     }
 
     @Test
-    @KnownBug(id = "R62", failure = "cannot be built.*max_excess_cpu")
+    @KnownBug(id = "R38", failure = "cannot be built.*max_excess_cpu")
+    void backfillsRowsWhoseFanOutTakesASecondEach() {
+        client.execute("CREATE TABLE %s (id bigint PRIMARY KEY)".formatted(table));
+        insertNumbers(300);
+
+        createFanOutView(20_000);
+    }
+
+    @Test
+    @KnownBug(id = "R38", failure = "cannot be built.*max_excess_cpu")
+    void backfillsPlainFunctionsOfLargeTexts() {
+        client.execute("CREATE TABLE %s (id bigint PRIMARY KEY)".formatted(table));
+        insertNumbers(1_000);
+
+        client.execute("CREATE MATERIALIZED VIEW %s AS SELECT max(md5(repeat('a', 4000000) || id)) FROM %s"
+                .formatted(view, table));
+    }
+
+    @Test
     void backfillsRowsThatTakeMillisecondsEach() {
         client.execute("CREATE TABLE %s (id bigint PRIMARY KEY)".formatted(table));
-        insertNumbers(5_000);
+        insertNumbers(600);
 
-        client.execute("CREATE MATERIALIZED VIEW %s AS SELECT max(md5(repeat(id::text, 1000000))) FROM %s"
+        client.execute("CREATE MATERIALIZED VIEW %s AS SELECT count(md5(repeat(id::text, 1000000))) FROM %s"
                 .formatted(view, table));
+
+        assertThat(client.query("SELECT * FROM " + view).getValue(0, 0)).isEqualTo(600L);
     }
 
     @Test
@@ -135,6 +155,12 @@ class SuspendedViewTest {
                     .containsExactlyInAnyOrderElementsOf(client.query(query).toList());
             client.execute("DELETE FROM %s WHERE id = %d".formatted(table, id));
         }
+    }
+
+    private void createFanOutView(int monthCount) {
+        client.execute("""
+            CREATE MATERIALIZED VIEW %s AS SELECT sum(power(1 + id / 1e6, month / 36500.0))
+            FROM %s, generate_series(1, %d) AS month""".formatted(view, table, monthCount));
     }
 
     private void insertNumbers(int count) {

@@ -1,12 +1,8 @@
 package dev.lockstep.dataflow.control;
 
-import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.SemanticsChanges;
-import dev.lockstep.plan.physical.Measure;
 import dev.lockstep.plan.physical.Operator;
 import java.time.zone.ZoneRulesProvider;
-import java.util.ArrayList;
-import java.util.List;
 
 /**
  * Everything besides its arguments that an expression's result depends on. State cannot be maintained under another version
@@ -36,7 +32,7 @@ public record SemanticsVersion(int revision, String platform) {
         }
         boolean isOtherPlatform = !platform.isEmpty() && !other.platform.isEmpty() && !platform.equals(other.platform);
         boolean hasOtherFunctions = hasRevision(2) != other.hasRevision(2);
-        return listExpressions(operator).stream()
+        return OperatorExpressions.listExpressions(operator).stream()
                 .anyMatch(expression -> (hasOtherFunctions && SemanticsChanges.isChangedSinceRelease(expression))
                         || (isOtherPlatform && SemanticsChanges.dependsOnPlatform(expression)));
     }
@@ -44,45 +40,5 @@ public record SemanticsVersion(int revision, String platform) {
     @Override
     public String toString() {
         return platform.isEmpty() ? String.valueOf(revision) : revision + "/" + platform;
-    }
-
-    private static List<Expression> listExpressions(Operator operator) {
-        List<Expression> expressions = new ArrayList<>();
-        switch (operator) {
-            case Operator.Filter filter -> expressions.add(filter.predicate());
-            case Operator.Project project -> expressions.addAll(project.expressions());
-            case Operator.Join join -> expressions.add(join.residual());
-            case Operator.TemporalFilter filter -> expressions.add(filter.bound());
-            case Operator.Sink sink -> {
-                expressions.add(sink.predicate());
-                expressions.addAll(sink.expressions());
-            }
-            case Operator.Combine combine -> {
-                expressions.addAll(combine.keys());
-                combine.measures().forEach(measure -> addExpressions(measure, expressions));
-            }
-            case Operator.OrderedAggregate aggregate ->
-                aggregate.calls().forEach(call -> {
-                    expressions.addAll(call.arguments());
-                    call.ordering().forEach(key -> expressions.add(key.expression()));
-                });
-            case Operator.Window window ->
-                window.calls()
-                        .forEach(call -> call.mapExpressions(expression -> {
-                            expressions.add(expression);
-                            return expression;
-                        }));
-            default -> {}
-        }
-        return expressions;
-    }
-
-    private static void addExpressions(Measure measure, List<Expression> expressions) {
-        expressions.add(measure.condition());
-        if (measure.term() instanceof Measure.Value(Expression value)) {
-            expressions.add(value);
-        } else if (measure.term() instanceof Measure.Product product) {
-            expressions.add(product.factor());
-        }
     }
 }

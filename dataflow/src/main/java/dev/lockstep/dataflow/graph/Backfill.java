@@ -42,6 +42,7 @@ final class Backfill {
     private final Graph graph;
     private final Scratch scratch;
     private final ShardContext shard;
+    private final int expensiveCallCount;
     private long plannedRowCount;
     private final List<BackfillSource> sources = new ArrayList<>();
     private final List<AggregateSource> aggregateSources = new ArrayList<>();
@@ -73,6 +74,7 @@ final class Backfill {
         graph = new Graph(plan, operators, gateIds, true);
         addSources(tables);
         addAggregatedTables(plan, gateIds, tables);
+        expensiveCallCount = ExpensiveCalls.countCalls(operators.values()).getTotalCount();
     }
 
     private void addAggregatedTables(PhysicalPlan plan, Set<Integer> gateIds, BaseTables tables) {
@@ -100,6 +102,15 @@ final class Backfill {
                 sources.add(source);
             }
         });
+    }
+
+    BackfillPacer createPacer(int maxRowCount) {
+        return new BackfillPacer(
+                maxRowCount, expensiveCallCount, tableSources.values().stream().anyMatch(TableSource::isInInsertionOrder));
+    }
+
+    boolean hasExpensiveCalls() {
+        return expensiveCallCount > 0;
     }
 
     Graph getGraph() {
@@ -184,9 +195,10 @@ final class Backfill {
     }
 
     /** Starts each source slowly, because the cost of its rows is not known yet. */
-    private static int limitRowCount(BackfillSource source, int rowCount) {
+    private int limitRowCount(BackfillSource source, int rowCount) {
+        int firstRowCount = hasExpensiveCalls() ? 1 : FIRST_RANGE_ROW_COUNT;
         return (int) Math.min(
-                rowCount, Math.max(FIRST_RANGE_ROW_COUNT, source.getRowCount() - source.getRemainingRowCount()));
+                rowCount, Math.max(firstRowCount, source.getRowCount() - source.getRemainingRowCount()));
     }
 
     void pushTableDelta(TableDelta delta) {

@@ -3,23 +3,44 @@ package dev.lockstep.dataflow.graph;
 /**
  * Chooses how many rows a backfill reads at a timestamp, so that it takes about {@link #TARGET_NANOS} on this shard however
  * much work a row causes. Time that fewer rows do not reduce, as for the live changes, raises the target instead.
+ *
+ * <p>A measurement comes too late for the first rows, and for rows that cost more than the previous ones. A backfill with
+ * {@link ExpensiveCalls} therefore starts with one row, and limits its steps as if every row needed all calls.
  */
 final class BackfillPacer {
-    static final int INITIAL_ROW_COUNT = 1024;
+    private static final int INITIAL_ROW_COUNT = 1024;
+
+    /** About half a second of numeric powers. */
+    private static final int MAX_CALLS_PER_STEP = 8192;
 
     private static final long TARGET_NANOS = 25_000_000;
     private static final long MAX_TARGET_NANOS = 250_000_000;
     private static final int MAX_GROWTH_FACTOR = 4;
 
+    private final int initialRowCount;
+    private final int maxRowCount;
     private long targetNanos = TARGET_NANOS;
-    private long rowCount = INITIAL_ROW_COUNT;
+    private long rowCount;
 
     /** The first of the latest measurements above the target; 0 rows if there is none. */
     private long slowRowCount;
 
     private long slowNanos;
 
-    int getRowCount(int maxRowCount) {
+    /** @param readsInsertionOrder whether a source is not read in hash order, so that its earlier rows are no sample of its later ones */
+    BackfillPacer(int maxRowCount, int expensiveCallCount, boolean readsInsertionOrder) {
+        this.initialRowCount = expensiveCallCount > 0 ? 1 : INITIAL_ROW_COUNT;
+        this.maxRowCount = expensiveCallCount > 0 && readsInsertionOrder
+                ? Math.min(maxRowCount, Math.max(INITIAL_ROW_COUNT, MAX_CALLS_PER_STEP / expensiveCallCount))
+                : maxRowCount;
+        this.rowCount = initialRowCount;
+    }
+
+    int getInitialRowCount() {
+        return initialRowCount;
+    }
+
+    int getRowCount() {
         return Math.clamp(rowCount, 1, maxRowCount);
     }
 
@@ -36,6 +57,6 @@ final class BackfillPacer {
         }
         rowCount = Math.min(
                 measuredRowCount * targetNanos / Math.max(1, nanos),
-                Math.max(INITIAL_ROW_COUNT, MAX_GROWTH_FACTOR * measuredRowCount));
+                Math.max(initialRowCount, MAX_GROWTH_FACTOR * measuredRowCount));
     }
 }

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the {@link BackfillStep}s of the log, and finds the next one to propose: at each timestamp every shard tells shard 0 which
- * step it is ready for. A backfill of few rows in all is a function of the input, and shard 0 announces its activation in
+ * step it is ready for. A backfill of few and cheap rows in all is a function of the input, and shard 0 announces its activation in
  * its first timestamp.
  *
  * <p>Without control records, in a {@code LocalEngine} and in the log of release 0.1.0, each timestamp reads a fixed number of
@@ -26,9 +26,9 @@ public final class BackfillScheduler {
 
     private final int shardIndex;
     private final int maxRowCount;
-    private final int immediateRowCount;
     private final PlanManager plans;
-    private BackfillPacer pacer = new BackfillPacer();
+    private @Nullable BackfillPacer pacer;
+    private int immediateRowCount;
     private @Nullable BackfillStep step;
     private @Nullable BackfillStep proposal;
     private boolean isLogged;
@@ -41,7 +41,6 @@ public final class BackfillScheduler {
     public BackfillScheduler(int shardIndex, int maxRowCount, PlanManager plans) {
         this.shardIndex = shardIndex;
         this.maxRowCount = maxRowCount;
-        this.immediateRowCount = maxRowCount / IMMEDIATE_DIVISOR;
         this.plans = plans;
     }
 
@@ -60,6 +59,10 @@ public final class BackfillScheduler {
             return;
         }
         long startTimestamp = plans.getBackfillTimestamp();
+        if (pacer == null || startTimestamp == timestamp) {
+            pacer = backfill.createPacer(maxRowCount);
+        }
+        immediateRowCount = semantics.hasRevision(3) && backfill.hasExpensiveCalls() ? 0 : maxRowCount / IMMEDIATE_DIVISOR;
         if (startTimestamp != timestamp || plans.isRebuilding()) {
             sourceRowCount = Integer.MAX_VALUE;
         } else {
@@ -77,7 +80,7 @@ public final class BackfillScheduler {
             nextPhase = backfill.planScans(maxRowCount, false) ? BackfillStep.ACTIVATION : BackfillStep.SCANNING;
         }
         BackfillStep next =
-                new BackfillStep(startTimestamp, nextPhase, pacer.getRowCount(maxRowCount), backfill.getProgress());
+                new BackfillStep(startTimestamp, nextPhase, getPacer().getRowCount(), backfill.getProgress());
         if (shardIndex == COORDINATOR_INDEX) {
             proposal = next;
         } else {
@@ -127,7 +130,7 @@ public final class BackfillScheduler {
             proposal = null;
         } else {
             long scannedCount = backfill.getPlannedRowCount();
-            pacer.addMeasurement(
+            getPacer().addMeasurement(
                     scannedCount > 0 ? scannedCount : step.rowCount(), backfill.getTotalNanos() - startNanos);
         }
     }
@@ -137,14 +140,17 @@ public final class BackfillScheduler {
         if (proposal == null || proposal.phase() == pacedPhase) {
             return proposal;
         }
-        return proposal.limitTo(new BackfillStep(0, BackfillStep.ACTIVATION, BackfillPacer.INITIAL_ROW_COUNT, 1));
+        return proposal.limitTo(new BackfillStep(0, BackfillStep.ACTIVATION, getPacer().getInitialRowCount(), 1));
+    }
+
+    private BackfillPacer getPacer() {
+        return requireNonNull(pacer);
     }
 
     private @Nullable BackfillStep chooseStep(@Nullable BackfillStep logged, long startTimestamp, long timestamp) {
         if (startTimestamp == timestamp) {
-            pacer = new BackfillPacer();
             pacedPhase = BackfillStep.SCANNING;
-            return new BackfillStep(startTimestamp, pacedPhase, pacer.getRowCount(maxRowCount), 0);
+            return new BackfillStep(startTimestamp, pacedPhase, getPacer().getRowCount(), 0);
         }
         if (logged == null || logged.startTimestamp() != startTimestamp) {
             return null;

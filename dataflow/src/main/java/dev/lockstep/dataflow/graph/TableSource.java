@@ -33,6 +33,10 @@ final class TableSource extends BackfillSource {
         this.sliceCount = table instanceof KeylessTable ? SLICES_PER_CHUNK : 1;
     }
 
+    boolean isInInsertionOrder() {
+        return table instanceof KeylessTable;
+    }
+
     void pushLiveRows(TableDelta delta) {
         long mark = scratch.getMark();
         long dividedPosition = super.getCursor() % sliceCount == 0 ? -1 : super.getCursor() / sliceCount;
@@ -80,9 +84,8 @@ final class TableSource extends BackfillSource {
     long getRangeEnd(long fromPosition, int rowCount) {
         long tableEnd = table.getRangeEnd(fromPosition / sliceCount, rowCount);
         long lastChunkStart = Math.max(fromPosition, (tableEnd - 1) * sliceCount);
-        return Math.min(
-                tableEnd * sliceCount,
-                lastChunkStart + Math.ceilDiv((long) rowCount * sliceCount, TableDelta.MAX_ROW_COUNT));
+        int lastRowCount = table instanceof KeylessTable keyless ? Math.max(1, keyless.getChunkRowCount(tableEnd - 1)) : 1;
+        return Math.min(tableEnd * sliceCount, lastChunkStart + Math.ceilDiv((long) rowCount * sliceCount, lastRowCount));
     }
 
     @Override

@@ -39,6 +39,12 @@ public final class WorkLimiter {
      */
     private static final long MAX_NANOS_PER_HANDLED_ROW = 500_000;
 
+    /** What one of the numeric {@link ExpensiveCalls} may take before the JVM has compiled it. */
+    private static final long NANOS_PER_COLD_CALL = 2 * MILLI_NANOS;
+
+    /** The bound on that allowance in one timestamp. The JVM compiles the calls within this time. */
+    private static final long MAX_COLD_CALL_NANOS = 3_000 * MILLI_NANOS;
+
     /** The allowance for wide rows, as a multiple of the time that applying them to the tables has taken. */
     private static final int TABLE_TIME_FACTOR = 4;
 
@@ -150,8 +156,9 @@ public final class WorkLimiter {
         long ownAllowance = MAX_NANOS_PER_HANDLED_ROW * countUnavoidableRows(operator)
                 + NANOS_PER_ROW
                         * (usage.getStepRowCount() + operator.getContext().getRowCount());
+        long ownExcessNanos = getExcessNanos(usage.getStepNanos(), cpuShare, ownAllowance);
         long excessNanos = Math.max(
-                getExcessNanos(usage.getStepNanos(), cpuShare, ownAllowance),
+                ownExcessNanos > MAX_EXCESS_NANOS ? ownExcessNanos - getColdCallNanos(operator) : ownExcessNanos,
                 getExcessNanos(usage.getAmplifiedNanos(), cpuShare, NANOS_PER_ROW * usage.getAmplifiedRowCount()));
         if (excessNanos > MAX_EXCESS_NANOS) {
             proposer.suggestFailure(
@@ -167,6 +174,12 @@ public final class WorkLimiter {
                                     MAX_EXCESS_NANOS / MILLI_NANOS));
         }
         return excessNanos > MAX_EXCESS_NANOS;
+    }
+
+    private static long getColdCallNanos(StreamOperator operator) {
+        double callCount = (double) operator.getUsage().getStepRowCount()
+                * ExpensiveCalls.countCalls(List.of(operator)).numericCount();
+        return (long) Math.min(MAX_COLD_CALL_NANOS, callCount * NANOS_PER_COLD_CALL);
     }
 
     /** A backfill must handle only its step and the live changes of its tables at once. Any other rows are a fan-out or a large constant. */

@@ -102,6 +102,11 @@ public final class KeylessTable extends BaseTable {
         return log.getSequenceLimitAt(timestamp);
     }
 
+    /** Returns the number of rows at {@code position}, which must be below {@link #getPositionLimit}. */
+    public int getChunkRowCount(long position) {
+        return log.getRowCount(position);
+    }
+
     @Override
     public long getRangeEnd(long fromPosition, int rowCount) {
         long sequence = Math.max(fromPosition, log.getFirstSequence());

@@ -3,20 +3,17 @@ package dev.lockstep.dataflow.graph;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.dataflow.ShardConfiguration;
-import dev.lockstep.testing.KnownBug;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 class BackfillPacerTest {
-    /** 500,000 rows take 100 ns each, and the next 60,000 take 200 microseconds, which the {@link WorkLimiter} allows. */
+    /** 500,000 rows take 100 ns each, and the next 60,000 take 200 microseconds for 4 calls, which the {@link WorkLimiter} allows. */
     @Test
-    @KnownBug(id = "R63", failure = "the longest step")
     void keepsStepsShortWhenExpensiveRowsFollowCheapOnes() {
-        BackfillPacer pacer = new BackfillPacer();
-        int maxRowCount = ShardConfiguration.of(0, 1).backfillRowsPerStep();
+        BackfillPacer pacer = new BackfillPacer(ShardConfiguration.of(0, 1).backfillRowsPerStep(), 4, true);
         long maxStepNanos = 0;
         for (int index = 0; index < 560_000; ) {
-            int rowCount = pacer.getRowCount(maxRowCount);
+            int rowCount = pacer.getRowCount();
             long cheapCount = Math.clamp(500_000 - index, 0, rowCount);
             long stepNanos = 100 * cheapCount + 200_000 * (rowCount - cheapCount);
             pacer.addMeasurement(rowCount, stepNanos);
