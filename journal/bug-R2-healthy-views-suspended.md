@@ -21,3 +21,7 @@ A `CREATE` that failed at a work limit also suspended the views whose aggregate 
 A new view can still exceed a state limit in an operator that it would share, as a member of a family does. The gateway that drops it
 now rebuilds the other suspended views in the same change (`FailedCreateTest`), but their cursors expire, which is an expected failure
 there. Failing only the new view would restart the backfill without end, because the logged plan needs that operator for the others too.
+After a transaction with several statements nothing drops the new view, so the existing ones stay suspended, which is a second expected failure there.
+
+An untried fix: fail only the new view at first, and pause the restarted backfill for a few seconds, in which the gateway drops that view and so restores the old plan. It needs
+failures of views that are not active yet to reach the gateways, and does not cover a failure in the activating timestamp or a transaction.

@@ -27,6 +27,7 @@ import dev.lockstep.dataflow.runtime.StreamOperator;
 import dev.lockstep.dataflow.table.TableDelta;
 import dev.lockstep.dataflow.write.LockHistory;
 import dev.lockstep.state.RowTable;
+import dev.lockstep.state.memory.HeapBudget;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -83,6 +84,11 @@ public final class ShardControl {
         supervisor = newSupervisor;
         limiter = new WorkLimiter(shard, newSupervisor, proposer);
         shard.timer().setClock(newSupervisor::getNanos);
+    }
+
+    /** Charges the operators' heap to {@code account}, which the shards of one replica share. */
+    public void setHeapAccount(HeapBudget account) {
+        shard.store().getAllocator().setHeapAccount(account);
     }
 
     /**

@@ -165,8 +165,8 @@ final class ShardTest {
     void keepsALinearViewOnAColdJvm(long durationMillis, boolean isSuspended) {
         Expression base = Coercions.coerce(number(0), DataType.NUMERIC, CoercionContext.EXPLICIT);
         List<Expression> powers = IntStream.range(0, 16)
-                .mapToObj(index -> toBigint(Calls.bindFunction(
-                        "power", List.of(base, call("/", base, literal(1_000 + index))))))
+                .mapToObj(index ->
+                        toBigint(Calls.bindFunction("power", List.of(base, call("/", base, literal(1_000 + index))))))
                 .toList();
         PhysicalPlan plan = createPlan(builder -> builder.add(
                 createSink(SUM_VIEW, List.of(number(0)), List.of(), false),

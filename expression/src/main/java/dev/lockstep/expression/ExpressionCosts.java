@@ -56,6 +56,20 @@ public final class ExpressionCosts {
                 && !Expressions.containsNode(expression, ExpressionCosts::isUnboundedNode);
     }
 
+    /**
+     * Returns whether {@code node} is a call whose work or result can be far larger than its operands. The answer decides whether a backfill
+     * activates in its first timestamp, so a change needs a new semantics revision.
+     */
+    public static boolean isExpensiveCall(Expression node) {
+        return node instanceof Expression.Call call
+                && switch (call.function()) {
+                    case LIKE, ILIKE -> !(call.arguments().get(1) instanceof Expression.Literal);
+                    case POWER, SQRT, EXP, LN, LOG -> call.type().kind() == TypeKind.NUMERIC;
+                    case REGEXP_LIKE, REGEXP_ILIKE, REGEXP_REPLACE, REPEAT, REPLACE, TRANSLATE, LPAD, RPAD -> true;
+                    default -> false;
+                };
+    }
+
     /** Returns conjuncts of {@code predicate} that cannot fail and together {@link #hasBoundedCost have a bounded cost}. */
     public static Expression selectBoundedConjuncts(Expression predicate) {
         Expression selected = Expressions.TRUE;

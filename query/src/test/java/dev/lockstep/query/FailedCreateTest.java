@@ -56,6 +56,20 @@ final class FailedCreateTest {
                 .isEqualTo(creationVersion);
     }
 
+    @Test
+    @KnownBug(id = "R2", failure = "the suspended views after the transaction")
+    void leavesTheExistingViewServingAfterATransaction() {
+        runScript(
+                session,
+                "BEGIN; CREATE TABLE other (id int); CREATE MATERIALIZED VIEW large AS %s; COMMIT"
+                        .formatted(QUERY.formatted("common")));
+
+        assertThat(backend.getFailedViews())
+                .as("the suspended views after the transaction")
+                .doesNotContainKey(
+                        backend.getCachedCatalog().getRelation("small").id());
+    }
+
     private long getCreationVersion() {
         return backend.getCachedCatalog()
                 .getCreationVersion(

@@ -6,6 +6,7 @@ import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.sequencer.TimestampRecord;
 import dev.lockstep.state.StateStore;
 import dev.lockstep.state.checkpoint.ShardRange;
+import dev.lockstep.state.memory.HeapBudget;
 import dev.lockstep.transport.Environment;
 import dev.lockstep.transport.rpc.Messenger;
 import dev.lockstep.worker.checkpoint.CheckpointLoader;
@@ -55,6 +56,7 @@ final class Replica implements ReplicaSupervisor.Listener {
     private final long startTimestamp;
     private final long restoreVersion;
     private final ReplicaSupervisor supervisor;
+    private final HeapBudget heap;
     private final BlobAccess blobs;
     private final List<ShardThread> threads;
     private final Exchange exchange;
@@ -84,8 +86,8 @@ final class Replica implements ReplicaSupervisor.Listener {
     private boolean hasOtherSemantics = true;
     private boolean isYielding;
 
-    /** Starts restoring the checkpoint of {@code layout}. */
-    Replica(WorkerContext context, Topology topology, Layout layout) {
+    /** Starts restoring the checkpoint of {@code layout}. See {@link HeapBudget#openAccount} for {@code heapConflictListener}. */
+    Replica(WorkerContext context, Topology topology, Layout layout, Runnable heapConflictListener) {
         Messenger messenger = context.messenger();
         Environment environment = context.getEnvironment();
         WorkerConfiguration configuration = context.configuration();
@@ -103,6 +105,7 @@ final class Replica implements ReplicaSupervisor.Listener {
                 configuration.dataflow().semantics(),
                 this);
         groupIndex = layout.findGroup(messenger.getLocalAddress());
+        heap = configuration.memoryBudget().getHeap().openAccount(heapConflictListener);
         blobs = new BlobAccess(environment, context.sequencers().getLogClient());
         threads = context.createThreads(layout, groupIndex, supervisor, this::close);
         supervisor.updateTopology(topology);
@@ -245,6 +248,20 @@ final class Replica implements ReplicaSupervisor.Listener {
             checkpointer.close();
             history.close();
             threads.forEach(thread -> thread.close(context.idleExecutors()::add));
+            supervisor.stopProposals();
+            heap.revokeAccount();
+        }
+    }
+
+    /** Stops a pending or retiring replica whose operators hold heap that the serving one needs. */
+    void releaseHeapUnlessServing() {
+        if (phase != Phase.STALE && !topology.isServing(layout.generation()) && heap.getUsedBytes() > 0) {
+            LOGGER.warn(
+                    "Abandoning group={} of generation={}, because both layouts together exceed max_operator_heap={}",
+                    groupIndex,
+                    layout.generation(),
+                    heap.getLimitBytes());
+            close();
         }
     }
 
@@ -271,6 +288,8 @@ final class Replica implements ReplicaSupervisor.Listener {
                         context.getEnvironment()::halt);
         phase = Phase.RUNNING;
         catalog = state.catalog();
+        threads.forEach(
+                thread -> thread.runBeforeNextStep(shard -> shard.getControl().setHeapAccount(heap)));
 
         checkpointer.setBase(completedTimestamp, state.shardManifests(), state.histories());
         configureHistory();

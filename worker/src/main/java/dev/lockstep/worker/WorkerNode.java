@@ -215,9 +215,17 @@ public final class WorkerNode {
         }
         for (Layout layout : topology.getLayouts()) {
             if (layout.findGroup(address) >= 0 && !layout.equals(topology.retiring())) {
-                replicas.computeIfAbsent(layout.generation(), _ -> new Replica(context, topology, layout));
+                replicas.computeIfAbsent(
+                        layout.generation(), _ -> new Replica(context, topology, layout, this::handleHeapConflict));
             }
         }
+    }
+
+    /** Runs on a shard's thread. */
+    private void handleHeapConflict() {
+        context.getEnvironment()
+                .getScheduler()
+                .execute(() -> replicas.values().forEach(Replica::releaseHeapUnlessServing));
     }
 
     private void repairReplicas() {

@@ -104,6 +104,34 @@ class FinalityTest {
         }
     }
 
+    @Test
+    void finishesDrainWithoutSuspendingAViewThatOneReplicaComputes() {
+        try (TestCluster cluster = new TestCluster(7, 4, LIMITED, NO_CHECKPOINTS)) {
+            cluster.changeCatalog(PAIRS);
+            SimulatedNode limited = cluster.getWorkers().get(2);
+            SimulatedNode enlarged = cluster.getWorkers().get(3);
+            enlarged.setComputeDelay(Duration.ofMillis(100));
+            drainTwoWorkers(cluster);
+            cluster.waitUntil(status -> status.pendingGroupCount() != null);
+            submitRows(cluster, 0);
+            enlarged.setComputeDelay(Duration.ofMillis(1));
+            cluster.waitUntil(status -> status.pendingGroupCount() == null);
+            assertThat(cluster.getStatus().groupCount()).isEqualTo(2);
+
+            cluster.restartWorker(enlarged, TestCluster.WORKER);
+            enlarged.setComputeDelay(Duration.ofMillis(100));
+            cluster.waitUntil(status -> status.pendingGroupCount() != null);
+            submitRows(cluster, 1);
+            cluster.runForSeconds(1);
+            enlarged.setComputeDelay(Duration.ofMillis(1));
+            cluster.waitUntil(status -> status.groupCount() == 1);
+            cluster.waitForState(limited, WorkerClusterStatus.State.SERVING);
+
+            assertThat(cluster.getClient().getPublished().errors()).isEmpty();
+            cluster.verifyResults();
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"REFRESH MATERIALIZED VIEW pairs", "DROP MATERIALIZED VIEW pairs; " + PAIRS_VIEW})
     void finishesDrainWhileAViewOverTheLimitIsRebuilt(String rebuildSql) {

@@ -8,21 +8,45 @@ import dev.lockstep.state.memory.MemoryBudget;
 import dev.lockstep.testing.KnownBug;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** During a rescaling, a worker's serving and pending layouts charge one heap budget. */
 class SharedHeapBudgetTest {
-    private static final long HEAP_LIMIT_BYTES = 5 << 20;
+    private static final long HEAP_LIMIT_BYTES = 10 << 20;
 
-    /** The view's encoded delta for this many rows is charged about 90% of {@link #HEAP_LIMIT_BYTES}. */
-    private static final int ROW_COUNT = 375;
+    /** The view's encoded delta for this many rows is charged about 95% of {@link #HEAP_LIMIT_BYTES}. */
+    private static final int ROW_COUNT = 790;
 
-    private static final int MAX_RELOAD_COUNT = 80;
+    private static final int MAX_RELOAD_COUNT = 40;
+
+    @TempDir
+    private Path directory;
 
     @Test
-    @KnownBug(id = "R65", failure = "(?s)the views' errors during growth.*max_operator_heap=5242880")
-    void suspendsNoViewThatFitsEachLayoutAlone(@TempDir Path directory) {
+    void suspendsNoViewThatFitsEachLayoutAlone() {
+        runGrowth((cluster, _) -> {
+            assertThat(cluster.getClient().getPublished().errors())
+                    .as("the views' errors during growth")
+                    .isEmpty();
+            cluster.getWorkers().getLast().setComputeDelay(Duration.ofNanos(100_000));
+            cluster.waitUntil(status -> status.groupCount() == 2);
+            cluster.verifyResults();
+        });
+    }
+
+    @Test
+    @KnownBug(id = "H22", failure = "the generations after the reloads")
+    void keepsThePendingLayout() {
+        runGrowth((cluster, generation) -> assertThat(
+                        cluster.getGenerations(cluster.getWorkers().getFirst()))
+                .as("the generations after the reloads")
+                .contains(generation));
+    }
+
+    /** Adds a slow worker while the table is reloaded, and then passes the cluster and its first pending generation to {@code check}. */
+    private void runGrowth(BiConsumer<TestCluster, Long> check) {
         try (MemoryBudget budget = MemoryBudget.create(256 << 20, HEAP_LIMIT_BYTES, Long.MAX_VALUE, directory);
                 TestCluster cluster = new TestCluster(
                         1,
@@ -38,11 +62,13 @@ class SharedHeapBudgetTest {
                     .isEmpty();
 
             cluster.addWorker(TestCluster.WORKER).setComputeDelay(Duration.ofMillis(20));
+            cluster.waitUntil(status -> status.pendingGroupCount() != null);
+            cluster.runForSeconds(1);
+            long generation =
+                    cluster.getGenerations(cluster.getWorkers().getFirst()).getLast();
             reloadDocuments(cluster, MAX_RELOAD_COUNT);
 
-            assertThat(cluster.getClient().getPublished().errors())
-                    .as("the views' errors during growth")
-                    .isEmpty();
+            check.accept(cluster, generation);
         }
     }
 

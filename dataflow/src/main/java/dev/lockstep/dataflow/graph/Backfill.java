@@ -74,7 +74,7 @@ final class Backfill {
         graph = new Graph(plan, operators, gateIds, true);
         addSources(tables);
         addAggregatedTables(plan, gateIds, tables);
-        expensiveCallCount = ExpensiveCalls.countCalls(operators.values()).getTotalCount();
+        expensiveCallCount = ExpensiveCalls.countCalls(operators.values()).totalCount();
     }
 
     private void addAggregatedTables(PhysicalPlan plan, Set<Integer> gateIds, BaseTables tables) {
@@ -106,7 +106,9 @@ final class Backfill {
 
     BackfillPacer createPacer(int maxRowCount) {
         return new BackfillPacer(
-                maxRowCount, expensiveCallCount, tableSources.values().stream().anyMatch(TableSource::isInInsertionOrder));
+                maxRowCount,
+                expensiveCallCount,
+                tableSources.values().stream().anyMatch(TableSource::isInInsertionOrder));
     }
 
     boolean hasExpensiveCalls() {
@@ -197,8 +199,7 @@ final class Backfill {
     /** Starts each source slowly, because the cost of its rows is not known yet. */
     private int limitRowCount(BackfillSource source, int rowCount) {
         int firstRowCount = hasExpensiveCalls() ? 1 : FIRST_RANGE_ROW_COUNT;
-        return (int) Math.min(
-                rowCount, Math.max(firstRowCount, source.getRowCount() - source.getRemainingRowCount()));
+        return (int) Math.min(rowCount, Math.max(firstRowCount, source.getRowCount() - source.getRemainingRowCount()));
     }
 
     void pushTableDelta(TableDelta delta) {

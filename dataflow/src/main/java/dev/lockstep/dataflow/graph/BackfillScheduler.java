@@ -62,7 +62,8 @@ public final class BackfillScheduler {
         if (pacer == null || startTimestamp == timestamp) {
             pacer = backfill.createPacer(maxRowCount);
         }
-        immediateRowCount = semantics.hasRevision(3) && backfill.hasExpensiveCalls() ? 0 : maxRowCount / IMMEDIATE_DIVISOR;
+        immediateRowCount =
+                semantics.hasRevision(3) && backfill.hasExpensiveCalls() ? 0 : maxRowCount / IMMEDIATE_DIVISOR;
         if (startTimestamp != timestamp || plans.isRebuilding()) {
             sourceRowCount = Integer.MAX_VALUE;
         } else {
@@ -130,8 +131,9 @@ public final class BackfillScheduler {
             proposal = null;
         } else {
             long scannedCount = backfill.getPlannedRowCount();
-            getPacer().addMeasurement(
-                    scannedCount > 0 ? scannedCount : step.rowCount(), backfill.getTotalNanos() - startNanos);
+            getPacer()
+                    .addMeasurement(
+                            scannedCount > 0 ? scannedCount : step.rowCount(), backfill.getTotalNanos() - startNanos);
         }
     }
 
@@ -140,7 +142,8 @@ public final class BackfillScheduler {
         if (proposal == null || proposal.phase() == pacedPhase) {
             return proposal;
         }
-        return proposal.limitTo(new BackfillStep(0, BackfillStep.ACTIVATION, getPacer().getInitialRowCount(), 1));
+        return proposal.limitTo(
+                new BackfillStep(0, BackfillStep.ACTIVATION, getPacer().getInitialRowCount(), 1));
     }
 
     private BackfillPacer getPacer() {

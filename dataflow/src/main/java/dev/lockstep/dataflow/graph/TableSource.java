@@ -84,8 +84,10 @@ final class TableSource extends BackfillSource {
     long getRangeEnd(long fromPosition, int rowCount) {
         long tableEnd = table.getRangeEnd(fromPosition / sliceCount, rowCount);
         long lastChunkStart = Math.max(fromPosition, (tableEnd - 1) * sliceCount);
-        int lastRowCount = table instanceof KeylessTable keyless ? Math.max(1, keyless.getChunkRowCount(tableEnd - 1)) : 1;
-        return Math.min(tableEnd * sliceCount, lastChunkStart + Math.ceilDiv((long) rowCount * sliceCount, lastRowCount));
+        int lastRowCount =
+                table instanceof KeylessTable keyless ? Math.max(1, keyless.getChunkRowCount(tableEnd - 1)) : 1;
+        return Math.min(
+                tableEnd * sliceCount, lastChunkStart + Math.ceilDiv((long) rowCount * sliceCount, lastRowCount));
     }
 
     @Override

@@ -118,7 +118,7 @@ public final class HeapLedger {
     }
 
     private HeapBudget getBudget() {
-        return allocator.getBudget().getHeap();
+        return allocator.getHeap();
     }
 
     private void checkGrowth(Charge growing, long addedBytes) {

@@ -15,6 +15,7 @@ public final class Allocator implements AutoCloseable {
     private final PagePlacement placement;
     private final long[] bytesByUse = new long[MemoryUse.values().length];
 
+    private HeapBudget heap;
     private long cacheBytes;
     private long cacheRowCount;
     private long bucketBytes;
@@ -23,6 +24,7 @@ public final class Allocator implements AutoCloseable {
 
     public Allocator(MemoryBudget budget) {
         this.budget = budget;
+        this.heap = budget.getHeap();
         this.placement = new PagePlacement(budget);
     }
 
@@ -54,8 +56,20 @@ public final class Allocator implements AutoCloseable {
 
     /** Records what the shard's operators hold on the Java heap. */
     public void setHeapBytes(long sizeBytes) {
-        budget.getHeap().updateShard(heapBytes, sizeBytes);
+        heap.updateShard(heapBytes, sizeBytes);
         heapBytes = sizeBytes;
+    }
+
+    /** Returns the budget that {@link #setHeapBytes} charges. */
+    public HeapBudget getHeap() {
+        return heap;
+    }
+
+    /** Charges {@code account}, which the budget's heap has opened, instead of that. */
+    public void setHeapAccount(HeapBudget account) {
+        heap.updateShard(heapBytes, 0);
+        heap = account;
+        heap.updateShard(0, heapBytes);
     }
 
     /** Changes the shard's part of {@link HeapBudget#getBucketBytes}. */

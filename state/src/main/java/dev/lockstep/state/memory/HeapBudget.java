@@ -2,8 +2,14 @@ package dev.lockstep.state.memory;
 
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
-/** The part of a {@link MemoryBudget} for what operators hold on the Java heap, which cannot spill. Thread-safe. */
+/**
+ * The part of a {@link MemoryBudget} for what operators hold on the Java heap, which cannot spill. Thread-safe.
+ *
+ * <p>During a rescaling a worker runs two layouts. Each has an {@linkplain #openAccount account}, so that an operator fails only if its own
+ * layout exceeds the limit.
+ */
 public final class HeapBudget {
     /** The account may exceed its limit by one part in this many while the operators that caused it are failed. */
     private static final int OVERDRAFT_DIVISOR = 4;
@@ -14,9 +20,33 @@ public final class HeapBudget {
     private final AtomicLong usedBytes = new AtomicLong();
     private final AtomicLong bucketBytes = new AtomicLong();
     private final AtomicInteger shardCount = new AtomicInteger();
+    private final @Nullable HeapBudget parent;
+    private final Runnable conflictListener;
+    private volatile boolean isRevoked;
 
     HeapBudget(long limitBytes) {
+        this(limitBytes, null, () -> {});
+    }
+
+    private HeapBudget(long limitBytes, @Nullable HeapBudget parent, Runnable conflictListener) {
         this.limitBytes = limitBytes;
+        this.parent = parent;
+        this.conflictListener = conflictListener;
+    }
+
+    /**
+     * Returns a budget with the same limit, whose bytes also count in this one.
+     *
+     * @param listener runs on the thread that charges the account, whenever several accounts together are beyond the limit and its
+     *     overdraft. It must have all but one {@linkplain #revokeAccount revoked}.
+     */
+    public HeapBudget openAccount(Runnable listener) {
+        return new HeapBudget(limitBytes, this, listener);
+    }
+
+    /** Fails every operator that grows from now on, so that a stage of a closed replica ends soon. */
+    public void revokeAccount() {
+        isRevoked = true;
     }
 
     public long getLimitBytes() {
@@ -29,7 +59,7 @@ public final class HeapBudget {
 
     /** Returns whether an optional cache of {@code sizeBytes} would leave half of the limit free. */
     public boolean hasCacheRoom(long sizeBytes) {
-        return usedBytes.get() + sizeBytes < limitBytes / 2;
+        return (parent == null ? this : parent).usedBytes.get() + sizeBytes < limitBytes / 2;
     }
 
     /** Returns the estimated size of the delta tables' buckets, which is not part of {@link #getUsedBytes}. */
@@ -51,6 +81,9 @@ public final class HeapBudget {
      * within the limit. It falls as the overdraft grows, so the largest operators fail first.
      */
     public long getFailingBytes(long addedBytes) {
+        if (isRevoked) {
+            return MIN_FAILING_BYTES;
+        }
         long overdraftBytes = usedBytes.get() + addedBytes - limitBytes;
         long remainingBytes = limitBytes / OVERDRAFT_DIVISOR - overdraftBytes;
         return overdraftBytes <= 0
@@ -61,5 +94,14 @@ public final class HeapBudget {
     void updateShard(long oldBytes, long newBytes) {
         usedBytes.addAndGet(newBytes - oldBytes);
         shardCount.addAndGet(Long.signum(newBytes) - Long.signum(oldBytes));
+        if (parent != null) {
+            parent.updateShard(oldBytes, newBytes);
+            long totalBytes = parent.usedBytes.get();
+            if (newBytes > oldBytes
+                    && totalBytes - limitBytes > limitBytes / OVERDRAFT_DIVISOR
+                    && totalBytes > usedBytes.get()) {
+                conflictListener.run();
+            }
+        }
     }
 }

@@ -86,9 +86,7 @@ public final class FailureArbiter {
         for (Proposal proposal : verdicts.keySet()) {
             ViewFailure failure = proposal.request.proposal.failure();
             if (isPendingFailure(topology, proposal.request)) {
-                // A drain has priority over a view, even if only one replica of the pending layout cannot compute it.
-                if (topology.isDraining()
-                        || listPeers(topology, proposal).allMatch(peer -> hasProposed(peer, proposal.request))) {
+                if (listPeers(topology, proposal).allMatch(peer -> hasProposed(peer, proposal.request))) {
                     return commitPendingFailure(topology, proposal.request.generation, failure);
                 }
             } else if (failure.cause().isOutdated()
@@ -156,12 +154,11 @@ public final class FailureArbiter {
                         .withViewFailure(serving.generation(), failure.toDeferred());
     }
 
-    /** A group that has lost a replica, or has only one, cannot show that the limit is more than one worker's. */
+    /** A group that has lost a replica, or has only one, cannot show that the limit is more than one worker's. A drain must end anyway. */
     private boolean isPendingFailureRejected(Topology topology, Proposal proposal) {
         return failedGenerations.size() == 1
-                || (!topology.isDraining()
-                        && (hasPeerFinished(topology, proposal)
-                                || listPeers(topology, proposal).count() < Math.max(1, replicaCount - 1)));
+                || hasPeerFinished(topology, proposal)
+                || (!topology.isDraining() && listPeers(topology, proposal).count() < Math.max(1, replicaCount - 1));
     }
 
     /**

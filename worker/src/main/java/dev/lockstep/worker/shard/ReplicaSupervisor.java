@@ -54,6 +54,7 @@ public final class ReplicaSupervisor implements ShardSupervisor {
     private volatile List<ViewFailure> committedFailures = List.of();
     private volatile long sealedTimestamp;
     private Topology topology = Topology.INITIAL;
+    private boolean isStopped;
 
     public ReplicaSupervisor(
             Environment environment,
@@ -117,6 +118,11 @@ public final class ReplicaSupervisor implements ShardSupervisor {
         }
     }
 
+    /** Ignores later proposals. The failures of a closed replica's operators say nothing about their views. */
+    public void stopProposals() {
+        isStopped = true;
+    }
+
     /** Proposes the failure of an operator whose exception has ended its shard, and then stops the replica. */
     void reportCrash(FailureProposal proposal) {
         environment.whenComplete(proposeFailure(proposal), _ -> listener.abandonReplica(), environment::halt);
@@ -160,6 +166,9 @@ public final class ReplicaSupervisor implements ShardSupervisor {
     }
 
     private void sendProposal(FailureProposal proposal, CompletableFuture<Boolean> rejection) {
+        if (isStopped) {
+            return;
+        }
         FailureCause cause = proposal.failure().cause();
         LOGGER.warn(
                 "Proposing to suspend viewIds={} at timestamp={}: {}",
