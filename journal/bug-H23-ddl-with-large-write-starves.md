@@ -11,6 +11,11 @@ and each attempt repeated it.
 **Fix.** Each shard reports when a table last changed. In the next pause the gateway asks for that, and keeps its earlier check if the written tables
 are unchanged. A longer pause would have broken the bound on other input's delay.
 
-Concurrent writes to the same table still conflict with so slow a check, even for other keys.
+If a written table has changed, the gateway reads both versions of just the changed rows, whose keys the shards take from their undo logs. It keeps its check unless it has named one
+of those keys, or a scanning statement selects one of those rows.
 
-**Test.** `PendingCatalogTest.keepsASlowCheckOfWritesWhoseTablesHaveNotChanged`.
+Still open: a table without a primary key has no undo log by row, a write by a `bpchar` key is taken to depend on every row, and a shard lists at most 32,768 keys, because it does so between two steps. These repeat the whole check.
+
+**Cost.** One more read in each repeated pause.
+
+**Test.** `PendingCatalogTest.keepsASlowCheckOfWritesWhoseTablesHaveNotChanged` and `keepsASlowCheckOfWritesWhileOtherKeysOfItsTableChange`; `keepsASlowCheckOfWritesWhileOtherRowsOfAKeylessTableChange` is an expected failure.

@@ -15,6 +15,7 @@ import dev.lockstep.plan.catalog.DefinitionLimits;
 import dev.lockstep.query.write.PendingWrites;
 import dev.lockstep.sql.statement.Statement.ChangeCatalog;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -202,15 +203,22 @@ final class PendingCatalog {
             }
             // The vote cannot check the locks of single rows, because it must not abort.
             if (readSnapshot != null
-                    && !areTablesOlder(
-                            writes.getLockedTableIds(), snapshot, TableStatistics::lockTimestamp, readSnapshot)) {
+                    && !listNewerTables(
+                                    writes.getLockedTableIds(), snapshot, TableStatistics::lockTimestamp, readSnapshot)
+                            .isEmpty()) {
                 throw WriteFailure.ROW_CONFLICT.toException();
             }
-            // A check that has outlasted its pause still holds if its tables have not changed.
+            // A check that has outlasted its pause still holds if its rows have not changed.
             if (checkedSnapshot == null
                     || checkedSnapshot.catalog().getVersion() != base.getVersion()
-                    || !areTablesOlder(
-                            writes.getWrittenTableIds(), snapshot, TableStatistics::changeTimestamp, checkedSnapshot)) {
+                    || !writes.keepsPreconditions(
+                            snapshot,
+                            checkedSnapshot.timestamp(),
+                            listNewerTables(
+                                    writes.getWrittenTableIds(),
+                                    snapshot,
+                                    TableStatistics::changeTimestamp,
+                                    checkedSnapshot))) {
                 writes.checkPreconditions(snapshot);
             }
             checkedSnapshot = snapshot;
@@ -220,14 +228,14 @@ final class PendingCatalog {
         }
     }
 
-    /** Returns whether, as of {@code snapshot}, each committed table's {@code eventTimestamp} is at most that of {@code earlier}. */
-    private boolean areTablesOlder(
+    /** Returns the committed tables whose {@code eventTimestamp}, as of {@code snapshot}, may be after that of {@code earlier}. */
+    private Set<Integer> listNewerTables(
             Set<Integer> tableIds,
             Snapshot snapshot,
             ToLongFunction<TableStatistics> eventTimestamp,
             Snapshot earlier) {
         if (tableIds.isEmpty()) {
-            return true;
+            return Set.of();
         }
         List<ShardStatistics> shards = waiter.await(backend.fetchStatistics());
         while (shards.stream().anyMatch(shard -> shard.timestamp() < snapshot.timestamp())) {
@@ -235,10 +243,16 @@ final class PendingCatalog {
                     .completeOnTimeout(true, POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS));
             shards = waiter.await(backend.fetchStatistics());
         }
-        return shards.stream()
-                .flatMap(shard ->
-                        tableIds.stream().filter(id -> !isUncommitted(id)).map(shard.tables()::get))
-                .allMatch(table -> table != null && eventTimestamp.applyAsLong(table) <= earlier.timestamp());
+        Set<Integer> newerIds = new HashSet<>();
+        for (ShardStatistics shard : shards) {
+            for (int id : tableIds) {
+                TableStatistics table = shard.tables().get(id);
+                if (!isUncommitted(id) && (table == null || eventTimestamp.applyAsLong(table) > earlier.timestamp())) {
+                    newerIds.add(id);
+                }
+            }
+        }
+        return newerIds;
     }
 
     private ChangeCatalog bind(Function<Catalog, ChangeCatalog> statement) {

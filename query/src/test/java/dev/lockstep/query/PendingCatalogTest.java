@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
+import dev.lockstep.dataflow.read.ReadRequest;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.sql.parser.SqlParser;
 import dev.lockstep.testing.KnownBug;
@@ -120,27 +121,52 @@ final class PendingCatalogTest {
     void keepsASlowCheckOfWritesWhoseTablesHaveNotChanged(String concurrentScript, String expectedOutcome) {
         runScript(other, "CREATE TABLE heartbeats (id integer)");
 
-        assertThat(commitWithSlowCheck(concurrentScript)).isEqualTo(expectedOutcome);
+        assertThat(commitWithSlowCheck("INSERT INTO rates VALUES (2, 20)", concurrentScript))
+                .isEqualTo(expectedOutcome);
         assertThat(runScript(other, "SELECT count(*) FROM pg_views WHERE viewname = 'scratch'"))
                 .containsExactly(expectedOutcome.equals("ok") ? "0" : "1");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            INSERT INTO rates VALUES (2, 20)  | UPDATE rates SET rate = rate + 1 WHERE id = 1            | ok
+            INSERT INTO rates VALUES (2, 20)  | DELETE FROM rates; INSERT INTO rates VALUES (3, 0)       | ok
+            INSERT INTO rates VALUES (2, 20)  | DELETE FROM rates; INSERT INTO rates VALUES (2, 0)       | 40001
+            DELETE FROM rates WHERE id = 1    | DELETE FROM rates WHERE id = 1                           | 40001
+            DELETE FROM rates WHERE rate > 50 | UPDATE rates SET rate = rate + 1                         | ok
+            DELETE FROM rates WHERE rate > 50 | UPDATE rates SET rate = 60                               | 40001
+            DELETE FROM rates WHERE rate > 50 | INSERT INTO rates VALUES (3, 60) ON CONFLICT DO NOTHING  | 40001
+            DELETE FROM rates WHERE rate < 50 | UPDATE rates SET rate = 60                               | 40001
+            INSERT INTO rates VALUES (2, 20)  | INSERT INTO rates SELECT id, 0 FROM generate_series(2, 80000) id ON CONFLICT DO NOTHING | 40001
+            """)
+    void keepsASlowCheckOfWritesWhileOtherKeysOfItsTableChange(
+            String write, String concurrentScript, String expectedOutcome) {
+        assertThat(commitWithSlowCheck(write, concurrentScript))
+                .as("the outcome of the slow commit")
+                .isEqualTo(expectedOutcome);
+    }
+
+    /** The keys of a table without a primary key are not known. */
     @Test
     @KnownBug(id = "H23", failure = "(?s).*the outcome of the slow commit.*40001.*")
-    void keepsASlowCheckOfWritesWhileOtherKeysOfItsTableChange() {
-        assertThat(commitWithSlowCheck("UPDATE rates SET rate = rate + 1 WHERE id = 1"))
+    void keepsASlowCheckOfWritesWhileOtherRowsOfAKeylessTableChange() {
+        runScript(other, "CREATE TABLE events (id integer)");
+
+        assertThat(commitWithSlowCheck("DELETE FROM events WHERE id = 2", "INSERT INTO events VALUES (1)"))
                 .as("the outcome of the slow commit")
                 .isEqualTo("ok");
     }
 
-    /** Each of the check's reads takes so long that the pause of input expires, and another session writes. */
-    private String commitWithSlowCheck(String concurrentScript) {
+    /** Each full check's first read takes so long that the pause of input expires, and another session writes. */
+    private String commitWithSlowCheck(String write, String concurrentScript) {
         AtomicBoolean isPaused = new AtomicBoolean();
         Backend slow = Reflection.newProxy(Backend.class, (_, method, arguments) -> {
             Object result = method.invoke(backend, arguments);
             if (method.getName().equals("pauseInput")) {
                 isPaused.set(true);
-            } else if (method.getName().equals("openScan") && isPaused.getAndSet(false)) {
+            } else if (method.getName().equals("openScan")
+                    && ((ReadRequest) arguments[1]).changedAfter() == 0
+                    && isPaused.getAndSet(false)) {
                 RowScan.Result pages = ((RowScan) result).fetchPages().join();
                 runScript(other, concurrentScript);
                 return (RowScan) () -> CompletableFuture.completedFuture(pages);
@@ -149,7 +175,7 @@ final class PendingCatalogTest {
         });
         SqlSession session = new SqlSession(slow, EmbeddedBackend.USER_NAME);
 
-        return findOutcome(session, "DROP VIEW scratch; INSERT INTO rates VALUES (2, 20)");
+        return findOutcome(session, "DROP VIEW scratch; " + write);
     }
 
     @Test

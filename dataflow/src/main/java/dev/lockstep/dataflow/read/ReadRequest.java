@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param position {@link #START}, or the next position of the previous page, which either replica may have served
  * @param keys if present, only the table's rows with these normalized primary keys are read, with their exact sums
  * @param keepsFailingRows whether a row for which the filter fails is returned, instead of failing the read
+ * @param changedAfter unless 0, only a keyed table's rows that have changed after this timestamp are read, as they were then and as they are at
+ *     {@code timestamp}. If they do not fit one page, or are no longer known, the read fails with LIMIT_EXCEEDED.
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record ReadRequest(
@@ -30,7 +32,8 @@ public record ReadRequest(
         List<Integer> columns,
         long position,
         byte @Nullable [] keys,
-        boolean keepsFailingRows) {
+        boolean keepsFailingRows,
+        long changedAfter) {
     public static final long START = 0;
 
     /** The position of a request that reads no rows, and only keeps its timestamp readable for a scan that has paused. */
@@ -38,6 +41,17 @@ public record ReadRequest(
 
     public ReadRequest(int relationId, long timestamp, Expression filter, List<Integer> columns, long position) {
         this(relationId, timestamp, filter, columns, position, null, false);
+    }
+
+    public ReadRequest(
+            int relationId,
+            long timestamp,
+            Expression filter,
+            List<Integer> columns,
+            long position,
+            byte @Nullable [] keys,
+            boolean keepsFailingRows) {
+        this(relationId, timestamp, filter, columns, position, keys, keepsFailingRows, 0);
     }
 
     /** @param areTrimmed whether each key also stands for those with trailing spaces in their varchar columns */
@@ -63,7 +77,8 @@ public record ReadRequest(
     }
 
     public ReadRequest withPosition(long newPosition) {
-        return new ReadRequest(relationId, timestamp, filter, columns, newPosition, keys, keepsFailingRows);
+        return new ReadRequest(
+                relationId, timestamp, filter, columns, newPosition, keys, keepsFailingRows, changedAfter);
     }
 
     public byte[] encode() {
@@ -73,6 +88,7 @@ public record ReadRequest(
                 .writeVarint(position)
                 .writeNullable(keys, (bytes, _) -> writer.writeBytes(bytes))
                 .writeBoolean(keepsFailingRows)
+                .writeVarint(changedAfter)
                 .toByteArray();
     }
 
@@ -85,6 +101,7 @@ public record ReadRequest(
                 reader.readIntList(),
                 reader.readVarint(),
                 reader.readNullable(ByteReader::readBytes),
-                reader.readBoolean());
+                reader.readBoolean(),
+                reader.readVarint());
     }
 }

@@ -18,6 +18,7 @@ import dev.lockstep.dataflow.table.TableDelta;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.expression.ScalarFunction;
+import dev.lockstep.state.ChangedKeys;
 import dev.lockstep.state.RowSnapshot;
 import dev.lockstep.state.RowTable;
 import dev.lockstep.state.StateStore;
@@ -110,6 +111,8 @@ public final class ShardReader {
         return switch (tables.findTableAt(request.relationId(), request.timestamp())) {
             case KeylessTable table ->
                 buildPage(request, table.getRowCount(), page -> readChunks(table, request, page, rows -> rows));
+            case KeyedTable table
+            when request.changedAfter() != 0 -> buildPage(request, 0, page -> readChangedRows(table, request, page));
             case KeyedTable table
             when request.keys() != null -> buildPage(request, 0, page -> readKeys(table, request, page));
             case KeyedTable table ->
@@ -257,6 +260,25 @@ public final class ShardReader {
             }
         }
         return position == keys.size() ? ReadPage.END : position;
+    }
+
+    private long readChangedRows(KeyedTable table, ReadRequest request, PageBuilder page) {
+        List<long[]> keys = request.changedAfter() < store.getHorizon()
+                ? null
+                : ChangedKeys.findKeys(table.getRows(), request.changedAfter());
+        Batch rows = new Batch(table.getDefinition().columns().size());
+        if (keys != null && !keys.isEmpty()) {
+            RowSnapshot.lookUp(store, table.getRows(), request.changedAfter(), keys, rows);
+            RowSnapshot.lookUp(store, table.getRows(), request.timestamp(), keys, rows);
+        }
+        if (keys == null || !page.tryAddRows(table.toTableOrder(rows), MAX_LOOKUP_BYTES)) {
+            throw LockstepException.format(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "the changes of table \"%s\" after timestamp=%d are too many or too old to list",
+                    table.getDefinition().name(),
+                    request.changedAfter());
+        }
+        return ReadPage.END;
     }
 
     /** {@code filler} adds rows to the page and returns the next position. */

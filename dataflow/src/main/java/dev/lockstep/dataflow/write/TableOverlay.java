@@ -48,6 +48,7 @@ public final class TableOverlay {
     private final List<Rule> rules = new ArrayList<>();
     private final OverlayRow row;
     private final long[] changeWords;
+    private boolean hasTrimmedKeys;
     private int finishedRuleCount;
     private long sweptPoolBytes;
     private long cachedShapeBytes;
@@ -97,6 +98,7 @@ public final class TableOverlay {
         int[] entries = table.hasPrimaryKey() ? openEntries(collectKeys(statements, false, changePool)) : null;
         Batch trimmedKeys = collectKeys(statements, true, changePool);
         if (!trimmedKeys.isEmpty()) {
+            hasTrimmedKeys = true;
             storedRows.lookUpTrimmedKeys(trimmedKeys, pool, this::holdNewRows);
         }
         // An evaluation may sweep the pool, and with it the keys.
@@ -151,6 +153,21 @@ public final class TableOverlay {
             }
         }
         finishedRuleCount = rules.size();
+    }
+
+    /** Returns false if the statements so far have the same outcomes whether or not the keyed table stores {@code rows}. */
+    public boolean dependsOnRows(Batch rows, ValuePool rowPool) {
+        BitSet selection = new BitSet();
+        try (RuleSelector selector = new RuleSelector(0)) {
+            listScanningRules().forEach(rule -> selector.selectRows(rule.shape, rows, rowPool, selection));
+        }
+        boolean isDependent = !selection.isEmpty() || (hasTrimmedKeys && !rows.isEmpty());
+        for (int index = 0; index < rows.getRowCount() && !isDependent; index++) {
+            row.loadStoredRow(rows, index, rowPool, pool);
+            isDependent = store.findEntry(row) != OverlayStore.ABSENT;
+            finishRow();
+        }
+        return isDependent;
     }
 
     /**

@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -185,6 +186,30 @@ final class OutcomePredictor implements AutoCloseable {
         return state.hasUnboundedCost ? workLimit.runEvaluation(waiter, table, task) : task.get();
     }
 
+    /** Returns whether the evaluation of {@code table} at {@code evaluatedTimestamp} is certain to hold at {@code snapshot} too. */
+    boolean holdsAt(TableDefinition table, long evaluatedTimestamp, Snapshot snapshot) {
+        TableState state = requireNonNull(tables.get(table.id()));
+        TableOverlay overlay = state.overlay;
+        if (overlay == null || !table.hasPrimaryKey()) {
+            return false;
+        }
+        AtomicBoolean isAffected = new AtomicBoolean();
+        try {
+            return workLimit.runEvaluation(waiter, table, () -> {
+                createStoredRows(state).readChangedRows(evaluatedTimestamp, snapshot, (rows, pool) -> {
+                    isAffected.set(overlay.dependsOnRows(rows, pool));
+                    return !isAffected.get();
+                });
+                return !isAffected.get();
+            });
+        } catch (LockstepException failure) {
+            if (failure.getCode() != ErrorCode.LIMIT_EXCEEDED) {
+                throw failure;
+            }
+            return false;
+        }
+    }
+
     /** Returns the {@link InputMeter} units of the evaluated scans, most of whose rows the workers have filtered out. */
     long getScanUnits() {
         return tables.values().stream().mapToLong(state -> state.scanUnits).sum();
@@ -198,6 +223,18 @@ final class OutcomePredictor implements AutoCloseable {
                 : chunks.stream().map(Chunk::segment).toList();
     }
 
+    private SnapshotRows createStoredRows(TableState state) {
+        return new SnapshotRows(
+                backend,
+                waiter,
+                state.definition,
+                state.readsRows,
+                context.get(),
+                () -> requireNonNull(snapshots).get(),
+                workLimit,
+                comparesReads && state.readsRows ? rowChecks : null);
+    }
+
     private LongSummaryStatistics fetchShardRowCounts(TableDefinition table) {
         return waiter.await(backend.fetchStatistics()).stream()
                 .map(shard -> shard.tables().get(table.id()))
@@ -209,18 +246,7 @@ final class OutcomePredictor implements AutoCloseable {
     private boolean tryEvaluateChanges(TableState state, List<StatementChanges> openStatements, ValuePool openPool) {
         TableDefinition table = state.definition;
         if (state.overlay == null && !state.isDiscarded) {
-            state.overlay = new TableOverlay(
-                    table,
-                    new SnapshotRows(
-                            backend,
-                            waiter,
-                            table,
-                            state.readsRows,
-                            context.get(),
-                            () -> requireNonNull(snapshots).get(),
-                            workLimit,
-                            comparesReads && state.readsRows ? rowChecks : null),
-                    state.readsRows);
+            state.overlay = new TableOverlay(table, createStoredRows(state), state.readsRows);
         }
         for (int index = 0; index < chunks.size(); index++) {
             Chunk chunk = chunks.get(index);

@@ -130,6 +130,11 @@ public final class PendingWrites {
         outcomes.checkOutcomes(snapshot);
     }
 
+    /** Returns whether the preconditions that held at {@code checkedTimestamp} hold at {@code snapshot} too. It reads only the changes of {@code changedTableIds}. */
+    public boolean keepsPreconditions(Snapshot snapshot, long checkedTimestamp, Set<Integer> changedTableIds) {
+        return outcomes.holdsAt(snapshot, checkedTimestamp, changedTableIds);
+    }
+
     /** Commits the transaction, resolves its statements and returns its timestamp. */
     public long commit() {
         try {

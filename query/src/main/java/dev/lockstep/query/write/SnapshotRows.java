@@ -101,6 +101,11 @@ final class SnapshotRows implements StoredRows {
         return 0;
     }
 
+    /** Passes on both versions of at least the rows that differ between {@code earlierTimestamp} and {@code snapshot}; see {@link ReadRequest#changedAfter}. */
+    void readChangedRows(long earlierTimestamp, Snapshot snapshot, RowConsumer consumer) {
+        readRowsAt(snapshot, Expressions.TRUE, null, earlierTimestamp, consumer);
+    }
+
     /** Passes on rows that have their key, and NULL elsewhere unless {@link #readsValues}. Only those that one of the {@code predicates} selects may be changed. */
     private void readRows(
             Expression filter, byte @Nullable [] keys, List<Expression> predicates, RowConsumer consumer) {
@@ -146,12 +151,17 @@ final class SnapshotRows implements StoredRows {
     }
 
     private void readRowsAt(Snapshot snapshot, Expression filter, byte @Nullable [] keys, RowConsumer consumer) {
+        readRowsAt(snapshot, filter, keys, 0, consumer);
+    }
+
+    private void readRowsAt(
+            Snapshot snapshot, Expression filter, byte @Nullable [] keys, long changedAfter, RowConsumer consumer) {
         List<Integer> columnList = IntStream.range(0, table.columns().size())
                 .filter(column -> readsValues || table.primaryKey().contains(column))
                 .boxed()
                 .toList();
-        ReadRequest request =
-                new ReadRequest(table.id(), snapshot.timestamp(), filter, columnList, ReadRequest.START, keys, true);
+        ReadRequest request = new ReadRequest(
+                table.id(), snapshot.timestamp(), filter, columnList, ReadRequest.START, keys, true, changedAfter);
         try (QueryMeter meter = new QueryMeter(waiter)) {
             passRows(
                     new ScanSource(sent -> backend.openScan(snapshot, sent), request, waiter, meter, pool),

@@ -189,6 +189,13 @@ final class StatementOutcomes implements AutoCloseable {
         }
     }
 
+    /** Returns whether {@link #checkOutcomes} at {@code checkedTimestamp} holds at {@code snapshot} too, if only {@code changedTableIds} have changed in between. */
+    boolean holdsAt(Snapshot snapshot, long checkedTimestamp, Set<Integer> changedTableIds) {
+        return conditionalTables.stream()
+                .filter(table -> changedTableIds.contains(table.id()))
+                .allMatch(table -> predictor.holdsAt(table, checkedTimestamp, snapshot));
+    }
+
     /** Checks the {@link WorkLimit} and the growth of costly statements, leaves the open statements to the workers, and returns the conditions under which they may commit. The workers accept twice the metered input, plus {@code slackUnits}. */
     CommitConditions beginCommit(long slackUnits) {
         isResolvable = false;
