@@ -9,6 +9,7 @@
 | After a restore, a view whose changed rows exceed a sixteenth of the gateway's heap | One hash table held them all | Several passes, each for a range of row hashes that shrinks until it fits. Each pass reads the view and the deltas again. |
 | After a restore, `lockstep.missed_updates` from before one of its tables was dropped | No single table's replay produces those rows | `DeletedMissedUpdates` keeps them in the checkpoints for the window. Their positions depend on the checkpoint, so another replica refuses to continue such a scan, retryably. |
 | A dropped or recreated table | `AS OF` bound against the newest catalog | The snapshot's catalog gets back the tables that were dropped after its timestamp, which the sequencers retain for producers' retries. The newest grants still decide. |
+| A dropped or replaced view | No node kept its definition | The sequencers keep it with the dropped tables. The shards still have its rows; if a probe finds them freed, its query is evaluated, as [before a rebuild](bug-R46-as-of-refused-before-rebuild.md). |
 
 A sibling, from a lead: the replay of `lockstep.unavailable_tables` lacked the rows that `CREATE SOURCE` adds. It now adds them as the live shards do.
 
@@ -16,9 +17,9 @@ A sibling, from a lead: the replay of `lockstep.unavailable_tables` lacked the r
 
 **Not fixed.**
 
-- A dropped view. No node retains its definition, and after a restore there are no later rows from which to subtract its history. Keeping a minute of catalogs on each gateway would hold every replaced large definition.
+- A dropped view beyond 4 MiB of definitions. Without a bound every gateway would hold each replaced large definition, and counting them as retained catalog bytes would refuse DDL that works today.
 - `lockstep.missed_updates` from before a drop on build 5d6bf181, in the minute after that drop. Its checkpoints have only the timestamps of the deletions, so the read is refused.
-- A grant on a dropped table is gone with it. The grants of the timestamp would undo a later `REVOKE`.
+- A grant on a dropped relation is gone with it. The grants of the timestamp would undo a later `REVOKE`.
 - A statement is described before its parameters are known, so a prepared `AS OF $1` finds only the current names, and a recreated table's current columns.
 
-**Tests.** `ViewRewinderTest`, `MissedUpdatesTest`, `AsOfAfterRestartIT` and `DroppedRelationReadTest`, in which the dropped view is an expected failure.
+**Tests.** `ViewRewinderTest`, `MissedUpdatesTest`, `AsOfAfterRestartIT` and `DroppedRelationReadTest`, in which the grant, the parameter and the large definition are expected failures.

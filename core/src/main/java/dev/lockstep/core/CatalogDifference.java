@@ -25,6 +25,9 @@ public record CatalogDifference(SortedMap<String, byte[]> entries) {
     /** Starts the keys of tables, whose definitions the sequencers keep for a while after their removal. */
     public static final String TABLE_PREFIX = "table/";
 
+    /** Starts the keys of views, whose last values the sequencers also keep for a while. */
+    public static final String VIEW_PREFIX = "view/";
+
     private static final int WHOLE_FORMAT_VERSION = 2;
     private static final int FORMAT_VERSION = 3;
 

@@ -17,6 +17,7 @@ import dev.lockstep.gateway.read.ClusterScan;
 import dev.lockstep.gateway.read.CursorValidator;
 import dev.lockstep.gateway.read.ErrorHistoryHold;
 import dev.lockstep.gateway.read.EventLoopCalls;
+import dev.lockstep.gateway.read.FreedViews;
 import dev.lockstep.gateway.read.Publisher;
 import dev.lockstep.gateway.read.ScanRouter;
 import dev.lockstep.gateway.read.SharedLookups;
@@ -249,6 +250,14 @@ public final class Gateway implements Backend {
     }
 
     @Override
+    public CompletableFuture<Boolean> hasFreedRows(Snapshot snapshot, int viewId) {
+        return FreedViews.isDroppedOrRebuilt(snapshot.catalog(), viewId)
+                ? EventLoopCalls.callOnEventLoop(
+                        environment, () -> new FreedViews(viewStates, scanRouter).hasFreedRows(snapshot, viewId))
+                : CompletableFuture.completedFuture(false);
+    }
+
+    @Override
     public CompletableFuture<Runnable> pauseInput() {
         return EventLoopCalls.callOnEventLoop(environment, sequencer::pauseInput)
                 .thenApply(pause -> () -> environment.getScheduler().execute(pause::cancel));
@@ -262,8 +271,8 @@ public final class Gateway implements Backend {
 
     private CompletableFuture<Snapshot> addDroppedTables(Snapshot asOf) {
         return ingest.loadDroppedTables(asOf.catalog())
-                .thenApply(dropped ->
-                        new Snapshot(asOf.timestamp(), dropped.restoreTables(asOf.catalog(), asOf.timestamp()), true));
+                .thenApply(dropped -> new Snapshot(
+                        asOf.timestamp(), dropped.restoreRelations(asOf.catalog(), asOf.timestamp()), true));
     }
 
     private CompletableFuture<Snapshot> chooseSnapshot(ReadOptions options) {

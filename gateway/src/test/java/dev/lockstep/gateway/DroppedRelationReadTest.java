@@ -1,5 +1,10 @@
 package dev.lockstep.gateway;
 
+import java.util.Set;
+import dev.lockstep.query.budget.QueryResources;
+import dev.lockstep.query.ViewRebuilds;
+import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.testing.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -7,7 +12,6 @@ import dev.lockstep.client.LockstepClient;
 import dev.lockstep.client.QueryOptions;
 import dev.lockstep.query.SqlSession;
 import dev.lockstep.sql.parser.SqlParser;
-import dev.lockstep.testing.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -94,7 +98,6 @@ class DroppedRelationReadTest {
     }
 
     @Test
-    @KnownBug(id = "R6", failure = "_total\" does not exist")
     void readsADroppedView() {
         createTable();
         execute("CREATE MATERIALIZED VIEW @_total AS SELECT count(*) FROM @");
@@ -107,7 +110,6 @@ class DroppedRelationReadTest {
     }
 
     @Test
-    @KnownBug(id = "R46", failure = "has no contents at timestamp=\\d+: it was created or rebuilt later")
     void readsAViewThatWasRebuiltInALaterError() {
         createTable();
         execute("CREATE MATERIALIZED VIEW @_total AS SELECT id % 2 AS parity, sum(100 / rate) FROM @ GROUP BY 1");
@@ -120,6 +122,109 @@ class DroppedRelationReadTest {
         assertThat(client.query("SELECT count(*) FROM %s_total AS OF %d".formatted(name, timestamp))
                         .getValue(0, 0))
                 .isEqualTo(2L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"VIEW", "MATERIALIZED VIEW"})
+    void readsTheRelationThatHadAViewsNameAtEachTimestamp(String kind) {
+        long beforeCreation =
+                execute("CREATE TABLE @_base (id bigint, rate bigint); INSERT INTO @_base VALUES (1, 10)");
+        execute("CREATE %s @ AS SELECT id, rate FROM @_base".formatted(kind));
+        long first = execute("INSERT INTO @_base VALUES (2, 20); DELETE FROM @_base WHERE id = 2");
+        execute("DROP %1$s @; CREATE %1$s @ AS SELECT id, 2 * rate AS rate FROM @_base".formatted(kind));
+        long second = execute("UPDATE @_base SET rate = 15");
+        long third = execute(
+                "DROP TABLE @_base CASCADE; CREATE TABLE @ (id bigint, rate bigint); INSERT INTO @ VALUES (1, 50)");
+        execute("DROP TABLE @");
+
+        verifyRate(first, 10);
+        verifyRate(second, 30);
+        verifyRate(third, 50);
+        assertThatThrownBy(() -> readRate(client, beforeCreation)).hasMessageContaining("created");
+    }
+
+    @Test
+    void evaluatesDroppedViewsWhoseRowsAreFreed() {
+        createTable();
+        execute(
+                "CREATE MATERIALIZED VIEW @_total AS SELECT id % 2 AS parity, sum(100 / rate) AS share FROM @ GROUP BY 1");
+        execute("CREATE MATERIALIZED VIEW @_top AS SELECT max(share) FROM @_total");
+        long healthy = execute("INSERT INTO @ VALUES (2, 5)");
+        long inError = execute("UPDATE @ SET rate = 0 WHERE id = 1");
+        execute(
+                "CREATE MATERIALIZED VIEW @_details AS SELECT id % 2 AS parity, sum(100 / rate) AS share, sum(rate), count(*) FROM @ GROUP BY 1");
+        execute("DROP TABLE @ CASCADE");
+
+        assertThat(client.query("SELECT max::bigint FROM %s_top AS OF %d".formatted(name, healthy))
+                        .getValue(0, 0))
+                .isEqualTo(20L);
+        assertThat(client.query("SELECT share::bigint FROM %s_total ORDER BY parity AS OF %d".formatted(name, healthy))
+                        .toList())
+                .containsExactly(List.of(20L), List.of(10L));
+        assertThatThrownBy(
+                        () -> client.query("SELECT * FROM %s_total WHERE parity = 0 AS OF %d".formatted(name, inError)))
+                .hasMessageContaining("is in error");
+    }
+
+    @Test
+    void needsAGrantOnAllTablesForADroppedView() {
+        createTable();
+        execute("CREATE MATERIALIZED VIEW @_copy AS SELECT * FROM @");
+        long timestamp = execute("CREATE USER @ PASSWORD 'secret'; GRANT READ ON @ TO @; INSERT INTO @ VALUES (2, 20)");
+        execute("DROP MATERIALIZED VIEW @_copy; CREATE VIEW @_copy AS SELECT 1 AS rate; GRANT READ ON @_copy TO @");
+        try (LockstepClient user =
+                TestCluster.connect(name, "secret", cluster.servers.getFirst().getClientPort())) {
+            assertThatThrownBy(() -> user.query("SELECT rate FROM %s_copy AS OF %d".formatted(name, timestamp)))
+                    .hasMessageContaining("permission denied");
+        }
+    }
+
+    @Test
+    @KnownBug(id = "R6", failure = "does not exist")
+    void readsADroppedTableWithTheGrantThatItHad() {
+        createTable();
+        long timestamp = execute("CREATE USER @ PASSWORD 'secret'; GRANT READ ON @ TO @; INSERT INTO @ VALUES (2, 10)");
+        execute("DROP TABLE @");
+        try (LockstepClient user = TestCluster.connect(name, "secret", cluster.servers.getFirst().getClientPort())) {
+            assertThat(readRate(user, timestamp)).isEqualTo(10L);
+        }
+    }
+
+    @Test
+    @KnownBug(id = "R6", failure = "does not exist")
+    void preparesAQueryOfADroppedTableWhoseTimestampIsAParameter() {
+        createTable();
+        execute("DROP TABLE @");
+        SqlSession session = new SqlSession(cluster.gateways.getFirst(), Gateway.SUPERUSER_NAME);
+        String query = "SELECT rate FROM %s AS OF $1".formatted(name);
+
+        assertThat(session.prepare(SqlParser.parse(query).getFirst(), List.of()).columns()).hasSize(1);
+    }
+
+    @Test
+    @KnownBug(id = "R6", failure = "_large\" does not exist")
+    void readsADroppedViewWithALargeDefinition() {
+        createTable();
+        execute("CREATE VIEW @_large AS SELECT rate, '" + "x".repeat(600_000) + "' AS padding FROM @");
+        long timestamp = execute("INSERT INTO @ VALUES (2, 10)");
+        execute("DROP VIEW @_large");
+
+        assertThat(client.query("SELECT rate FROM %s_large AS OF %d".formatted(name, timestamp)).getRowCount()).isEqualTo(2);
+    }
+
+    @Test
+    @KnownBug(id = "R46", failure = "query (heap|native) memory")
+    void readsARebuiltViewWhoseQueryExceedsTheAdHocLimits() {
+        createTable();
+        execute("INSERT INTO @ SELECT id, 1 FROM generate_series(2, 100000) id");
+        execute("CREATE MATERIALIZED VIEW @_total AS SELECT count(DISTINCT id) FROM @");
+        long timestamp = execute("INSERT INTO @ VALUES (0, 20)");
+        Gateway gateway = cluster.gateways.getFirst();
+        SqlSession session = new SqlSession(gateway, Gateway.SUPERUSER_NAME, QueryResources.create(64 << 20, 1 << 20, 4));
+        Catalog catalog = gateway.fetchCatalog().join();
+        gateway.changeCatalog(ViewRebuilds.upgradeViews(catalog, Set.of(catalog.getRelation(name + "_total").id()))).join();
+
+        session.executeScript("SELECT * FROM %s_total AS OF %d".formatted(name, timestamp), _ -> {});
     }
 
     private long createTable() {

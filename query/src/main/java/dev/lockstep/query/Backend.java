@@ -51,6 +51,14 @@ public interface Backend {
     /** Returns whether a catalog version, or a later one, is active at a snapshot's timestamp. */
     CompletableFuture<Boolean> isCatalogActive(long version, long timestamp);
 
+    /**
+     * Returns whether a materialized view had rows at an AS OF snapshot that are no longer stored, because it has been rebuilt or
+     * dropped since. Its query must then be evaluated instead.
+     */
+    default CompletableFuture<Boolean> hasFreedRows(Snapshot snapshot, int viewId) {
+        return CompletableFuture.completedFuture(false);
+    }
+
     /** Briefly holds back all other transactions' writes, and returns the action that resumes them. */
     CompletableFuture<Runnable> pauseInput();
 

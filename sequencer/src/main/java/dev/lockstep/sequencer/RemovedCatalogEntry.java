@@ -1,4 +1,4 @@
 package dev.lockstep.sequencer;
 
-/** The last value of a table's catalog entry, which the change at {@code timestamp} removed. */
+/** The last value of a relation's catalog entry, which the change at {@code timestamp} removed. */
 public record RemovedCatalogEntry(long timestamp, byte[] value) {}

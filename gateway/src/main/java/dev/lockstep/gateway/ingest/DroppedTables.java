@@ -1,23 +1,27 @@
 package dev.lockstep.gateway.ingest;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
+import com.google.common.primitives.Longs;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogCodec;
 import dev.lockstep.plan.catalog.CatalogRelation;
 import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.sequencer.RemovedTables;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
 import java.util.function.IntToLongFunction;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The tables that were dropped while the sequencers still retain transactions for them, so that the retry of such a
- * transaction can be parsed and compared, and AS OF can read them. Immutable.
+ * transaction can be parsed and compared, and AS OF can read them. For the latter it also has the recently dropped views. Immutable.
  *
  * @param catalogVersion the version up to which every dropped table is included
  * @param lastTimestamp the timestamp of the newest drop that is included, or 0
@@ -26,11 +30,16 @@ public record DroppedTables(
         long catalogVersion,
         long lastTimestamp,
         ImmutableMap<Integer, Entry> entriesById,
-        ImmutableListMultimap<String, Entry> entriesByName) {
-    static final DroppedTables EMPTY = new DroppedTables(0, 0, ImmutableMap.of(), ImmutableListMultimap.of());
+        ImmutableListMultimap<String, Entry> entriesByName,
+        List<ViewEntry> views) {
+    static final DroppedTables EMPTY =
+            new DroppedTables(0, 0, ImmutableMap.of(), ImmutableListMultimap.of(), List.of());
 
     /** A table, and the last timestamp at which it could be written. */
     public record Entry(CatalogTable table, long dropTimestamp) {}
+
+    /** A dropped view, which is decoded when a read first needs it. */
+    public record ViewEntry(Supplier<Catalog.RelationEntry> definition, long dropTimestamp) {}
 
     public boolean hasTable(String name) {
         return entriesByName.containsKey(name);
@@ -45,13 +54,20 @@ public record DroppedTables(
                 .orElse(null);
     }
 
-    /** Returns {@code catalog} with the tables that were dropped after {@code timestamp}. */
-    public Catalog restoreTables(Catalog catalog, long timestamp) {
-        List<CatalogTable> tables = entriesByName.keySet().stream()
-                .map(name -> findTable(name, timestamp + 1))
-                .filter(Objects::nonNull)
+    /** Returns {@code catalog} with the relations that were dropped after {@code timestamp}. A name goes to the one that was dropped first. */
+    public Catalog restoreRelations(Catalog catalog, long timestamp) {
+        Stream<Map.Entry<Long, Catalog.RelationEntry>> tableDrops = entriesById.values().stream()
+                .filter(entry -> entry.dropTimestamp > timestamp)
+                .map(entry ->
+                        Map.entry(entry.dropTimestamp, new Catalog.RelationEntry(entry.table, catalog.getVersion())));
+        Stream<Map.Entry<Long, Catalog.RelationEntry>> viewDrops = views.stream()
+                .filter(entry -> entry.dropTimestamp > timestamp)
+                .map(entry -> Map.entry(entry.dropTimestamp, entry.definition.get()));
+        List<Catalog.RelationEntry> dropped = Stream.concat(tableDrops, viewDrops)
+                .sorted(Map.Entry.comparingByKey(Comparator.reverseOrder()))
+                .map(Map.Entry::getValue)
                 .toList();
-        return tables.isEmpty() ? catalog : catalog.withRestoredTables(tables);
+        return dropped.isEmpty() ? catalog : catalog.withRestoredRelations(dropped);
     }
 
     /** Returns the retained tables with those of removed, which was read after newCatalogVersion was committed. */
@@ -61,11 +77,21 @@ public record DroppedTables(
         List<Entry> entries = Stream.concat(entriesById.values().stream(), addedEntries)
                 .filter(entry -> entry.dropTimestamp() > removed.truncatedTimestamp())
                 .toList();
+        Stream<ViewEntry> addedViews = removed.views().stream()
+                .map(entry -> new ViewEntry(
+                        Suppliers.memoize(() -> CatalogCodec.decodeView(entry.value())), entry.timestamp()));
+        List<ViewEntry> retainedViews = Stream.concat(views.stream(), addedViews)
+                .filter(entry -> entry.dropTimestamp() >= removed.firstViewTimestamp())
+                .toList();
         return new DroppedTables(
                 newCatalogVersion,
-                entries.isEmpty() ? lastTimestamp : entries.getLast().dropTimestamp(),
+                Longs.max(
+                        lastTimestamp,
+                        entries.isEmpty() ? 0 : entries.getLast().dropTimestamp(),
+                        retainedViews.isEmpty() ? 0 : retainedViews.getLast().dropTimestamp()),
                 Maps.uniqueIndex(entries, entry -> entry.table().id()),
-                Multimaps.index(entries, entry -> entry.table().name()));
+                Multimaps.index(entries, entry -> entry.table().name()),
+                retainedViews);
     }
 
     /** Returns a function of table ids that is equal for a dropped table and its recreation with the same columns. */

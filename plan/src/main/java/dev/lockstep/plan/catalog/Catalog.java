@@ -11,6 +11,7 @@ import dev.lockstep.core.TableDefinition;
 import dev.lockstep.plan.collection.PersistentMap;
 import dev.lockstep.plan.physical.PhysicalPlan;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -45,10 +46,15 @@ public final class Catalog {
     /** Whether this version is stored as one value in format 2, all of which the next version must replace. */
     final boolean isStoredWhole;
 
-    /** The catalog from which {@link #withRestoredTables} derived this one, or null. */
+    /** The catalog from which {@link #withRestoredRelations} derived this one, or null. */
     private final @Nullable Catalog unrestored;
 
-    record RelationEntry(CatalogRelation relation, long creationVersion) {}
+    /** A relation as it is stored. A rebuild of a view raises its {@code creationVersion}, but not its {@code firstVersion}. */
+    public record RelationEntry(CatalogRelation relation, long creationVersion, long firstVersion) {
+        public RelationEntry(CatalogRelation relation, long creationVersion) {
+            this(relation, creationVersion, creationVersion);
+        }
+    }
 
     record UserEntry(CatalogUser user, long creationVersion) {}
 
@@ -80,6 +86,12 @@ public final class Catalog {
     public long getCreationVersion(int relationId) {
         RelationEntry entry = relations.get(relationId);
         return entry == null ? 0 : entry.creationVersion();
+    }
+
+    /** Returns the relation's creation version before any rebuild, or 0 if this catalog lacks it. */
+    public long getFirstVersion(int relationId) {
+        RelationEntry entry = relations.get(relationId);
+        return entry == null ? 0 : entry.firstVersion();
     }
 
     public PhysicalPlan getPhysicalPlan() {
@@ -298,10 +310,13 @@ public final class Catalog {
         return builder.build();
     }
 
-    /** Returns this same version for reads of the past, in which {@code droppedTables} take back their names but not their grants. */
-    public Catalog withRestoredTables(List<CatalogTable> droppedTables) {
+    /** Returns this same version for reads of the past, in which the {@code dropped} relations take back their names, in order, but not their grants. */
+    public Catalog withRestoredRelations(List<RelationEntry> dropped) {
         Builder builder = copyToBuilder();
-        droppedTables.forEach(builder::putRelation);
+        for (RelationEntry entry : dropped) {
+            int id = entry.relation().id();
+            builder.setRelation(id, Objects.requireNonNullElse(relations.get(id), entry));
+        }
         builder.unrestored = this;
         return builder.build();
     }
@@ -375,13 +390,16 @@ public final class Catalog {
             RelationEntry previous = relations.get(relation.id());
             return setRelation(
                     relation.id(),
-                    new RelationEntry(relation, previous == null ? version : previous.creationVersion()));
+                    previous == null
+                            ? new RelationEntry(relation, version)
+                            : new RelationEntry(relation, previous.creationVersion(), previous.firstVersion()));
         }
 
         /** Makes an existing relation count as created by this version. */
         public Builder resetCreationVersion(int id) {
+            RelationEntry previous = requireNonNull(relations.get(id));
             return setRelation(
-                    id, new RelationEntry(requireNonNull(relations.get(id)).relation(), version));
+                    id, new RelationEntry(previous.relation(), version, Math.min(version, previous.firstVersion())));
         }
 
         /** Removes a relation and the grants on it. */

@@ -36,7 +36,7 @@ public final class CatalogCodec {
     private static final byte[] REMOVED = new byte[0];
     private static final String HEADER = "header/";
     private static final String TABLE = CatalogDifference.TABLE_PREFIX;
-    private static final String VIEW = "view/";
+    private static final String VIEW = CatalogDifference.VIEW_PREFIX;
     private static final String USER = "user/";
     private static final String GRANT = "grant/";
     private static final String CONNECTOR = "connector/";
@@ -95,6 +95,11 @@ public final class CatalogCodec {
     /** Decodes the value of a table's entry. */
     public static CatalogTable decodeTable(byte[] value) {
         return decodeValue(value, CatalogTable::readFrom).orElseThrow();
+    }
+
+    /** Decodes the value of a view's entry. */
+    public static Catalog.RelationEntry decodeView(byte[] value) {
+        return decodeRelation(value, CatalogView::readFrom).orElseThrow();
     }
 
     private static void collectEntries(Catalog base, Catalog next, Map<String, byte[]> entries) {
@@ -173,6 +178,19 @@ public final class CatalogCodec {
             case CatalogView view -> view.writeTo(writer);
         }
         writer.writeVarint(entry.creationVersion());
+        if (entry.firstVersion() != entry.creationVersion()) {
+            writer.writeVarint(entry.firstVersion());
+        }
+    }
+
+    private static Optional<Catalog.RelationEntry> decodeRelation(
+            byte[] value, BiFunction<ByteReader, Integer, CatalogRelation> decoder) {
+        return decodeValue(value, (reader, version) -> {
+            CatalogRelation relation = decoder.apply(reader, version);
+            long creationVersion = reader.readVarint();
+            return new Catalog.RelationEntry(
+                    relation, creationVersion, reader.hasRemaining() ? reader.readVarint() : creationVersion);
+        });
     }
 
     private static void applyRelations(
@@ -180,12 +198,7 @@ public final class CatalogCodec {
             BiFunction<ByteReader, Integer, CatalogRelation> decoder,
             Catalog.Builder next) {
         valuesById.forEach((id, value) -> next.setRelation(
-                Integer.parseInt(id),
-                decodeValue(
-                                value,
-                                (reader, version) ->
-                                        new Catalog.RelationEntry(decoder.apply(reader, version), reader.readVarint()))
-                        .orElse(null)));
+                Integer.parseInt(id), decodeRelation(value, decoder).orElse(null)));
     }
 
     private static void applyUsers(Catalog base, SortedMap<String, byte[]> entries, Catalog.Builder next) {

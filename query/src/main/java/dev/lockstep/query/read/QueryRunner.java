@@ -10,6 +10,7 @@ import dev.lockstep.expression.Expressions;
 import dev.lockstep.optimizer.Optimizer;
 import dev.lockstep.optimizer.QueryPlan;
 import dev.lockstep.optimizer.ScanRequest;
+import dev.lockstep.plan.catalog.CatalogView;
 import dev.lockstep.plan.logical.LogicalPlan;
 import dev.lockstep.plan.logical.LogicalPlans;
 import dev.lockstep.query.Backend;
@@ -17,7 +18,9 @@ import dev.lockstep.query.RowCursor;
 import dev.lockstep.query.Snapshot;
 import dev.lockstep.query.Waiter;
 import dev.lockstep.sql.statement.Statement.Select;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -53,7 +56,14 @@ public final class QueryRunner {
     }
 
     /** Starts the query. Its memory stays reserved until the cursor is exhausted or closed. */
-    public RowCursor run(Select select) {
+    public RowCursor run(Select query) {
+        Select select = snapshot.isAsOf()
+                ? new Select(
+                        inlineFreedViews(query.plan(), new HashMap<>()),
+                        query.columns(),
+                        query.ordering(),
+                        query.asOfTimestamp())
+                : query;
         nowTimestamp = snapshot.isAsOf() && containsNow(select)
                 ? waiter.await(backend.findReadTimestamp(snapshot.timestamp()))
                 : snapshot.timestamp();
@@ -61,6 +71,26 @@ public final class QueryRunner {
         ExpandingCursor cursor = meter.runComputation(() -> openCursor(select));
         meter.addHeapGauge(cursor::getSizeBytes);
         return new MeteredCursor(cursor, meter);
+    }
+
+    /** Replaces the scans of views whose rows are no longer stored by their queries. {@code plansByViewId} keeps each view's plan shared. */
+    private LogicalPlan inlineFreedViews(LogicalPlan plan, Map<Integer, LogicalPlan> plansByViewId) {
+        return LogicalPlans.transform(plan, node -> {
+            if (!(node instanceof LogicalPlan.ViewScan scan)) {
+                return node;
+            }
+            LogicalPlan replacement = plansByViewId.get(scan.viewId());
+            if (replacement == null) {
+                replacement = snapshot.catalog().getRelation(scan.viewId()) instanceof CatalogView view
+                                && waiter.await(backend.hasFreedRows(snapshot, view.id()))
+                        ? inlineFreedViews(view.plan(), plansByViewId)
+                        : node;
+                plansByViewId.put(scan.viewId(), replacement);
+            }
+            return replacement instanceof LogicalPlan.ViewScan other && other.viewId() == scan.viewId()
+                    ? node
+                    : replacement;
+        });
     }
 
     private ExpandingCursor openCursor(Select select) {

@@ -29,6 +29,9 @@ public final class CatalogHistory {
     private static final int MIN_VERSION_COUNT = 8;
     private static final int PAGE_BYTES = 1 << 20;
 
+    /** Bounds the dropped views' definitions here and on each gateway. They are not counted as retained, so they refuse no DDL. */
+    private static final int MAX_REMOVED_VIEW_BYTES = 4 << 20;
+
     /** From this size, a difference is a snapshot's page by itself. */
     private static final int LARGE_DIFFERENCE_BYTES = 256 << 10;
 
@@ -55,6 +58,8 @@ public final class CatalogHistory {
     private final NavigableMap<Long, Retained> versions = new TreeMap<>();
     private final SortedMap<String, byte[]> entries = new TreeMap<>();
     private final Deque<RemovedCatalogEntry> removedTables = new ArrayDeque<>();
+    private final Deque<RemovedCatalogEntry> removedViews = new ArrayDeque<>();
+    private long removedViewBytes;
 
     /** The last version that a client has asked for whole. */
     private StoredCatalog wholeCatalog = StoredCatalog.INITIAL;
@@ -106,7 +111,21 @@ public final class CatalogHistory {
 
     /** Returns the tables that the retained records after {@code afterTimestamp} dropped, oldest first. */
     public List<RemovedCatalogEntry> listRemovedTables(long afterTimestamp) {
-        return removedTables.reversed().stream()
+        return listAfter(removedTables, afterTimestamp);
+    }
+
+    /** Like {@link #listRemovedTables}, for the views that fit {@link #MAX_REMOVED_VIEW_BYTES}. */
+    public List<RemovedCatalogEntry> listRemovedViews(long afterTimestamp) {
+        return listAfter(removedViews, afterTimestamp);
+    }
+
+    /** Returns the timestamp of the oldest drop of a view that is kept, or {@code Long.MAX_VALUE}. */
+    public long getFirstRemovedViewTimestamp() {
+        return removedViews.isEmpty() ? Long.MAX_VALUE : removedViews.getFirst().timestamp();
+    }
+
+    private static List<RemovedCatalogEntry> listAfter(Deque<RemovedCatalogEntry> removed, long afterTimestamp) {
+        return removed.reversed().stream()
                 .takeWhile(entry -> entry.timestamp() > afterTimestamp)
                 .toList()
                 .reversed();
@@ -125,6 +144,8 @@ public final class CatalogHistory {
             byte[] previous = value.length == 0 ? entries.remove(key) : entries.put(key, value);
             if (value.length == 0 && previous != null && key.startsWith(CatalogDifference.TABLE_PREFIX)) {
                 retainRemovedTable(new RemovedCatalogEntry(stored.timestamp(), previous));
+            } else if (value.length == 0 && previous != null && key.startsWith(CatalogDifference.VIEW_PREFIX)) {
+                retainRemovedView(new RemovedCatalogEntry(stored.timestamp(), previous));
             }
         });
     }
@@ -142,6 +163,8 @@ public final class CatalogHistory {
                 .forEach(page -> pages.add(new CatalogPage(List.of(), ImmutableMap.copyOf(page), List.of())));
         partitionBySize(removedTables, entry -> entry.value().length)
                 .forEach(page -> pages.add(new CatalogPage(List.of(), Map.of(), page)));
+        partitionBySize(removedViews, entry -> entry.value().length)
+                .forEach(page -> pages.add(new CatalogPage(List.of(), Map.of(), List.of(), page)));
         return Stream.concat(
                         pages.stream().map(SnapshotPart.CODEC::encode),
                         versions.values().stream().map(Retained::page).filter(Objects::nonNull))
@@ -154,6 +177,9 @@ public final class CatalogHistory {
                 .forEach(version -> retainVersion(version, page.versions().size() == 1 ? encoded : null));
         entries.putAll(page.entries());
         page.removedTables().forEach(this::retainRemovedTable);
+        if (page.removedViews() != null) {
+            page.removedViews().forEach(this::retainRemovedView);
+        }
     }
 
     /** Drops the differences that took effect at or before {@code truncatedTimestamp}. */
@@ -173,6 +199,9 @@ public final class CatalogHistory {
         while (!removedTables.isEmpty() && removedTables.getFirst().timestamp() <= truncatedTimestamp) {
             retainedBytes -= removedTables.removeFirst().value().length;
         }
+        while (getFirstRemovedViewTimestamp() <= truncatedTimestamp) {
+            removedViewBytes -= removedViews.removeFirst().value().length;
+        }
     }
 
     /** {@code page} is the encoding of a page with only this version, if the caller has it. */
@@ -191,6 +220,17 @@ public final class CatalogHistory {
     private void retainRemovedTable(RemovedCatalogEntry table) {
         removedTables.add(table);
         retainedBytes += table.value().length;
+    }
+
+    /** A view above a quarter of the limit is left out, so that it does not evict all others. */
+    private void retainRemovedView(RemovedCatalogEntry view) {
+        if (view.value().length <= MAX_REMOVED_VIEW_BYTES / 4) {
+            removedViews.add(view);
+            removedViewBytes += view.value().length;
+        }
+        while (removedViewBytes > MAX_REMOVED_VIEW_BYTES) {
+            removedViewBytes -= removedViews.removeFirst().value().length;
+        }
     }
 
     private static CatalogVersion omitBytes(CatalogVersion version) {

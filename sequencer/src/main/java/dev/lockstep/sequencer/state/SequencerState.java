@@ -114,7 +114,11 @@ public final class SequencerState implements ReplicatedStateMachine {
     }
 
     public RemovedTables getRemovedTables(long afterTimestamp) {
-        return new RemovedTables(records.getTruncatedTimestamp(), catalogs.listRemovedTables(afterTimestamp));
+        return new RemovedTables(
+                records.getTruncatedTimestamp(),
+                catalogs.listRemovedTables(afterTimestamp),
+                catalogs.getFirstRemovedViewTimestamp(),
+                catalogs.listRemovedViews(afterTimestamp));
     }
 
     public long getRetainedRecordBytes() {

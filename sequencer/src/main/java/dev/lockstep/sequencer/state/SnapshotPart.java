@@ -11,6 +11,7 @@ import dev.lockstep.transport.rpc.Tag;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** One chunk of a Raft snapshot. Its encoding is part of the sequencers' file format. */
 sealed interface SnapshotPart {
@@ -35,8 +36,16 @@ sealed interface SnapshotPart {
     /** A part of the {@link CatalogHistory}. Its versions are already applied to the entries. */
     @Tag(30)
     record CatalogPage(
-            List<CatalogVersion> versions, Map<String, byte[]> entries, List<RemovedCatalogEntry> removedTables)
-            implements SnapshotPart {}
+            List<CatalogVersion> versions,
+            Map<String, byte[]> entries,
+            List<RemovedCatalogEntry> removedTables,
+            @Tag(4) @Nullable List<RemovedCatalogEntry> removedViews)
+            implements SnapshotPart {
+        CatalogPage(
+                List<CatalogVersion> versions, Map<String, byte[]> entries, List<RemovedCatalogEntry> removedTables) {
+            this(versions, entries, removedTables, null);
+        }
+    }
 
     @Tag(40)
     record NodePage(List<KnownNode> nodes) implements SnapshotPart {}
