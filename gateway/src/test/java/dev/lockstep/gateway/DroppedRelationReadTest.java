@@ -1,18 +1,18 @@
 package dev.lockstep.gateway;
 
-import java.util.Set;
-import dev.lockstep.query.budget.QueryResources;
-import dev.lockstep.query.ViewRebuilds;
-import dev.lockstep.plan.catalog.Catalog;
-import dev.lockstep.testing.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lockstep.client.LockstepClient;
 import dev.lockstep.client.QueryOptions;
+import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.query.SqlSession;
+import dev.lockstep.query.ViewRebuilds;
+import dev.lockstep.query.budget.QueryResources;
 import dev.lockstep.sql.parser.SqlParser;
+import dev.lockstep.testing.KnownBug;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -185,7 +185,8 @@ class DroppedRelationReadTest {
         createTable();
         long timestamp = execute("CREATE USER @ PASSWORD 'secret'; GRANT READ ON @ TO @; INSERT INTO @ VALUES (2, 10)");
         execute("DROP TABLE @");
-        try (LockstepClient user = TestCluster.connect(name, "secret", cluster.servers.getFirst().getClientPort())) {
+        try (LockstepClient user =
+                TestCluster.connect(name, "secret", cluster.servers.getFirst().getClientPort())) {
             assertThat(readRate(user, timestamp)).isEqualTo(10L);
         }
     }
@@ -198,7 +199,8 @@ class DroppedRelationReadTest {
         SqlSession session = new SqlSession(cluster.gateways.getFirst(), Gateway.SUPERUSER_NAME);
         String query = "SELECT rate FROM %s AS OF $1".formatted(name);
 
-        assertThat(session.prepare(SqlParser.parse(query).getFirst(), List.of()).columns()).hasSize(1);
+        assertThat(session.prepare(SqlParser.parse(query).getFirst(), List.of()).columns())
+                .hasSize(1);
     }
 
     @Test
@@ -209,7 +211,9 @@ class DroppedRelationReadTest {
         long timestamp = execute("INSERT INTO @ VALUES (2, 10)");
         execute("DROP VIEW @_large");
 
-        assertThat(client.query("SELECT rate FROM %s_large AS OF %d".formatted(name, timestamp)).getRowCount()).isEqualTo(2);
+        assertThat(client.query("SELECT rate FROM %s_large AS OF %d".formatted(name, timestamp))
+                        .getRowCount())
+                .isEqualTo(2);
     }
 
     @Test
@@ -220,9 +224,12 @@ class DroppedRelationReadTest {
         execute("CREATE MATERIALIZED VIEW @_total AS SELECT count(DISTINCT id) FROM @");
         long timestamp = execute("INSERT INTO @ VALUES (0, 20)");
         Gateway gateway = cluster.gateways.getFirst();
-        SqlSession session = new SqlSession(gateway, Gateway.SUPERUSER_NAME, QueryResources.create(64 << 20, 1 << 20, 4));
+        SqlSession session =
+                new SqlSession(gateway, Gateway.SUPERUSER_NAME, QueryResources.create(64 << 20, 1 << 20, 4));
         Catalog catalog = gateway.fetchCatalog().join();
-        gateway.changeCatalog(ViewRebuilds.upgradeViews(catalog, Set.of(catalog.getRelation(name + "_total").id()))).join();
+        gateway.changeCatalog(ViewRebuilds.upgradeViews(
+                        catalog, Set.of(catalog.getRelation(name + "_total").id())))
+                .join();
 
         session.executeScript("SELECT * FROM %s_total AS OF %d".formatted(name, timestamp), _ -> {});
     }

@@ -13,6 +13,11 @@ record AuthorizedCursor(RowCursor cursor, Runnable accessCheck) implements RowCu
     }
 
     @Override
+    public void checkAccess() {
+        accessCheck.run();
+    }
+
+    @Override
     public ValuePool getPool() {
         return cursor.getPool();
     }

@@ -53,6 +53,11 @@ final class HeldCursor implements RowCursor {
     }
 
     @Override
+    public void checkAccess() {
+        cursor.checkAccess();
+    }
+
+    @Override
     public ValuePool getPool() {
         return cursor.getPool();
     }

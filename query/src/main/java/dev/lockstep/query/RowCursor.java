@@ -13,6 +13,9 @@ public interface RowCursor extends AutoCloseable {
     @Nullable
     Batch fetchBatch();
 
+    /** Throws if the user may no longer read the rows, not even those of the last batch. */
+    default void checkAccess() {}
+
     ValuePool getPool();
 
     @Override

@@ -3,6 +3,7 @@ package dev.lockstep.gateway.connection;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.core.ByteWriter;
+import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.query.feed.FeedEvent;
 import dev.lockstep.query.feed.FeedRequest;
@@ -56,6 +57,9 @@ public abstract class ChannelFeedSink extends ChannelInboundHandlerAdapter imple
     private boolean hasEnded;
     private String userName = "";
     private volatile boolean isRefused;
+
+    /** Whether the user's access has ended, so that the queued events are discarded. */
+    private volatile boolean isRevoked;
 
     protected ChannelFeedSink(Channel channel, AtomicLong sharedQueuedBytes) {
         this.channel = channel;
@@ -118,6 +122,9 @@ public abstract class ChannelFeedSink extends ChannelInboundHandlerAdapter imple
 
     @Override
     public final void handleFailure(LockstepException failure) {
+        if (failure.getCode().getCategory() == ErrorCode.Category.ACCESS) {
+            isRevoked = true;
+        }
         enqueueItem(new Item(
                 _ -> {
                     throw failure;
@@ -190,7 +197,7 @@ public abstract class ChannelFeedSink extends ChannelInboundHandlerAdapter imple
             if (item.event() != null) {
                 QueuedParts.PROCESS.releaseEvent(item.event(), userName);
             }
-            if (!isDiscarding && !hasEnded) {
+            if (!isDiscarding && !hasEnded && !(isRevoked && item.event() != null)) {
                 encodeItem(item, writer);
             }
         }

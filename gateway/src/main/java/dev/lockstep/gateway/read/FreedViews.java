@@ -36,7 +36,8 @@ public record FreedViews(ViewStates viewStates, ScanRouter router) {
             return completedFuture(!state.isActive());
         }
         // A shard keeps a dropped view's state until it restores a checkpoint or needs the memory.
-        ReadRequest probe = new ReadRequest(viewId, snapshot.timestamp(), Expressions.TRUE, List.of(), ReadRequest.START);
+        ReadRequest probe =
+                new ReadRequest(viewId, snapshot.timestamp(), Expressions.TRUE, List.of(), ReadRequest.START);
         return router.openLiveScan(snapshot, probe).fetchPages().handle((_, failure) -> failure != null);
     }
 

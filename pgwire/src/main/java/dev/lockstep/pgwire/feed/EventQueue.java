@@ -2,6 +2,7 @@ package dev.lockstep.pgwire.feed;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.query.Waiter;
 import dev.lockstep.query.feed.FeedEvent;
@@ -50,12 +51,13 @@ final class EventQueue implements FeedSink, AutoCloseable {
         }
     }
 
-    /** Waits for the next event. A failure of the feed is thrown after the events that preceded it. */
+    /** Waits for the next event. A failure of the feed is thrown after the events that preceded it, unless it ends the access. */
     FeedEvent takeEvent(Waiter waiter) {
         waitUntil(() -> !events.isEmpty(), waiter);
         FeedEvent event;
         boolean resumesFeed;
         synchronized (this) {
+            checkAccess();
             boolean wasWritable = isWritable();
             event = events.remove();
             releaseTakenEvent();
@@ -67,6 +69,13 @@ final class EventQueue implements FeedSink, AutoCloseable {
             requireNonNull(feed).resume();
         }
         return event;
+    }
+
+    /** Throws the feed's failure if it ends the user's access. */
+    synchronized void checkAccess() {
+        if (failure != null && failure.getCode().getCategory() == ErrorCode.Category.ACCESS) {
+            throw failure;
+        }
     }
 
     synchronized boolean isEmpty() {

@@ -104,6 +104,12 @@ public final class Subscription implements RowCursor {
     }
 
     @Override
+    public void checkAccess() {
+        session.awaitRecentCatalog();
+        events.checkAccess();
+    }
+
+    @Override
     public ValuePool getPool() {
         return pool;
     }

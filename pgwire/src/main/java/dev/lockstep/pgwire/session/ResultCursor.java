@@ -40,6 +40,9 @@ final class ResultCursor implements AutoCloseable {
         if (isClosed && !isExhausted) {
             throw new LockstepException(ErrorCode.INVALID_CURSOR, "the cursor is closed");
         }
+        if (rowIndex < batch.getRowCount()) {
+            checkAccess();
+        }
         long rowCount = 0;
         while (rowCount < maxRowCount && !isExhausted) {
             if (rowIndex < batch.getRowCount()) {
@@ -60,6 +63,15 @@ final class ResultCursor implements AutoCloseable {
         if (!isClosed) {
             isClosed = true;
             source.close();
+        }
+    }
+
+    private void checkAccess() {
+        try {
+            source.checkAccess();
+        } catch (RuntimeException failure) {
+            close();
+            throw failure;
         }
     }
 

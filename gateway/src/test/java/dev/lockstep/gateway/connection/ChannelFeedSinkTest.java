@@ -1,0 +1,75 @@
+package dev.lockstep.gateway.connection;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lockstep.core.ByteWriter;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.gateway.feed.ColumnarFormat;
+import dev.lockstep.query.feed.FeedEvent;
+import dev.lockstep.query.feed.FeedFormat;
+import dev.lockstep.query.feed.FeedRequest;
+import dev.lockstep.query.feed.FeedService;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ChannelFeedSinkTest {
+    private final EmbeddedChannel embedded = new EmbeddedChannel();
+    private final AtomicLong queuedBytes = new AtomicLong();
+    private final List<String> sent = new ArrayList<>();
+
+    private final class RecordingSink extends ChannelFeedSink {
+        RecordingSink() {
+            super(embedded, queuedBytes);
+        }
+
+        @Override
+        public FeedFormat getFormat() {
+            return ColumnarFormat.INSTANCE;
+        }
+
+        @Override
+        protected void encodeStart(ByteWriter writer) {}
+
+        @Override
+        protected void encodeEvent(FeedEvent event, ByteWriter writer) {
+            sent.add("event");
+        }
+
+        @Override
+        protected void encodeFailure(LockstepException failure, ByteWriter writer) {
+            sent.add("failure");
+        }
+
+        @Override
+        protected void closeChannel() {}
+    }
+
+    private static final class IdleFeed implements FeedService.Feed {
+        @Override
+        public void resume() {}
+
+        @Override
+        public void close() {}
+    }
+
+    @ParameterizedTest
+    @CsvSource({"PERMISSION_DENIED, failure", "AUTHENTICATION_FAILED, failure", "VIEW_DROPPED, event failure"})
+    void discardsQueuedEventsOnlyWhenAccessEnds(ErrorCode code, String expected) {
+        RecordingSink sink = new RecordingSink();
+        sink.openFeed((_, _) -> new IdleFeed(), new FeedRequest("reader", List.of(), null, 0, false, 0, 0));
+        embedded.unsafe().outboundBuffer().setUserDefinedWritability(1, false);
+        sink.handleEvent(new FeedEvent(8, false, true, true, List.of(), List.of()));
+        sink.handleFailure(new LockstepException(code, "the feed ends"));
+
+        embedded.unsafe().outboundBuffer().setUserDefinedWritability(1, true);
+        embedded.runPendingTasks();
+
+        assertThat(String.join(" ", sent)).isEqualTo(expected);
+        assertThat(queuedBytes).hasValue(0);
+    }
+}
