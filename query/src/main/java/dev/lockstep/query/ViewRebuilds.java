@@ -40,7 +40,8 @@ public final class ViewRebuilds {
         for (CatalogView view : base.getViews()) {
             CatalogView bound = view;
             boolean hasRedefinedInput = view.dependencyIds().stream().anyMatch(redefinedIds::contains);
-            if (view.hasOldBinding()) {
+            // A view that was created before this upgrade ran has inlined its inputs' old plans.
+            if (view.hasOldBinding() || hasRedefinedInput) {
                 bound = ViewRebinder.rebindView(next.build(), view);
                 next.putRelation(bound);
             }

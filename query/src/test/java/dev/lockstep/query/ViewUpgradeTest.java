@@ -116,6 +116,19 @@ final class ViewUpgradeTest {
     }
 
     @Test
+    void bindsAgainTheViewsThatAreCreatedOnAnOldViewBeforeTheUpgrade() {
+        runScript(session, "CREATE VIEW stored AS SELECT max(id) AS id FROM t");
+        storeOldView("stored", "SELECT min(id) FROM t");
+        runScript(session, """
+                CREATE VIEW plain AS SELECT id + 10 AS id FROM stored;
+                CREATE MATERIALIZED VIEW direct AS SELECT id FROM stored;
+                CREATE MATERIALIZED VIEW nested AS SELECT id FROM plain""");
+        upgradeViews();
+
+        assertThat(runScript(session, "TABLE plain; TABLE direct; TABLE nested")).containsExactly("11", "1", "11");
+    }
+
+    @Test
     void upgradesTheOtherViewsIfOneIsRefusedOrNamesANewTable() {
         runScript(session, """
                 CREATE TABLE status (id integer);
