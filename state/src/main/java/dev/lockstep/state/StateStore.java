@@ -2,6 +2,7 @@ package dev.lockstep.state;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import java.util.stream.Stream;
 import dev.lockstep.core.PoolMemory;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.WordArray;
@@ -205,6 +206,14 @@ public final class StateStore implements AutoCloseable {
 
     public Collection<RowTable> getTables() {
         return Collections.unmodifiableCollection(tables.values());
+    }
+
+    /** Describes the row tables and the delta tables. */
+    public List<TableSummary> listTableSummaries() {
+        return Stream.concat(
+                        tables.values().stream().map(RowTable::getSummary),
+                        deltaTables.values().stream().map(DeltaTable::getSummary))
+                .toList();
     }
 
     /** Removes a table if it exists; later steps free it. A versioned table stays readable at the timestamps so far. */

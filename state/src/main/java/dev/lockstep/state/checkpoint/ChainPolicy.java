@@ -22,15 +22,30 @@ final class ChainPolicy {
     private static final int EXTRA_LENGTH_PER_FULL_PART = 8;
     private static final double MAX_DELTA_ROW_RATIO = 1.5;
 
+    private static final long MIN_REWRITTEN_GARBAGE_BYTES = 1 << 20;
+
     private final Map<String, Table> baseTables = new HashMap<>();
+    private final boolean isRetry;
     private final List<Part> sharedParts;
 
-    /** @param base null if nothing can be extended */
-    ChainPolicy(@Nullable CheckpointManifest base) {
+    /**
+     * @param base null if nothing can be extended
+     * @param isRetry whether an attempt has been abandoned since {@code base}. All chains are then extended, since an increment
+     *     may fit on disks that a rewrite does not.
+     */
+    ChainPolicy(@Nullable CheckpointManifest base, List<TableSummary> tables, boolean isRetry) {
+        this.isRetry = isRetry;
         if (base != null) {
             base.tables().forEach(table -> baseTables.put(table.name(), table));
         }
-        sharedParts = base != null && canExtend(base.rowParts()) ? base.rowParts() : List.of();
+        long liveBytes = 0;
+        for (TableSummary table : tables) {
+            Table baseTable = baseTables.get(table.name());
+            if (baseTable != null && baseTable.parts().isEmpty() && !hasOwnChain(table)) {
+                liveBytes += baseTable.estimateLiveBytes(table.rowCount());
+            }
+        }
+        sharedParts = base != null && (isRetry || canExtend(base.rowParts(), liveBytes)) ? base.rowParts() : List.of();
     }
 
     /** Returns the parts of the small tables that the new checkpoint keeps. */
@@ -57,14 +72,20 @@ final class ChainPolicy {
         if (base.parts().isEmpty()) {
             return sharedParts.isEmpty();
         }
+        if (isRetry) {
+            return false;
+        }
         // Appended rows supersede none, so a rewrite gains only what consolidation has removed in memory.
         return table.isDeltaTable()
                 ? base.storedRowCount() > MAX_DELTA_ROW_RATIO * table.rowCount() || isTooLong(base.parts())
-                : !canExtend(base.parts());
+                : !canExtend(base.parts(), base.estimateLiveBytes(table.rowCount()));
     }
 
-    /** Bounds a restore to about twice the bytes of a full checkpoint. */
-    private static boolean canExtend(List<Part> parts) {
+    /** Bounds a restore to about twice the bytes of a full checkpoint, and the chain to about twice {@code liveBytes}. */
+    private static boolean canExtend(List<Part> parts, long liveBytes) {
+        if (Part.sumBytes(parts) - liveBytes > Math.max(liveBytes, MIN_REWRITTEN_GARBAGE_BYTES)) {
+            return false;
+        }
         long balanceBytes = 0;
         for (Part part : parts) {
             balanceBytes += part.timestamp() == parts.getFirst().timestamp() ? part.sizeBytes() : -part.sizeBytes();

@@ -22,7 +22,7 @@ public record CheckpointManifest(
         long timestamp, ShardRange range, List<Table> tables, List<Part> rowParts, List<Log> logs, byte[] metadata) {
     static final int FORMAT_VERSION = 4;
 
-    /** Its parts have no {@link dev.lockstep.state.SharedValues}, and are otherwise the same. */
+    /** Its parts have no {@link dev.lockstep.state.SharedValues}, and its tables no {@code liveBytes}. */
     private static final int OLDEST_FORMAT_VERSION = 3;
 
     /**
@@ -35,6 +35,10 @@ public record CheckpointManifest(
         /** Returns whether {@code bytes} are this part's; if not, the caller should fetch another copy. */
         public boolean matches(byte[] bytes) {
             return bytes.length == sizeBytes && Hashing.computeChecksum(bytes, 0, bytes.length) == checksum;
+        }
+
+        static long sumBytes(List<Part> parts) {
+            return parts.stream().mapToLong(Part::sizeBytes).sum();
         }
 
         private void writeTo(ByteWriter writer) {
@@ -54,6 +58,7 @@ public record CheckpointManifest(
      *
      * @param storedRowCount the rows in its blocks that are not obsolete, superseded ones included
      * @param parts the chain of a large table, in the order it is applied; empty if the table is in the shared parts
+     * @param liveBytes the size of its blocks that are not obsolete, reduced in proportion whenever its row count has fallen
      */
     public record Table(
             String name,
@@ -62,22 +67,30 @@ public record CheckpointManifest(
             long fullTimestamp,
             int rowCount,
             long storedRowCount,
-            List<Part> parts) {
+            List<Part> parts,
+            long liveBytes) {
+        /** Returns {@link #liveBytes} for a table that has {@code newRowCount} rows now. */
+        long estimateLiveBytes(int newRowCount) {
+            return newRowCount >= rowCount ? liveBytes : (long) ((double) liveBytes * newRowCount / rowCount);
+        }
+
         private void writeTo(ByteWriter writer) {
             layout.writeTo(writer.writeString(name));
             writer.writeBoolean(isDeltaTable).writeVarint(fullTimestamp).writeVarint(rowCount);
-            writer.writeVarint(storedRowCount).writeList(parts, Part::writeTo);
+            writer.writeVarint(storedRowCount).writeList(parts, Part::writeTo).writeVarint(liveBytes);
         }
 
-        private static Table readFrom(ByteReader reader) {
-            return new Table(
-                    reader.readString(),
-                    TableLayout.readFrom(reader),
-                    reader.readBoolean(),
-                    reader.readVarint(),
-                    reader.readVarintAsInt(),
-                    reader.readVarint(),
-                    reader.readList(Part::readFrom));
+        /** The shared parts of the oldest version count as garbage, so they are written again if they are large. */
+        private static Table readFrom(ByteReader reader, int version) {
+            String name = reader.readString();
+            TableLayout layout = TableLayout.readFrom(reader);
+            boolean isDeltaTable = reader.readBoolean();
+            long fullTimestamp = reader.readVarint();
+            int rowCount = reader.readVarintAsInt();
+            long storedRowCount = reader.readVarint();
+            List<Part> parts = reader.readList(Part::readFrom);
+            long liveBytes = version == OLDEST_FORMAT_VERSION ? Part.sumBytes(parts) : reader.readVarint();
+            return new Table(name, layout, isDeltaTable, fullTimestamp, rowCount, storedRowCount, parts, liveBytes);
         }
     }
 
@@ -154,11 +167,11 @@ public record CheckpointManifest(
                     ErrorCode.DATA_CORRUPTED, "checkpoint manifest of sizeBytes=%d has a wrong checksum", bytes.length);
         }
         ByteReader reader = new ByteReader(bytes, 0, length);
-        reader.readVersion("checkpoint manifest", OLDEST_FORMAT_VERSION, FORMAT_VERSION);
+        int version = reader.readVersion("checkpoint manifest", OLDEST_FORMAT_VERSION, FORMAT_VERSION);
         return new CheckpointManifest(
                 reader.readVarint(),
                 new ShardRange(reader.readVarintAsInt(), reader.readVarintAsInt()),
-                reader.readList(Table::readFrom),
+                reader.readList(_ -> Table.readFrom(reader, version)),
                 reader.readList(Part::readFrom),
                 reader.readList(Log::readFrom),
                 reader.readBytes());

@@ -21,6 +21,7 @@ final class TableWriter {
     private int firstPartIndex = -1;
     private int partLimit;
     private long writtenRowCount;
+    private long writtenBytes;
 
     TableWriter(RowCapture capture, ChainPolicy policy, PartBuffer buffer) {
         this.capture = capture;
@@ -53,7 +54,9 @@ final class TableWriter {
             }
             return -1;
         }
+        int startOffset = buffer.getWriter().getSize();
         block.writeTo(buffer.getWriter().writeString(capture.getSummary().name()));
+        writtenBytes += buffer.getWriter().getSize() - startOffset;
         writtenRowCount += block.rowCount();
         if (buffer.isFull()) {
             buffer.seal();
@@ -74,6 +77,7 @@ final class TableWriter {
                 base == null ? timestamp : base.fullTimestamp(),
                 table.rowCount(),
                 writtenRowCount + (base == null ? 0 : base.storedRowCount()),
-                parts);
+                parts,
+                writtenBytes + (base == null ? 0 : base.estimateLiveBytes(table.rowCount())));
     }
 }

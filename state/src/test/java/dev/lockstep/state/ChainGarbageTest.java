@@ -1,0 +1,116 @@
+package dev.lockstep.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lockstep.core.ValuePool;
+import dev.lockstep.state.checkpoint.CheckpointManifest;
+import dev.lockstep.state.checkpoint.CheckpointWriter;
+import dev.lockstep.state.checkpoint.ShardRange;
+import dev.lockstep.state.memory.MemoryBudget;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The parts that a checkpoint keeps after most rows have been removed. A row is (id, a distinct value). */
+final class ChainGarbageTest {
+    private static final ShardRange WHOLE = new ShardRange(0, 1);
+    private static final int TOTAL_BYTES = 20 << 20;
+
+    private final StateStore store = new StateStore(new ValuePool(), MemoryBudget.createUnlimited());
+    private final PartStore parts = new PartStore();
+
+    @AfterEach
+    void closeStore() {
+        store.close();
+    }
+
+    @Test
+    void releasesThePartsOfADroppedTableWithFewRows() {
+        loadTable("kept", 1, 100);
+        loadTable("dropped", 100, TOTAL_BYTES / 100);
+        CheckpointManifest base = writeCheckpoint(null);
+
+        store.dropTable("dropped");
+
+        assertThat(sumPartBytes(writeCheckpoint(base))).isLessThan(1_000);
+    }
+
+    /** The last table has a chain of its own throughout. */
+    @ParameterizedTest
+    @CsvSource({"100, 1", "100, 7", "300000, 7"})
+    void releasesThePartsOfDeletedRows(int rowCount, int stepCount) {
+        RowTable table = loadTable("rows", rowCount, TOTAL_BYTES / rowCount);
+        CheckpointManifest manifest = writeCheckpoint(null);
+        long fullBytes = sumPartBytes(manifest);
+        int stepRowCount = rowCount * 7 / 10 / stepCount;
+
+        for (int step = 0; step < stepCount; step++) {
+            removeRows(table, step * stepRowCount, (step + 1) * stepRowCount);
+            manifest = writeCheckpoint(manifest);
+        }
+
+        assertThat(sumPartBytes(manifest)).isLessThan(fullBytes * 6 / 10);
+    }
+
+    @Test
+    void extendsAChainThatIsMostlyLive() {
+        RowTable table = loadTable("rows", 100, TOTAL_BYTES / 100);
+        CheckpointManifest base = writeCheckpoint(null);
+
+        removeRows(table, 0, 40);
+
+        assertThat(listLocators(writeCheckpoint(base))).containsAll(listLocators(base));
+    }
+
+    /** The rewrite may be what does not fit on the disks. */
+    @Test
+    void extendsAChainOnceAfterItsRewriteIsAbandoned() {
+        RowTable table = loadTable("rows", 100, TOTAL_BYTES / 100);
+        CheckpointManifest base = writeCheckpoint(null);
+        removeRows(table, 0, 70);
+        new CheckpointWriter(store, WHOLE, base, new byte[0]).close();
+        store.beginStep(store.getTimestamp() + 1);
+
+        CheckpointManifest increment = writeCheckpoint(base);
+
+        assertThat(listLocators(increment)).containsAll(listLocators(base));
+        assertThat(listLocators(writeCheckpoint(increment))).doesNotContainAnyElementsOf(listLocators(base));
+    }
+
+    private RowTable loadTable(String name, int rowCount, int valueBytes) {
+        store.beginStep(1);
+        RowTable table = store.openTable(name, TableLayout.of(1, 1));
+        for (int id = 0; id < rowCount; id++) {
+            byte[] value = ByteBuffer.allocate(valueBytes).putInt(id).array();
+            table.set(table.findOrInsert(new long[] {id}), 1, store.getPool().intern(value));
+        }
+        return table;
+    }
+
+    private static void removeRows(RowTable table, int fromId, int toId) {
+        int[] rows = IntStream.range(fromId, toId)
+                .map(id -> table.find(new long[] {id}))
+                .toArray();
+        table.removeAll(rows, rows.length);
+    }
+
+    private CheckpointManifest writeCheckpoint(@Nullable CheckpointManifest base) {
+        CheckpointManifest manifest =
+                parts.writeCheckpoint(new CheckpointWriter(store, WHOLE, base, new byte[0]), () -> {});
+        store.beginStep(store.getTimestamp() + 1);
+        return CheckpointManifest.decode(manifest.encode());
+    }
+
+    private static List<ByteBuffer> listLocators(CheckpointManifest manifest) {
+        return manifest.getParts().stream().map(part -> ByteBuffer.wrap(part.locator())).toList();
+    }
+
+    private static long sumPartBytes(CheckpointManifest manifest) {
+        return manifest.getParts().stream().mapToLong(CheckpointManifest.Part::sizeBytes).sum();
+    }
+}
