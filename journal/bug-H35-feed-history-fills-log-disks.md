@@ -8,20 +8,32 @@ counts the input, not its deltas.
 
 **Fix.** When an upload or a checkpoint has been refused for lack of space for 3 s, the replica discards what no cursor may need:
 
-- Expired sections go, and the coordinator releases their blobs. Chunks in the manifest of a pending checkpoint are exempt.
 - An unsaved section is encoded again without the views that are dropped or past their retention, and its partial upload is released. An
   expired section stands for those views, so their readers get `cursor_expired` and never an empty delta. The manifest's format is unchanged.
 - A replica whose buffer is full cannot reach the `DROP`, so it scans the log ahead for drops. If one chunk has filled
   the buffer, it also computes the timestamps without input, which lets the retention pass.
 
-The blobs of a writer that has restarted are unknown. Log nodes therefore refuse large history blobs at 96 MB free instead of 32 MB. The
+Log nodes refuse large history blobs at 96 MB free instead of 32 MB. The
 difference is for checkpoints, and for a refused remainder of up to 32 MB of history. A history file that is over 15/16 garbage is compacted
 without waiting for the fence, because a few live blobs kept the released ones on disk.
 
-**Cost.** A cluster with full disks has 64 MB less for history. Up to a sixteenth of the history is copied once before it expires.
+That first fix left whatever only a checkpoint could free. Each refusal now also starts the coordinator's `GarbageSearch`, which asks the log nodes for their history
+and checkpoint blobs, and then the workers for those that they need.
 
-**What remains.** History that a checkpoint lists, or that a restarted worker wrote, is still deleted only after the next checkpoint. If that
-needs more than the reserve, the remedy is more space or the drop of the changed tables. A replica whose buffer is full of many chunks computes
-no timestamps, so its retention does not pass either; dropping views ends that.
+| What stayed | Now |
+|---|---|
+| Expired history that a checkpoint lists | The coordinator deletes it, and keeps its ids in the topology while a checkpoint lists them. So a replica that restores that checkpoint treats them as expired, and no later one pins them. |
+| Older checkpoints, kept for `AS OF` | Dropped once the window has passed the newest. The coordinator reads that one's manifests, since a new leader does not know which blobs they list. |
+| Blobs of a restarted writer | Released if no worker, report or checkpoint has them. Input is never listed. If a worker was wrongly taken for dead, its checkpoint is refused and the workers roll back. |
+| Blobs in flight at an abandoned checkpoint; a new copy for each retry on a node with space | A write's id is recorded before it is sent, and its retries keep it. |
+| History in a full buffer, whose replica computes no timestamp | The time of that stall counts against the retention. Feeds can read the history meanwhile. |
+| A quarter of each file, after a log node is added | Near the reserve, the file with the most garbage is compacted, from a sixteenth. A compaction that can finish may use the space down to 8 MB. |
 
-**Tests.** `FullLogDisksTest`, all but its first test. `deletesExpiredHistoryThatACheckpointLists` is expected to fail.
+[R77](bug-R77-chain-keeps-deleted-rows.md) is a sibling.
+
+**Cost.** A cluster with full disks has 64 MB less for history. Up to a sixteenth of the history is copied once before it expires. A nearly full node may copy 15 bytes for each
+that it frees. The stored topology has a new optional field.
+
+**Limits.** A blob that only repair or compaction has stored is not listed, because a copy may be input; it goes with the garbage fence. Data that is still needed and does not fit needs more space.
+
+**Tests.** `FullLogDisksTest`, all but its first test, and `LogNodeTest.compactsAFileWithLittleGarbageOnlyOnAFullDisk`.

@@ -53,10 +53,18 @@ public final class LogClient {
      * garbage collected unless it is sequenced or pinned within the retention period.
      */
     public CompletableFuture<BlobId> write(byte[] data, BlobKind kind) {
+        return write(data, kind, this::createBlobId);
+    }
+
+    /** Stores {@code data} under an id from {@link #createBlobId}. A retry with the same id reuses the copies of the failed write. */
+    public CompletableFuture<BlobId> write(byte[] data, BlobKind kind, Supplier<BlobId> idFactory) {
         checkArgument(data.length <= MAX_BLOB_BYTES, "sizeBytes=%s exceeds limit=%s", data.length, MAX_BLOB_BYTES);
-        Supplier<BlobId> idFactory = () ->
-                new BlobId(uptimeMillis, messenger.getEnvironment().getRandom().nextLong());
         return new BlobWrite(getPeers(kind.getLane()), idFactory, kind, data).start();
+    }
+
+    /** Call it only from the id factory of a write, which runs once the cluster uptime is known. */
+    public BlobId createBlobId() {
+        return new BlobId(uptimeMillis, messenger.getEnvironment().getRandom().nextLong());
     }
 
     /** Reads {@code slice} from the first node that answers with verified bytes; fails after trying each node once. */

@@ -125,7 +125,8 @@ final class ViewUpgradeTest {
                 CREATE MATERIALIZED VIEW nested AS SELECT id FROM plain""");
         upgradeViews();
 
-        assertThat(runScript(session, "TABLE plain; TABLE direct; TABLE nested")).containsExactly("11", "1", "11");
+        assertThat(runScript(session, "TABLE plain; TABLE direct; TABLE nested"))
+                .containsExactly("11", "1", "11");
     }
 
     @Test

@@ -2,7 +2,6 @@ package dev.lockstep.state;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import java.util.stream.Stream;
 import dev.lockstep.core.PoolMemory;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.WordArray;
@@ -23,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -107,10 +107,14 @@ final class ChainGarbageTest {
     }
 
     private static List<ByteBuffer> listLocators(CheckpointManifest manifest) {
-        return manifest.getParts().stream().map(part -> ByteBuffer.wrap(part.locator())).toList();
+        return manifest.getParts().stream()
+                .map(part -> ByteBuffer.wrap(part.locator()))
+                .toList();
     }
 
     private static long sumPartBytes(CheckpointManifest manifest) {
-        return manifest.getParts().stream().mapToLong(CheckpointManifest.Part::sizeBytes).sum();
+        return manifest.getParts().stream()
+                .mapToLong(CheckpointManifest.Part::sizeBytes)
+                .sum();
     }
 }

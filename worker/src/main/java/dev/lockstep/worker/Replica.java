@@ -13,6 +13,7 @@ import dev.lockstep.worker.checkpoint.CheckpointLoader;
 import dev.lockstep.worker.checkpoint.CheckpointLoader.RestoredState;
 import dev.lockstep.worker.checkpoint.Checkpointer;
 import dev.lockstep.worker.checkpoint.UploadSchedule;
+import dev.lockstep.worker.coordinator.BlobUsage;
 import dev.lockstep.worker.exchange.Exchange;
 import dev.lockstep.worker.history.FeedHistory;
 import dev.lockstep.worker.history.RetentionPolicy;
@@ -173,6 +174,10 @@ final class Replica implements ReplicaSupervisor.Listener {
         return history;
     }
 
+    BlobUsage getBlobUsage() {
+        return phase == Phase.RUNNING ? checkpointer.getBlobUsage() : new BlobUsage(List.of(), List.of());
+    }
+
     ReplicaStatus getStatus() {
         return new ReplicaStatus(
                 layout.generation(),
@@ -304,6 +309,7 @@ final class Replica implements ReplicaSupervisor.Listener {
 
     private void configureHistory() {
         history.setPolicy(RetentionPolicy.of(catalog, topology.holds().values()));
+        history.setDeletedBlobs(topology.deletedHistoryBlobs());
         history.setWriter(isWriter());
     }
 

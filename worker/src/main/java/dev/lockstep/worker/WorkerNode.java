@@ -10,6 +10,7 @@ import dev.lockstep.state.memory.MemoryUse;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.rpc.MessageType;
 import dev.lockstep.transport.rpc.Messenger;
+import dev.lockstep.worker.coordinator.BlobUsage;
 import dev.lockstep.worker.coordinator.CoordinatorClient;
 import dev.lockstep.worker.exchange.Exchange;
 import dev.lockstep.worker.exchange.ExchangeMessage;
@@ -137,6 +138,10 @@ public final class WorkerNode {
         messenger.register(ShardRead.SCAN, (_, read) -> getReadService(read).scan(read));
         messenger.register(Subscription.TYPE, this::handleSubscription);
         messenger.register(HistoryRequest.TYPE, this::readHistory);
+        messenger.register(
+                BlobUsage.TYPE,
+                (_, _) -> CompletableFuture.completedFuture(BlobUsage.merge(
+                        replicas.values().stream().map(Replica::getBlobUsage).toList())));
         messenger.register(
                 GroupStatistics.TYPE,
                 (_, request) -> getRunningReplica(request.generation(), _ -> request.groupIndex())

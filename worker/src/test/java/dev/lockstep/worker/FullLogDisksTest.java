@@ -8,7 +8,6 @@ import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TextWords;
 import dev.lockstep.dataflow.output.ViewDelta;
-import dev.lockstep.testing.KnownBug;
 import dev.lockstep.transport.simulation.SimulatedDisk;
 import dev.lockstep.transport.simulation.SimulatedNode;
 import dev.lockstep.worker.coordinator.CoordinatorConfiguration;
@@ -165,7 +164,6 @@ class FullLogDisksTest {
     }
 
     @Test
-    @KnownBug(id = "H35", failure = "the checkpoint after the listed history has expired")
     void deletesExpiredHistoryThatACheckpointLists() {
         CoordinatorConfiguration coordinator =
                 CoordinatorConfiguration.DEFAULT.withCheckpointInterval(Duration.ofSeconds(15));
@@ -184,6 +182,138 @@ class FullLogDisksTest {
                     .as("the checkpoint after the listed history has expired")
                     .isGreaterThan(timestamp);
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, false", "2, true", "4, true"})
+    void restoresACheckpointWhoseExpiredHistoryIsDeleted(int workerCount, boolean losesLeader) {
+        try (TestCluster cluster = createClusterWithLongInterval(workerCount)) {
+            loadDocuments(cluster, "5 seconds");
+            long cursor = cluster.getClient().getPublishedTimestamp();
+            truncateDocuments(cluster);
+            waitForCheckpoint(cluster);
+            long checkpointTimestamp = cluster.getStatus().checkpointTimestamp();
+            enlargeNextCheckpoint(cluster);
+            long usedBytes = getUsedBytes(cluster);
+            runOnFullDisks(cluster, 1);
+            if (losesLeader) {
+                cluster.simulation.getNodes().getFirst().kill();
+                cluster.simulation.getNodes().getFirst().start();
+            }
+
+            runOnFullDisks(cluster, 110);
+
+            assertThat(getUsedBytes(cluster)).isLessThan(usedBytes - (long) COPY_COUNT * ROW_COUNT * BODY_BYTES / 2);
+            assertThat(cluster.getStatus().checkpointTimestamp()).isEqualTo(checkpointTimestamp);
+            cluster.getWorkers().forEach(SimulatedNode::kill);
+            cluster.getWorkers().forEach(SimulatedNode::start);
+            runOnFullDisks(cluster, 15);
+            List<Long> generations = cluster.getGenerations(cluster.getWorkers().getFirst());
+            listLogDisks(cluster).forEach(disk -> disk.setCapacityBytes(1L << 40));
+            waitForCheckpoint(cluster);
+            waitForCheckpoint(cluster);
+            assertThat(cluster.getGenerations(cluster.getWorkers().getFirst())).isEqualTo(generations);
+            assertHistoryExpired(cluster, cluster.getClient().getViewId("copy0"), cursor);
+            assertThat(countDeltaRows(cluster, cluster.getClient().getViewId("prefixes"), cursor))
+                    .isEqualTo(ROW_COUNT);
+            cluster.verifyResults();
+        }
+    }
+
+    @Test
+    void deletesOlderCheckpointsOnceNoReadNeedsThem() {
+        try (TestCluster cluster = createClusterWithLongInterval(2)) {
+            cluster.changeCatalog("CREATE TABLE documents (id bigint PRIMARY KEY, body text)");
+            cluster.getClient().stopTraffic();
+            insertDocuments(cluster);
+            cluster.runForSeconds(80);
+            truncateDocuments(cluster);
+            waitForCheckpoint(cluster);
+            enlargeNextCheckpoint(cluster);
+            long usedBytes = getUsedBytes(cluster);
+
+            runOnFullDisks(cluster, 45);
+            assertThat(getUsedBytes(cluster)).isGreaterThan(usedBytes - BlobAccess.PIECE_BYTES);
+            runOnFullDisks(cluster, 60);
+
+            assertThat(getUsedBytes(cluster)).isLessThan(usedBytes - BlobAccess.PIECE_BYTES);
+            listLogDisks(cluster).forEach(disk -> disk.setCapacityBytes(1L << 40));
+            restartWorkers(cluster);
+            cluster.verifyResults();
+        }
+    }
+
+    @Test
+    void deletesTheHistoryThatARestartedWorkerWrote() {
+        try (TestCluster cluster = new TestCluster(1, 2)) {
+            overflowHistory(cluster, "10 minutes");
+            long usedBytes = getUsedBytes(cluster);
+            cluster.getWorkers().forEach(SimulatedNode::kill);
+
+            cluster.getWorkers().forEach(SimulatedNode::start);
+            runOnFullDisks(cluster, 45);
+
+            assertThat(getUsedBytes(cluster)).isLessThan(usedBytes - BlobAccess.PIECE_BYTES);
+        }
+    }
+
+    @Test
+    void expiresHistoryWhileItsFullBufferStopsTheInput() {
+        try (TestCluster cluster = createCluster(4)) {
+            loadDocuments(cluster, "100 seconds");
+            cluster.getWorkers().forEach(SimulatedNode::kill);
+            truncateDocuments(cluster);
+            truncateDocuments(cluster);
+            limitFreeBytes(cluster, HISTORY_FREE_BYTES);
+            cluster.getWorkers().forEach(SimulatedNode::start);
+            long timestamp = cluster.getClient().getPublishedTimestamp();
+            cluster.runForSeconds(90);
+            assertThat(cluster.getStatus().checkpointTimestamp()).isLessThanOrEqualTo(timestamp);
+
+            waitForCheckpoint(cluster);
+
+            cluster.verifyResults();
+        }
+    }
+
+    @Test
+    void storesARefusedBlobOnceOnTheNodeThatHasSpace() {
+        try (TestCluster cluster = new TestCluster(1, 2)) {
+            overflowHistory(cluster, "10 minutes");
+            SimulatedDisk disk = listLogDisks(cluster).getFirst();
+            long usedBytes = disk.getUsedBytes();
+            listLogDisks(cluster).forEach(other -> other.setCapacityBytes(other == disk ? 1L << 40 : 0));
+
+            for (int second = 0; second < 20; second++) {
+                cluster.runForSeconds(1);
+                assertThat(disk.getUsedBytes()).isLessThan(usedBytes + 3L * BlobAccess.PIECE_BYTES);
+            }
+        }
+    }
+
+    private static TestCluster createClusterWithLongInterval(int workerCount) {
+        return new TestCluster(
+                1,
+                workerCount,
+                TestCluster.WORKER,
+                CoordinatorConfiguration.DEFAULT.withCheckpointInterval(Duration.ofSeconds(15)));
+    }
+
+    private static void enlargeNextCheckpoint(TestCluster cluster) {
+        cluster.changeCatalog("CREATE TABLE attachments (id bigint PRIMARY KEY, body text)");
+        insertRows(cluster, "attachments");
+    }
+
+    /** Takes away the space that is freed meanwhile, so that no large blob fits. */
+    private static void runOnFullDisks(TestCluster cluster, int seconds) {
+        for (int step = 0; step < 20 * seconds; step++) {
+            limitFreeBytes(cluster, 28 << 20);
+            cluster.simulation.runFor(Duration.ofMillis(50));
+        }
+    }
+
+    private static long getUsedBytes(TestCluster cluster) {
+        return listLogDisks(cluster).getFirst().getUsedBytes();
     }
 
     private static TestCluster createCluster(long historyBufferMegabytes) {
@@ -273,6 +403,10 @@ class FullLogDisksTest {
     }
 
     private static void insertDocuments(TestCluster cluster) {
+        insertRows(cluster, "documents");
+    }
+
+    private static void insertRows(TestCluster cluster, String tableName) {
         Random random = new Random(1);
         for (long index = 0; index < ROW_COUNT; index++) {
             long id = index;
@@ -280,7 +414,7 @@ class FullLogDisksTest {
             random.nextBytes(body);
             cluster.waitFor(cluster.getClient()
                     .submitChanges((catalog, builder) -> builder.addChange(
-                            ChangeShape.forInsert(catalog.getTable("documents").definition()),
+                            ChangeShape.forInsert(catalog.getTable(tableName).definition()),
                             id,
                             TextWords.fromString(HexFormat.of().formatHex(body), builder.getPool()))));
         }

@@ -15,6 +15,7 @@ import dev.lockstep.transport.Lane;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -25,7 +26,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.IntToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -72,8 +73,7 @@ final class BlobStore {
         this.environment = environment;
         this.onDamage = onDamage;
         for (BlobKind kind : BlobKind.values()) {
-            IntToLongFunction reserve = sizeBytes -> getReservedBytes(kind, sizeBytes) + getPendingBytes();
-            writers.put(kind, new SegmentWriter(environment, kind, () -> createSegment(kind), reserve));
+            writers.put(kind, new SegmentWriter(environment, kind, () -> createSegment(kind)));
         }
     }
 
@@ -114,6 +114,13 @@ final class BlobStore {
         return new ArrayList<>(segmentsByBlob.keySet());
     }
 
+    List<BlobId> listWorkerBlobs() {
+        return segments.stream()
+                .filter(segment -> segment.getKind() == BlobKind.HISTORY || segment.getKind() == BlobKind.CHECKPOINT)
+                .flatMap(segment -> segment.getBlobs().stream())
+                .toList();
+    }
+
     int getBlobCount() {
         return segmentsByBlob.size() + pendingWrites.size();
     }
@@ -137,7 +144,8 @@ final class BlobStore {
         }
         CompletableFuture<Void> write = pendingWrites.get(blob);
         if (write == null) {
-            write = getWriter(blob, kind).appendBlob(blob, data, this::indexBlob);
+            long reservedBytes = getReservedBytes(kind, data.remaining()) + getPendingBytes();
+            write = getWriter(blob, kind).appendBlob(blob, data, reservedBytes, this::indexBlob);
             uncoveredInputBytes += kind == BlobKind.INPUT && !write.isCompletedExceptionally() ? data.remaining() : 0;
             pendingWrites.put(blob, write);
             environment.whenComplete(write, _ -> pendingWrites.remove(blob), _ -> pendingWrites.remove(blob));
@@ -198,7 +206,7 @@ final class BlobStore {
                 segment.getBlobs().stream().filter(fence::isGarbage).forEach(this::removeBlob);
             }
         }
-        writers.values().forEach(writer -> writer.sealExpiringSegment(fence));
+        writers.values().forEach(writer -> writer.sealExpiringSegment(fence, isRefusingInput()));
         segments.stream()
                 .filter(segment -> segment.isSealed() && segment.isEmpty())
                 .toList()
@@ -214,24 +222,54 @@ final class BlobStore {
                 .sum();
     }
 
-    /** Returns the live blobs of the segments that are mostly garbage. */
+    /** Returns the live blobs of the segments that are mostly garbage, and on a full disk first those of one with less garbage. */
     List<BlobId> findBlobsToCompact() {
-        return segments.stream()
-                .filter(segment -> segment.isWorthCompacting(fence))
+        return Stream.concat(
+                        findSegmentToReclaim().stream(),
+                        segments.stream().filter(segment -> segment.isWorthCompacting(fence)))
+                .distinct()
                 .flatMap(segment -> segment.getBlobs().stream())
                 .toList();
     }
 
-    /** Copies {@code blob} into the current segment of copies. */
+    private Optional<Segment> findSegmentToReclaim() {
+        if (!isRefusingInput()) {
+            return Optional.empty();
+        }
+        return segments.stream()
+                .filter(segment -> segment.isSealed()
+                        && !segment.isEmpty()
+                        && segment.hasReclaimableGarbage(fence)
+                        && canMoveAllBlobs(segment))
+                .max(Comparator.comparingLong(segment -> segment.getSizeBytes() - segment.getLiveBytes()));
+    }
+
+    /** A segment frees nothing until all its blobs have moved. */
+    private boolean canMoveAllBlobs(Segment segment) {
+        return segment.getLiveBytes()
+                < environment.getDisk().getFreeBytes() - SMALL_BULK_RESERVED_BYTES - getPendingBytes();
+    }
+
+    /** Allows for the size of a large input blob, which the reserve refuses earlier than a small one. */
+    private boolean isRefusingInput() {
+        return environment.getDisk().getFreeBytes() - LogClient.MAX_BLOB_BYTES < getReservedBytes(BlobKind.INPUT, 0);
+    }
+
+    /** Copies {@code blob} into the current segment of copies. That may use the checkpoints' reserve if it frees a segment. */
     CompletableFuture<Void> moveBlob(BlobId blob) {
-        return readBlob(blob)
-                .thenCompose(data -> data.isEmpty()
-                        ? completedFuture(null)
-                        : getWriter(blob, BlobKind.COPY).appendBlob(blob, data.get(), (segment, location) -> {
-                            if (containsBlob(blob)) {
-                                indexBlob(segment, location);
-                            }
-                        }));
+        return readBlob(blob).thenCompose(data -> {
+            Segment source = segmentsByBlob.get(blob);
+            if (data.isEmpty() || source == null) {
+                return completedFuture(null);
+            }
+            long reservedBytes =
+                    (canMoveAllBlobs(source) ? SMALL_BULK_RESERVED_BYTES : BULK_RESERVED_BYTES) + getPendingBytes();
+            return getWriter(blob, BlobKind.COPY).appendBlob(blob, data.get(), reservedBytes, (segment, location) -> {
+                if (containsBlob(blob)) {
+                    indexBlob(segment, location);
+                }
+            });
+        });
     }
 
     /** Input leaves room for its own checkpoint. */

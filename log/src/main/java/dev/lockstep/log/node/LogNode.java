@@ -74,6 +74,9 @@ public final class LogNode {
                             throttle.runRead(source, store.getSliceBytes(slice), () -> readSlice(slice, lane)));
         }
         serve(LogProtocol.INVENTORY, (_, request) -> completedFuture(takeInventory(request)));
+        serve(
+                LogProtocol.LIST_WORKER_BLOBS,
+                (_, _) -> completedFuture(new LogProtocol.WorkerBlobs(store.listWorkerBlobs())));
         environment.getMetrics().gauge("lockstep.log.blobs", store, BlobStore::getBlobCount);
         environment.whenComplete(loaded, _ -> startMaintenance(), environment::halt);
     }

@@ -26,6 +26,8 @@ final class Segment {
     /** Segments with lower numbers are from release 0.1.0, whose checkpoints hold the connectors' passwords in plaintext. */
     static final long FIRST_NUMBER = 1_000_000_000;
 
+    private static final long MIN_RECLAIMED_BYTES = 1 << 20;
+
     private final BlobKind kind;
     private final long number;
     private final Map<BlobId, Location> liveBlobs = new LinkedHashMap<>();
@@ -101,6 +103,22 @@ final class Segment {
 
     boolean isEmpty() {
         return liveBlobs.isEmpty();
+    }
+
+    long getLiveBytes() {
+        return liveBytes;
+    }
+
+    /**
+     * Returns whether a full disk gains enough by moving the live blobs, as when an added log node has taken over some. A segment
+     * that the fence is crossing empties by itself.
+     */
+    boolean hasReclaimableGarbage(GarbageFence fence) {
+        boolean isExpiring = kind.isExpiringInOrder()
+                && hasBlobBefore(fence.uptimeMillis())
+                && newestBlobMillis >= fence.uptimeMillis()
+                && liveBlobs.keySet().stream().noneMatch(fence.pinnedBlobs()::contains);
+        return !isExpiring && sizeBytes - liveBytes >= Math.max(MIN_RECLAIMED_BYTES, sizeBytes / 16);
     }
 
     boolean isMostlyGarbage() {

@@ -19,7 +19,6 @@ import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
-import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +32,6 @@ final class SegmentWriter {
 
     private final Environment environment;
     private final Supplier<Segment> segmentFactory;
-    private final IntToLongFunction reserve;
     private final Timer syncTimer;
     private List<Append> queue = new ArrayList<>();
     private long queuedBytes;
@@ -41,11 +39,9 @@ final class SegmentWriter {
     private @Nullable Segment segment;
     private boolean isSyncing;
 
-    /** Blobs are refused when they would leave fewer bytes free on the disk than {@code reserve} returns for their size. */
-    SegmentWriter(Environment environment, BlobKind kind, Supplier<Segment> segmentFactory, IntToLongFunction reserve) {
+    SegmentWriter(Environment environment, BlobKind kind, Supplier<Segment> segmentFactory) {
         this.environment = environment;
         this.segmentFactory = segmentFactory;
-        this.reserve = reserve;
         this.syncTimer = environment
                 .getMetrics()
                 .timer("lockstep.log.sync", "kind", kind.name().toLowerCase(Locale.ROOT));
@@ -56,9 +52,12 @@ final class SegmentWriter {
         return queuedBytes + (isSyncing ? syncingBytes : 0);
     }
 
-    /** Calls {@code onDurable} after the fsync and before the segment can be sealed, and then completes the future. */
-    CompletableFuture<Void> appendBlob(BlobId blob, ByteBuffer data, BiConsumer<Segment, Location> onDurable) {
-        long reservedBytes = reserve.applyAsLong(data.remaining());
+    /**
+     * Calls {@code onDurable} after the fsync and before the segment can be sealed, and then completes the future. Refuses a blob that
+     * would leave less than {@code reservedBytes} free on the disk.
+     */
+    CompletableFuture<Void> appendBlob(
+            BlobId blob, ByteBuffer data, long reservedBytes, BiConsumer<Segment, Location> onDurable) {
         long freeBytes = environment.getDisk().getFreeBytes();
         if (freeBytes - data.remaining() < reservedBytes) {
             return failedFuture(LockstepException.format(
@@ -83,10 +82,11 @@ final class SegmentWriter {
     }
 
     /** Seals the current segment if it is mostly garbage or has to be rewritten, so that it can be deleted. */
-    void sealExpiringSegment(GarbageFence fence) {
+    void sealExpiringSegment(GarbageFence fence, boolean isDiskFull) {
         if (!isSyncing
                 && segment != null
                 && (segment.isMostlyGarbage()
+                        || (isDiskFull && segment.hasReclaimableGarbage(fence))
                         || (segment.mayHoldPasswords() && segment.hasBlobBefore(fence.uptimeMillis())))) {
             sealSegment(segment);
         }

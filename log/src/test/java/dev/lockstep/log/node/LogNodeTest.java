@@ -291,6 +291,24 @@ class LogNodeTest {
         assertThat(nodes[0].getStoredBytes()).isEqualTo(10L * BlobFormat.getRecordBytes(1_000));
     }
 
+    /** An added log node takes over a quarter of each other's blobs. */
+    @Test
+    void compactsAFileWithLittleGarbageOnlyOnAFullDisk() {
+        List<BlobId> blobs = writeBlobs(16, 1 << 20);
+        GarbageFence fence = new GarbageFence(0, Set.of(), Set.copyOf(blobs.subList(0, 4)));
+        machines.getFirst().getDisk().setCapacityBytes(200 << 20);
+
+        for (int round = 0; round < 3; round++) {
+            nodes[0].collectGarbage(fence);
+            nodes[1].collectGarbage(fence);
+            simulation.runFor(Duration.ofSeconds(2));
+        }
+
+        assertThat(nodes[0].getStoredBytes()).isEqualTo(12L * BlobFormat.getRecordBytes(1 << 20));
+        assertThat(nodes[1].getStoredBytes()).isEqualTo(16L * BlobFormat.getRecordBytes(1 << 20));
+        assertThat(blobs.subList(4, 16)).allMatch(nodes[0]::containsBlob);
+    }
+
     private List<BlobId> writeBlobs(int count, int sizeBytes) {
         return IntStream.range(0, count)
                 .mapToObj(_ -> waitFor(client.write(createData(sizeBytes), BlobKind.CHECKPOINT)))

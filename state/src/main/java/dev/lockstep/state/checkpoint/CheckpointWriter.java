@@ -61,7 +61,10 @@ public final class CheckpointWriter implements AutoCloseable {
             base.logs().forEach(log -> baseRuns.put(log.name(), log.runs()));
             isIncremental = base.timestamp() < store.getTimestamp();
         }
-        policy = new ChainPolicy(isIncremental ? base : null, store.listTableSummaries(), base != null && !store.isMarkedAt(base.timestamp()));
+        policy = new ChainPolicy(
+                isIncremental ? base : null,
+                store.listTableSummaries(),
+                base != null && !store.isMarkedAt(base.timestamp()));
         capture = store.beginCapture(policy::needsFullCapture);
         buffer = new PartBuffer(capture.timestamp());
         capture.tables().forEach(table -> tableWriters.add(new TableWriter(table, policy, buffer)));

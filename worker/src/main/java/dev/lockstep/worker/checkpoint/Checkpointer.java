@@ -5,6 +5,7 @@ import dev.lockstep.dataflow.output.OutputChecksum;
 import dev.lockstep.log.BlobId;
 import dev.lockstep.state.checkpoint.CheckpointManifest;
 import dev.lockstep.transport.Environment;
+import dev.lockstep.worker.coordinator.BlobUsage;
 import dev.lockstep.worker.coordinator.CheckpointReport;
 import dev.lockstep.worker.coordinator.CheckpointVote;
 import dev.lockstep.worker.coordinator.CoordinatorClient;
@@ -113,10 +114,7 @@ public final class Checkpointer implements AutoCloseable {
             if (history == null || shardManifests.size() < source.threads.size()) {
                 return;
             }
-            List<BlobId> referenced = new ArrayList<>(history.getBlobs());
-            shardManifests.values().stream()
-                    .flatMap(manifest -> manifest.getParts().stream())
-                    .forEach(part -> referenced.addAll(GroupManifest.decodeLocator(part.locator())));
+            List<BlobId> referenced = GroupManifest.listBlobs(shardManifests.values(), history);
             List<byte[]> encoded = shardManifests.values().stream()
                     .map(CheckpointManifest::encode)
                     .toList();
@@ -178,6 +176,17 @@ public final class Checkpointer implements AutoCloseable {
 
     public boolean isWriting() {
         return attempt != null && !attempt.isAbandoned;
+    }
+
+    /** Returns the blobs of this replica's history and of its unfinished checkpoint. */
+    public BlobUsage getBlobUsage() {
+        List<BlobId> neededBlobs = new ArrayList<>();
+        List<BlobId> expiredBlobs = new ArrayList<>();
+        source.history.collectBlobs(neededBlobs, expiredBlobs);
+        if (attempt != null && !attempt.isAbandoned) {
+            neededBlobs.addAll(attempt.writtenBlobs);
+        }
+        return new BlobUsage(neededBlobs, expiredBlobs);
     }
 
     /** Bases the next checkpoint, and the history, on the complete checkpoint at {@code timestamp}. */

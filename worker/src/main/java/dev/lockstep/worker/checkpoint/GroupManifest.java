@@ -17,8 +17,10 @@ import dev.lockstep.worker.topology.Checkpoint;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -68,11 +70,39 @@ public record GroupManifest(
 
     /** Makes one attempt to read a manifest. */
     static CompletableFuture<GroupManifest> readManifest(BlobAccess blobs, BlobId blob) {
-        return blobs.read(blob)
-                .thenApply(CODEC::decode)
-                .thenCompose(root -> root.pieces.isEmpty()
-                        ? CompletableFuture.completedFuture(root)
-                        : blobs.readPieces(root.pieces).thenApply(CODEC::decode));
+        return blobs.read(blob).thenApply(CODEC::decode).thenCompose(root -> root.resolvePieces(blobs));
+    }
+
+    /** Makes one attempt to list all blobs of {@code checkpoint}, its manifests included. Holds one manifest at a time. */
+    public static CompletableFuture<Set<BlobId>> readBlobIds(BlobAccess blobs, Checkpoint checkpoint) {
+        Set<BlobId> listed = new LinkedHashSet<>(checkpoint.manifests());
+        CompletableFuture<?> progress = CompletableFuture.allOf();
+        for (BlobId blob : checkpoint.manifests()) {
+            progress = progress.thenCompose(_ -> blobs.read(blob))
+                    .thenApply(CODEC::decode)
+                    .thenCompose(root -> {
+                        listed.addAll(root.pieces);
+                        return root.resolvePieces(blobs);
+                    })
+                    .thenAccept(manifest ->
+                            listed.addAll(listBlobs(decodeShardManifests(List.of(manifest)), manifest.history)));
+        }
+        return progress.thenApply(_ -> listed);
+    }
+
+    /** Returns a mutable list of the blobs that a manifest with this content refers to. */
+    static List<BlobId> listBlobs(Collection<CheckpointManifest> shardManifests, HistoryManifest history) {
+        List<BlobId> listed = new ArrayList<>(history.getBlobs());
+        shardManifests.stream()
+                .flatMap(manifest -> manifest.getParts().stream())
+                .forEach(part -> listed.addAll(decodeLocator(part.locator())));
+        return listed;
+    }
+
+    private CompletableFuture<GroupManifest> resolvePieces(BlobAccess blobs) {
+        return pieces.isEmpty()
+                ? CompletableFuture.completedFuture(this)
+                : blobs.readPieces(pieces).thenApply(CODEC::decode);
     }
 
     static byte[] encodeLocator(List<BlobId> partBlobs) {

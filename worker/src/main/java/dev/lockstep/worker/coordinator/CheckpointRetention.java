@@ -35,6 +35,14 @@ final class CheckpointRetention {
         return newest.timestamp() <= windowStart ? List.of(newest, added) : bases;
     }
 
+    /** Returns whether {@code bases} has a checkpoint before {@code newest}, and no replica or {@code AS OF} read needs one. */
+    static boolean hasUnusedBases(List<Checkpoint> bases, Checkpoint newest, ReplicaLeases leases) {
+        return bases.getFirst().timestamp() < newest.timestamp()
+                && leases.inputTimestamp() != Long.MAX_VALUE
+                && newest.timestamp() <= leases.inputTimestamp() - StateStore.HISTORY_MILLIS
+                && !leases.checkpointTimestamps().intersects(Range.lessThan(newest.timestamp()));
+    }
+
     /** Returns the newest of {@code bases} that is not after {@code timestamp}, or throws TIMESTAMP_COMPACTED. */
     static Checkpoint findBase(List<Checkpoint> bases, long timestamp) {
         return bases.reversed().stream()

@@ -71,6 +71,11 @@ final class CheckpointScheduler {
         return blobs;
     }
 
+    /** Returns the blobs of the reported checkpoints that may yet be committed. */
+    Stream<BlobId> listReportedBlobs() {
+        return reportsByGroup.values().stream().flatMap(report -> report.blobs().stream());
+    }
+
     void addVote(Address worker, CheckpointVote vote) {
         votes.put(worker, vote);
     }

@@ -107,7 +107,7 @@ public final class CoordinatorClient {
         return callLeader(ABANDON_CHECKPOINT, new AbandonedCheckpoint(timestamp, writtenBlobs));
     }
 
-    /** Has {@code blobs} deleted, except those that a committed checkpoint lists. Timestamp 0 abandons no checkpoint. */
+    /** Reports full log disks, and has {@code blobs} deleted unless a checkpoint lists them. Timestamp 0 abandons no checkpoint. */
     public void releaseBlobs(List<BlobId> blobs) {
         var _ = abandonCheckpoint(0, blobs);
     }

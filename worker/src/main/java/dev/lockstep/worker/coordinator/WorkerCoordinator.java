@@ -3,6 +3,7 @@ package dev.lockstep.worker.coordinator;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Sets;
 import dev.lockstep.dataflow.control.ControlRecord;
 import dev.lockstep.dataflow.control.SemanticsVersion;
 import dev.lockstep.dataflow.output.OutputChecksum;
@@ -26,6 +27,7 @@ import dev.lockstep.worker.topology.OutputSeal;
 import dev.lockstep.worker.topology.Topology;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -35,6 +37,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -67,6 +70,7 @@ public final class WorkerCoordinator {
     private final CoordinatorConfiguration configuration;
     private final WorkerHealth health;
     private final CheckpointScheduler checkpoints;
+    private final GarbageSearch garbageSearch;
     private final Rescaler rescaler;
     private final FailureArbiter arbiter;
     private final CheckpointRetention retention = new CheckpointRetention();
@@ -86,6 +90,7 @@ public final class WorkerCoordinator {
         this.configuration = configuration;
         this.health = new WorkerHealth(environment.getClock(), configuration);
         this.checkpoints = new CheckpointScheduler(environment.getClock(), health, configuration.checkpointInterval());
+        this.garbageSearch = new GarbageSearch(messenger, sequencer.getClient().getLogClient(), health, () -> topology);
         this.rescaler = new Rescaler(environment.getClock(), health, configuration);
         this.arbiter = new FailureArbiter(health, configuration.replicaCount(), sequencer::getLatestTimestamp);
         sequencer.setInitialControl(ControlCodec.encode(ControlRecord.NONE.withSemantics(SemanticsVersion.CURRENT)));
@@ -116,6 +121,7 @@ public final class WorkerCoordinator {
         });
         registerQuery(CoordinatorClient.ABANDON_CHECKPOINT, abandoned -> {
             checkpoints.abandonCheckpoint(abandoned.timestamp());
+            garbageSearch.startSearch(hasUnusedReplayBases());
             sequencer.releaseBlobs(abandoned.writtenBlobs());
             sequencer.releaseBlobs(checkpoints.takeAbandonedBlobs());
             return new Empty();
@@ -216,12 +222,14 @@ public final class WorkerCoordinator {
     private void updateTopology() {
         if (!loadTopologyIfLeader()) {
             commands.clear();
+            garbageSearch.takeResult();
             arbiter.clearProposals();
             return;
         }
         health.refresh(topology);
         sequencer.setReplayStepMillis(health.getReplayStepMillis(topology));
         decideFailures();
+        releaseGarbage();
         if (isCommitting) {
             return;
         }
@@ -355,6 +363,10 @@ public final class WorkerCoordinator {
                 topology.checkpoint(), state.liveBlobs(), complete, bases, leases.checkpointTimestamps());
         long replayFloor = Math.min(bases.getFirst().timestamp(), leases.inputTimestamp());
         Topology next = topology.withCheckpoint(complete.checkpoint(), complete.loggedFailureId());
+        if (next.rescalingBase() == null) {
+            next = next.withDeletedHistoryBlobs(Sets.intersection(topology.deletedHistoryBlobs(), liveBlobs));
+        }
+        liveBlobs.removeAll(topology.deletedHistoryBlobs());
         commitState(
                 next,
                 bases,
@@ -367,6 +379,45 @@ public final class WorkerCoordinator {
                                 new CompletableFuture<>()));
                     }
                 });
+    }
+
+    /** Returns whether older checkpoints are retained, although the window of {@code AS OF} has passed the newest one. */
+    private boolean hasUnusedReplayBases() {
+        Layout serving = topology.serving();
+        return serving != null
+                && topology.rescalingBase() == null
+                && CheckpointRetention.hasUnusedBases(
+                        replayBases, topology.checkpoint(), ReplicaLeases.collectLeases(serving, health));
+    }
+
+    /** The replicas learn from the topology which history is gone, since the manifests that list it stay as they are. */
+    private void releaseGarbage() {
+        GarbageSearch.Result garbage = isCommitting ? null : garbageSearch.takeResult();
+        if (garbage == null || !garbage.checkpoint().equals(topology.checkpoint())) {
+            return;
+        }
+        WorkerState state = sequencer.getWorkerState();
+        Set<BlobId> orphanedBlobs = new LinkedHashSet<>(garbage.unusedBlobs());
+        Stream.of(state.liveBlobs().stream(), checkpoints.listReportedBlobs(), garbage.expiredBlobs().stream())
+                .flatMap(Function.identity())
+                .forEach(orphanedBlobs::remove);
+        sequencer.releaseBlobs(List.copyOf(orphanedBlobs));
+        Set<BlobId> liveBlobs = new LinkedHashSet<>(state.liveBlobs());
+        liveBlobs.removeAll(garbage.expiredBlobs());
+        List<Checkpoint> bases = replayBases;
+        if (garbage.checkpointBlobs() != null && hasUnusedReplayBases()) {
+            liveBlobs.retainAll(garbage.checkpointBlobs());
+            bases = List.of(topology.checkpoint());
+        }
+        Topology next =
+                topology.withDeletedHistoryBlobs(Sets.union(topology.deletedHistoryBlobs(), garbage.expiredBlobs()));
+        if (!next.equals(topology) || !bases.equals(replayBases)) {
+            commitState(next, bases, state.replayFloorTimestamp(), List.copyOf(liveBlobs), isCommitted -> {
+                if (isCommitted) {
+                    sequencer.releaseBlobs(List.copyOf(garbage.expiredBlobs()));
+                }
+            });
+        }
     }
 
     private void commitTopology(Topology next, Runnable successListener) {

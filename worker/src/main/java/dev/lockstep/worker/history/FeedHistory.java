@@ -18,6 +18,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
@@ -47,10 +48,10 @@ public final class FeedHistory implements AutoCloseable {
      *
      * @param uploadListener runs when {@link #isFull} may have become false
      * @param hasPendingDrop whether a view's drop is committed at a timestamp that the replica has not completed
-     * @param blobReleaser has the given blobs deleted, except those that a committed checkpoint lists
+     * @param fullDisksListener runs while the disks are full, with the blobs of a canceled upload if there are any
      */
     public record Callbacks(
-            Runnable uploadListener, IntPredicate hasPendingDrop, Consumer<List<BlobId>> blobReleaser) {}
+            Runnable uploadListener, IntPredicate hasPendingDrop, Consumer<List<BlobId>> fullDisksListener) {}
 
     private record UploadWaiter(long timestamp, Runnable listener) {}
 
@@ -72,8 +73,7 @@ public final class FeedHistory implements AutoCloseable {
     private boolean isWriter;
     private boolean areDisksFull;
 
-    /** The chunks up to this timestamp are in the manifest of a checkpoint that may yet be committed. */
-    private long describedTimestamp;
+    private Set<BlobId> deletedBlobs = Set.of();
 
     /** The chunks up to this timestamp are uploaded as {@link BlobKind#CHECKPOINT}; see {@link #MAX_RESERVE_USE_BYTES}. */
     private long reserveUseTimestamp;
@@ -92,6 +92,22 @@ public final class FeedHistory implements AutoCloseable {
 
     public void setPolicy(RetentionPolicy newPolicy) {
         policy = newPolicy;
+    }
+
+    /** Treats the sections in {@code blobs} as expired, also in a checkpoint that is adopted later. */
+    public void setDeletedBlobs(Set<BlobId> blobs) {
+        if (!blobs.equals(deletedBlobs)) {
+            deletedBlobs = blobs;
+            chunks.replaceAll(chunk -> chunk.discardDeleted(blobs));
+        }
+    }
+
+    /** Adds each blob that this history refers to or is writing to {@code neededBlobs} or to {@code expiredBlobs}. */
+    public void collectBlobs(List<BlobId> neededBlobs, List<BlobId> expiredBlobs) {
+        chunks.forEach(chunk -> chunk.collectBlobs(serviceMillis, policy, neededBlobs, expiredBlobs));
+        if (upload != null) {
+            neededBlobs.addAll(upload.getWrittenBlobs());
+        }
     }
 
     public void setWriter(boolean writesCheckpoints) {
@@ -149,7 +165,6 @@ public final class FeedHistory implements AutoCloseable {
     public void saveManifest(Consumer<HistoryManifest> receiver) {
         long timestamp = completedTimestamp;
         long checkpointServiceMillis = serviceMillis;
-        describedTimestamp = 0;
         waiter = new UploadWaiter(timestamp, () -> receiver.accept(describeChunks(timestamp, checkpointServiceMillis)));
         uploadNextSection();
     }
@@ -157,7 +172,6 @@ public final class FeedHistory implements AutoCloseable {
     /** Frees space for the next checkpoint after one has been abandoned for the lack of it. */
     public void handleAbandonedCheckpoint() {
         waiter = null;
-        describedTimestamp = 0;
         discardExpired();
         resumeUploads();
     }
@@ -181,7 +195,8 @@ public final class FeedHistory implements AutoCloseable {
             startTimestamp = Math.max(startTimestamp, manifest.startTimestamp());
             manifest.resolveViewSets()
                     .chunks()
-                    .forEach(chunk -> chunks.add(HistoryChunk.restore(chunk, checkpointServiceMillis)));
+                    .forEach(chunk -> chunks.add(
+                            HistoryChunk.restore(chunk, checkpointServiceMillis).discardDeleted(deletedBlobs)));
         }
         chunks.sort(Comparator.comparingLong(HistoryChunk::throughTimestamp));
         completedTimestamp = Math.max(completedTimestamp, timestamp);
@@ -320,7 +335,6 @@ public final class FeedHistory implements AutoCloseable {
         UploadWaiter current = waiter;
         if (current != null && current.timestamp < oldestTimestamp) {
             waiter = null;
-            describedTimestamp = current.timestamp;
             current.listener.run();
         }
         if (oldest != null && upload == null && (isWriter || waiter != null || unsavedBytes > budgetBytes)) {
@@ -341,6 +355,11 @@ public final class FeedHistory implements AutoCloseable {
 
     private void handleFullDisks() {
         areDisksFull = true;
+        if (isFull(true)) {
+            // No further input is computed until history expires, so the timestamps cannot measure its age.
+            serviceMillis += serviceTime.measureStallMillis();
+        }
+        callbacks.fullDisksListener.accept(List.of());
         discardExpired();
         if (chunks.stream().mapToLong(HistoryChunk::getMemoryBytes).sum() <= MAX_RESERVE_USE_BYTES) {
             reserveUseTimestamp = completedTimestamp;
@@ -349,33 +368,23 @@ public final class FeedHistory implements AutoCloseable {
         resumeUploads();
     }
 
-    /** Discards what no cursor may need any more, in memory and on the log nodes. */
+    /** Discards the unsaved history that no cursor may need any more. The coordinator has the saved history deleted. */
     private void discardExpired() {
-        List<BlobId> unusedBlobs = new ArrayList<>();
         for (int index = 0; index < chunks.size(); index++) {
             HistoryChunk chunk = chunks.get(index);
-            if (chunk.throughTimestamp() > describedTimestamp) {
-                chunks.set(index, chunk.discardExpired(serviceMillis, policy, callbacks.hasPendingDrop, unusedBlobs));
-                if (chunks.get(index).getMemoryBytes() < chunk.getMemoryBytes()) {
-                    recentChunks.clear();
-                }
+            chunks.set(index, chunk.discardUnsaved(serviceMillis, policy, callbacks.hasPendingDrop));
+            if (chunks.get(index).getMemoryBytes() < chunk.getMemoryBytes()) {
+                recentChunks.clear();
             }
         }
-        releaseBlobs(unusedBlobs);
         cancelUploadIf(
                 current -> chunks.stream().noneMatch(chunk -> chunk.sections().contains(current.getSection())));
     }
 
     private void cancelUploadIf(Predicate<SectionUpload> condition) {
         if (upload != null && condition.test(upload)) {
-            releaseBlobs(upload.cancelUpload());
+            callbacks.fullDisksListener.accept(upload.cancelUpload());
             upload = null;
-        }
-    }
-
-    private void releaseBlobs(List<BlobId> unusedBlobs) {
-        if (!unusedBlobs.isEmpty()) {
-            callbacks.blobReleaser.accept(unusedBlobs);
         }
     }
 }

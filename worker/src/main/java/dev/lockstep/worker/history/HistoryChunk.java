@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 
@@ -90,27 +91,37 @@ record HistoryChunk(
                 afterTimestamp, throughTimestamp, durationMillis, ageMillis, viewIdLimit, stored);
     }
 
-    /**
-     * Returns this chunk without its expired sections, whose blobs are added to {@code unusedBlobs}, and without the unsaved deltas of
-     * views that are dropped or past their retention. Unchanged sections keep their identity.
-     */
-    HistoryChunk discardExpired(
-            long serviceMillis, RetentionPolicy policy, IntPredicate hasPendingDrop, List<BlobId> unusedBlobs) {
+    /** Returns this chunk without the unsaved deltas of views that are dropped or past their retention. Unchanged sections keep their identity. */
+    HistoryChunk discardUnsaved(long serviceMillis, RetentionPolicy policy, IntPredicate hasPendingDrop) {
         long ageMillis = serviceMillis - endServiceMillis;
         Set<HistorySection> needed = findNeededSections(ageMillis, policy);
         IntPredicate isDiscarded =
                 hasPendingDrop.or(viewId -> policy.isDiscardable(viewId, throughTimestamp, ageMillis));
-        List<HistorySection> remaining = new ArrayList<>();
-        for (HistorySection section : sections) {
-            if (section.isExpired() || needed.contains(section)) {
-                remaining.addAll(section.discardViews(isDiscarded));
-            } else {
-                unusedBlobs.addAll(section.getBlobs());
-                remaining.add(HistorySection.createExpired(section.getViews()));
-            }
-        }
+        return replaceSections(section -> section.getUnsavedBytes() == 0 || needed.contains(section)
+                ? section.discardViews(isDiscarded)
+                : List.of(HistorySection.createExpired(section.getViews())));
+    }
+
+    /** Returns this chunk with expired sections in place of those that have one of {@code deletedBlobs}. */
+    HistoryChunk discardDeleted(Set<BlobId> deletedBlobs) {
+        return replaceSections(section -> List.of(
+                section.getBlobs().stream().anyMatch(deletedBlobs::contains)
+                        ? HistorySection.createExpired(section.getViews())
+                        : section));
+    }
+
+    /** Adds each saved blob to {@code neededBlobs} or to {@code expiredBlobs}. */
+    void collectBlobs(long serviceMillis, RetentionPolicy policy, List<BlobId> neededBlobs, List<BlobId> expiredBlobs) {
+        Set<HistorySection> needed = findNeededSections(serviceMillis - endServiceMillis, policy);
+        sections.forEach(section -> (needed.contains(section) ? neededBlobs : expiredBlobs).addAll(section.getBlobs()));
+    }
+
+    private HistoryChunk replaceSections(Function<HistorySection, List<HistorySection>> replacement) {
+        List<HistorySection> replaced = sections.stream()
+                .flatMap(section -> replacement.apply(section).stream())
+                .toList();
         return new HistoryChunk(
-                afterTimestamp, throughTimestamp, durationMillis, endServiceMillis, viewIdLimit, remaining);
+                afterTimestamp, throughTimestamp, durationMillis, endServiceMillis, viewIdLimit, replaced);
     }
 
     private Set<HistorySection> findNeededSections(long ageMillis, RetentionPolicy policy) {

@@ -33,6 +33,10 @@ final class SectionUpload implements BlobAccess.WriteObserver {
         return writtenBlobs;
     }
 
+    List<BlobId> getWrittenBlobs() {
+        return writtenBlobs;
+    }
+
     HistorySection getSection() {
         return section;
     }

@@ -20,10 +20,17 @@ public final class ServiceTime {
 
     /** Returns the service time that the next timestamp adds. */
     public long measureStepMillis(CompletedTimestamp completed) {
+        return measureMillis(Math.min(MAX_MILLIS_PER_TIMESTAMP, completed.timestamp() - completed.previousTimestamp()));
+    }
+
+    /** Returns the service time since the last measurement, for a replica that serves its history but computes no timestamp. */
+    long measureStallMillis() {
+        return measureMillis(MAX_MILLIS_PER_TIMESTAMP);
+    }
+
+    private long measureMillis(long maxMillis) {
         long nowMillis = clock.getMonotonicMillis();
-        long elapsedMillis = Math.min(
-                MAX_MILLIS_PER_TIMESTAMP,
-                Math.min(completed.timestamp() - completed.previousTimestamp(), nowMillis - countedMillis));
+        long elapsedMillis = Math.min(maxMillis, nowMillis - countedMillis);
         // Time that a timestamp did not use is carried over, as steps do not finish at even intervals.
         countedMillis = Math.max(countedMillis + elapsedMillis, nowMillis - MAX_MILLIS_PER_TIMESTAMP);
         return elapsedMillis;

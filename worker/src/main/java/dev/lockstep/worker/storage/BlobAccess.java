@@ -1,5 +1,6 @@
 package dev.lockstep.worker.storage;
 
+import com.google.common.base.Suppliers;
 import com.google.common.primitives.Bytes;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
@@ -32,6 +33,7 @@ public final class BlobAccess implements AutoCloseable {
 
     /** Follows the writes of one access. */
     public interface WriteObserver {
+        /** Runs before the first copy of {@code blob} is sent, since a write that fails or is in flight also takes space. */
         void handleWrite(BlobId blob);
 
         /** Runs when a write that has failed for several seconds is refused for lack of space. */
@@ -117,9 +119,6 @@ public final class BlobAccess implements AutoCloseable {
         int end = offset + Math.min(bytes.length - offset, PIECE_BYTES);
         writeUntilDone(bytes.length <= PIECE_BYTES ? bytes : Arrays.copyOfRange(bytes, offset, end), kind, blob -> {
             pieces.add(blob);
-            if (writeObserver != null) {
-                writeObserver.handleWrite(blob);
-            }
             if (end == bytes.length) {
                 receiver.accept(pieces);
             } else {
@@ -129,7 +128,14 @@ public final class BlobAccess implements AutoCloseable {
     }
 
     private void writeUntilDone(byte[] bytes, BlobKind kind, Consumer<BlobId> receiver) {
-        Retry<BlobId> retry = new Retry<>(() -> log.write(bytes, kind), receiver, false);
+        Supplier<BlobId> idFactory = Suppliers.memoize(() -> {
+            BlobId blob = log.createBlobId();
+            if (writeObserver != null) {
+                writeObserver.handleWrite(blob);
+            }
+            return blob;
+        });
+        Retry<BlobId> retry = new Retry<>(() -> log.write(bytes, kind, idFactory), receiver, false);
         long delayNanos = writeStartNanos - environment.getClock().getNanos();
         if (delayNanos > 0) {
             environment.getScheduler().schedule(Duration.ofNanos(delayNanos), retry::startAttempt);

@@ -1,6 +1,7 @@
 package dev.lockstep.worker.topology;
 
 import dev.lockstep.dataflow.control.ViewFailure;
+import dev.lockstep.log.BlobId;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.rpc.Tag;
 import java.util.ArrayList;
@@ -30,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * @param seal null until a gateway has reported its frontier
  * @param viewFailures the committed failures that were not logged before a layout's checkpoint; see {@link #listViewFailures}
  * @param isDegraded whether a serving replica is missing or behind, so that clients wait for whatever slows its peer
+ * @param deletedHistoryBlobs expired feed history that was deleted from full log disks, although a checkpoint may list it
  */
 public record Topology(
         long version,
@@ -45,7 +47,8 @@ public record Topology(
         @Tag(11) @Nullable OutputSeal seal,
         @Tag(12) List<ViewFailure> viewFailures,
         @Tag(13) boolean isDegraded,
-        @Tag(14) @Nullable RescalingBase rescalingBase) {
+        @Tag(14) @Nullable RescalingBase rescalingBase,
+        @Tag(20) Set<BlobId> deletedHistoryBlobs) {
     public static final Topology INITIAL = new Topology(
             0,
             null,
@@ -60,7 +63,8 @@ public record Topology(
             null,
             List.of(),
             false,
-            null);
+            null,
+            Set.of());
 
     /** A failure's id has its generation above these bits, and the versions since that generation began in them. */
     private static final int FAILURE_VERSION_BITS = 30;
@@ -136,6 +140,10 @@ public record Topology(
         return failure.cause().id() >> FAILURE_VERSION_BITS;
     }
 
+    public Topology withDeletedHistoryBlobs(Set<BlobId> blobs) {
+        return copyWith(draft -> draft.deletedHistoryBlobs = new LinkedHashSet<>(blobs));
+    }
+
     public Topology withDegraded(boolean degraded) {
         return copyWith(draft -> draft.isDegraded = degraded);
     }
@@ -191,7 +199,8 @@ public record Topology(
                 draft.seal,
                 List.copyOf(draft.viewFailures),
                 draft.isDegraded,
-                draft.rescalingBase);
+                draft.rescalingBase,
+                draft.deletedHistoryBlobs);
     }
 
     /** A mutable copy of the components. */
@@ -221,5 +230,6 @@ public record Topology(
         WithheldSnapshots withheldSnapshots = withheldSnapshots();
         boolean isCheckpointAwaited = isCheckpointAwaited();
         boolean isDegraded = isDegraded();
+        Set<BlobId> deletedHistoryBlobs = deletedHistoryBlobs();
     }
 }

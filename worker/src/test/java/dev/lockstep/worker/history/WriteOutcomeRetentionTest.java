@@ -11,7 +11,6 @@ import dev.lockstep.dataflow.write.WriteOutcome;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.worker.output.CompletedTimestamp;
 import dev.lockstep.worker.output.ViewSelection;
-import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -57,7 +56,7 @@ class WriteOutcomeRetentionTest {
     }
 
     private HistoryChunk discardExpired(long ageMillis) {
-        return sealed.discardExpired(ageMillis, POLICY, viewId -> viewId == DROPPED_VIEW_ID, new ArrayList<>());
+        return sealed.discardUnsaved(ageMillis, POLICY, viewId -> viewId == DROPPED_VIEW_ID);
     }
 
     /** The chunk is unsaved, so the read uses no {@code BlobAccess}. */
