@@ -11,6 +11,7 @@ covers the move of the original's sink to another gateway.
 
 An original that has not committed since the copy was taken, or is reading a snapshot, has a claim that is not foreign. So a sink now sends a statement every second while its gateway's
 timestamp advances, and an attempt ends the owner's session of another epoch only after 12 s without progress. A paused or isolated gateway of the same cluster shows none.
+On real processes, a copy took the tables of an original with a view in error before this change, and left them after it.
 
 Behind a pooler that shares sessions, the owner's advisory lock stays with a session that other clients keep active, which would block a takeover. Only another session with a connector's name
 now counts as the owner. That was tested with a plain session, not with a pooler.

@@ -249,15 +249,22 @@ public final class SourceWriter implements AutoCloseable {
         sendCheck = () -> {};
     }
 
+    /** @throws LockstepException with LIMIT_EXCEEDED if the last change does not fit a chunk, after which the caller rolls back */
     public void sendIfFull() {
-        if (!builder.isFull()) {
-            return;
-        }
-        if (builder.getTransactionCount() > 0) {
+        if (builder.isFull()) {
             sendCommitted();
-        } else {
-            chunkChangeCount += builder.getChangeCount();
+        }
+        // A large change must not share its chunk with the next one.
+        if (builder.isFull()) {
+            int changeCount = builder.getChangeCount();
             ValidSegment chunk = createSegment(1, builder.buildChunk());
+            if (chunk.bytes().length > ChangeSegmentBuilder.MAX_SEGMENT_BYTES) {
+                throw LockstepException.format(
+                        ErrorCode.LIMIT_EXCEEDED,
+                        "one change exceeds the limit of %d encoded bytes",
+                        ChangeSegmentBuilder.MAX_SEGMENT_BYTES);
+            }
+            chunkChangeCount += changeCount;
             chunkSizeBytes += chunk.bytes().length;
             awaitResult(stream.appendChunk(chunk));
             acknowledgments.awaitSegmentCount(MAX_IN_FLIGHT_COUNT);

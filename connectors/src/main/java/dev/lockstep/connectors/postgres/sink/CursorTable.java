@@ -3,6 +3,7 @@ package dev.lockstep.connectors.postgres.sink;
 import static dev.lockstep.connectors.postgres.PostgresDatabase.executeUpdate;
 import static dev.lockstep.connectors.postgres.PostgresDatabase.queryRows;
 
+import com.google.common.hash.Hashing;
 import dev.lockstep.connectors.postgres.PostgresDatabase;
 import dev.lockstep.connectors.runtime.ConnectorContext;
 import dev.lockstep.connectors.runtime.ConnectorException;
@@ -109,15 +110,35 @@ final class CursorTable {
         // Checked under the locks, so that a dropped sink cannot take the rows back from its successor.
         context.checkActive(context.getCluster().fetchCatalog());
         long cursor = cursors.size() == 1 ? cursors.iterator().next() : NO_CURSOR;
-        storedOwner = cursor == NO_CURSOR
-                ? identity.withPendingSnapshot(getHistory().getEpochId())
-                : identity.withEpoch(claims.getFirst().owner.epochId());
+        SinkIdentity owner = claims.getFirst().owner;
+        saveOwner(
+                cursor == NO_CURSOR
+                        ? identity.withPendingSnapshot(getHistory().getEpochId())
+                        : identity.withTablesAndEpoch(owner.tablesHash(), owner.epochId()));
+        return cursor;
+    }
+
+    /** Returns whether the cursor describes the tables with tableOids. That of an earlier release is assumed to. */
+    boolean describesTables(List<Long> tableOids) {
+        return storedOwner.tablesHash() == 0 || storedOwner.tablesHash() == hashTables(tableOids);
+    }
+
+    /** Saves which tables the cursor describes. The rows must be locked. */
+    void saveTables(List<Long> tableOids) throws SQLException {
+        saveOwner(storedOwner.withTablesAndEpoch(hashTables(tableOids), storedOwner.epochId()));
+    }
+
+    private static long hashTables(List<Long> tableOids) {
+        return Hashing.sha256().hashUnencodedChars(tableOids.toString()).asLong();
+    }
+
+    private void saveOwner(SinkIdentity owner) throws SQLException {
+        storedOwner = owner;
         executeUpdate(
                 connection,
                 "UPDATE %s SET instance_id = ? WHERE table_name = ANY (?)".formatted(name),
                 storedOwner.formatText(),
                 targetNames);
-        return cursor;
     }
 
     /** Returns the committed claims, without waiting for their owner. */
@@ -194,7 +215,7 @@ final class CursorTable {
     void compareAndSet(long expectedTimestamp, long newTimestamp) throws SQLException {
         SinkIdentity newOwner = newTimestamp == NO_CURSOR
                 ? identity.withPendingSnapshot(getHistory().getEpochId())
-                : identity.withEpoch(findEpochId(newTimestamp));
+                : identity.withTablesAndEpoch(storedOwner.tablesHash(), findEpochId(newTimestamp));
         long rowCount = executeUpdate(
                 connection,
                 """

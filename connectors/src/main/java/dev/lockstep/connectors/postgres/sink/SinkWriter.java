@@ -24,10 +24,7 @@ final class SinkWriter implements AutoCloseable {
     private final List<TargetTable> tables;
     private long cursor;
 
-    /** The tables' OIDs as of the last commit. */
-    private List<Long> tableOids;
-
-    /** Claims the tables and reads the cursor. A missing table causes a snapshot, whose transaction creates it. */
+    /** Claims the tables and reads the cursor. A missing or replaced table causes a snapshot, whose transaction creates it. */
     SinkWriter(PostgresDatabase database, Connection connection, List<CatalogView> views)
             throws SQLException, InterruptedException {
         this.connection = connection;
@@ -38,12 +35,16 @@ final class SinkWriter implements AutoCloseable {
                 .map(view -> new TargetTable(connection, database.qualifyName(view.name()), view.columns()))
                 .toList();
         cursor = cursors.claimTables();
-        tableOids = fetchTableOids();
+        List<Long> tableOids = fetchTableOids();
+        boolean hasSameTables = cursors.describesTables(tableOids);
         for (TargetTable table : tables) {
-            if (!table.checkExisting()) {
-                cursors.compareAndSet(cursor, CursorTable.NO_CURSOR);
-                cursor = CursorTable.NO_CURSOR;
-            }
+            hasSameTables &= table.checkExisting();
+        }
+        if (hasSameTables) {
+            cursors.saveTables(tableOids);
+        } else {
+            cursors.compareAndSet(cursor, CursorTable.NO_CURSOR);
+            cursor = CursorTable.NO_CURSOR;
         }
         connection.commit();
     }
@@ -73,7 +74,7 @@ final class SinkWriter implements AutoCloseable {
 
     void commitChanges(long timestamp) throws IOException, SQLException {
         boolean isSnapshot = cursor == CursorTable.NO_CURSOR;
-        if (!isSnapshot && !fetchTableOids().equals(tableOids)) {
+        if (!isSnapshot && !cursors.describesTables(fetchTableOids())) {
             resetCursor();
             throw ConnectorException.createTransient("a table was dropped or replaced; the sink takes a new snapshot");
         }
@@ -85,7 +86,7 @@ final class SinkWriter implements AutoCloseable {
             table.writeChanges();
         }
         if (isSnapshot) {
-            tableOids = fetchTableOids();
+            cursors.saveTables(fetchTableOids());
         }
         connection.commit();
         cursor = timestamp;

@@ -87,6 +87,7 @@ record InitialSnapshot(
 
         // Queries resolve names and partitions in the current catalog, not in the snapshot's.
         new CatalogVerifier(database, connection, publication, writer).verifyCatalog(false);
+        slots.dropSlotsBelow(Positions.getValue(writer, Positions.SLOT_GENERATION));
         state.revealTables();
         writer.removePosition(Positions.VERIFIED_START_TIME);
         writer.removePosition(Positions.MARKER_GENERATION);

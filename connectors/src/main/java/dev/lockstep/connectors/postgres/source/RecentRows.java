@@ -2,8 +2,10 @@ package dev.lockstep.connectors.postgres.source;
 
 import dev.lockstep.connectors.source.SourceWriter;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +19,10 @@ final class RecentRows {
     private final TransactionSplitter transactions;
     private final SourceWriter writer;
     private final Map<List<Object>, Tuple> rowsByKey = new HashMap<>();
+
+    /** The keys to which an expired row has moved. A saved row with such a key is another one, whose deletion is not saved yet. */
+    private final Set<List<Object>> movedKeys = new HashSet<>();
+
     private long sizeBytes;
     private boolean hasEvictedCommittedRows;
     private boolean hasEvictedOpenRows;
@@ -31,8 +37,17 @@ final class RecentRows {
         return rowsByKey.get(key);
     }
 
-    void putRow(List<Object> key, Tuple row) {
+    boolean hasMovedWhileExpired(List<Object> key) {
+        return movedKeys.contains(key);
+    }
+
+    void putRow(List<Object> key, Tuple row, boolean hasMovedWhileExpired) {
         rowsByKey.put(key, row);
+        if (hasMovedWhileExpired) {
+            movedKeys.add(key);
+        } else {
+            movedKeys.remove(key);
+        }
         for (Object value : row.values()) {
             sizeBytes += VALUE_OVERHEAD_BYTES + (value instanceof byte[] text ? text.length : 0);
         }
@@ -70,6 +85,7 @@ final class RecentRows {
 
     private void evictRows() {
         rowsByKey.clear();
+        movedKeys.clear();
         sizeBytes = 0;
         hasEvictedCommittedRows = true;
     }

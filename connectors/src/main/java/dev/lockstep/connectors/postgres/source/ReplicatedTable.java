@@ -98,7 +98,7 @@ final class ReplicatedTable {
 
     void applyInsert(Tuple row) {
         target.insertRow(row);
-        recordRow(row);
+        recordRow(row, false);
     }
 
     /** If PostgreSQL sent no old tuple, oldRow is newRow. */
@@ -117,11 +117,11 @@ final class ReplicatedTable {
             writer.requireNoRetention(table.id());
             target.updateRow(newRow);
             fillFromRecentRow(oldRow, newRow);
-            recordRow(newRow);
+            recordRow(newRow, false);
         } else if (retention != null && hasExpired(newRow, retention)) {
             target.deleteRow(oldRow);
             fillFromRecentRow(oldRow, newRow);
-            recordRow(newRow);
+            recordRow(newRow, hasNewKey || recentRows.hasMovedWhileExpired(getKey(oldRow)));
         } else {
             fillFromRecentRow(oldRow, newRow);
             fillFromSavedRow(oldRow, newRow);
@@ -166,9 +166,9 @@ final class ReplicatedTable {
         return key;
     }
 
-    private void recordRow(Tuple row) {
+    private void recordRow(Tuple row, boolean hasMovedWhileExpired) {
         if (hasTextColumn) {
-            recentRows.putRow(getKey(row), row);
+            recentRows.putRow(getKey(row), row, hasMovedWhileExpired);
         }
     }
 
@@ -184,6 +184,9 @@ final class ReplicatedTable {
         if (newRow.isComplete()) {
             return;
         }
+        if (recentRows.hasMovedWhileExpired(getKey(oldRow))) {
+            throw createExpiryFailure();
+        }
         if (!hasTextColumn) {
             recentRows.skipRow();
         }
@@ -192,9 +195,7 @@ final class ReplicatedTable {
         TableScan scan = new TableScan(cluster, table, target.formatKeyPredicate(oldRow), columns);
         Batch rows = scan.fetchBatch();
         if (rows == null) {
-            throw DivergenceException.createUnreported(
-                    table.name(),
-                    "has updated a row that has expired here, without its TOAST values; REPLICA IDENTITY FULL sends them");
+            throw createExpiryFailure();
         }
         for (int index = 0; index < columns.size(); index++) {
             long word = rows.getColumn(index)[0];
@@ -207,5 +208,11 @@ final class ReplicatedTable {
                             .getBytes(UTF_8);
         }
         newRow.missingColumns().clear();
+    }
+
+    private DivergenceException createExpiryFailure() {
+        return DivergenceException.createUnreported(
+                table.name(),
+                "has updated a row that has expired here, without its TOAST values; REPLICA IDENTITY FULL sends them");
     }
 }

@@ -133,7 +133,15 @@ final class TableWriter {
 
     private void addChange(ChangeShape shape) {
         builder.addChange(shape, words);
-        changeListener.run();
+        try {
+            changeListener.run();
+        } catch (LockstepException failure) {
+            if (failure.getCode() != ErrorCode.LIMIT_EXCEEDED) {
+                throw failure;
+            }
+            throw DivergenceException.createGap(
+                    "source table \"%s\" has a row that is too large: %s", table.name(), failure.getMessage());
+        }
     }
 
     /** A value that its column cannot hold becomes an error, except in a key, where it would identify no row. */

@@ -8,6 +8,20 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 final class SinkWriterTest extends SinkFixture {
+    @Test
+    void takesASnapshotIfATableIsReplacedWhileItIsDisconnected() throws SQLException {
+        createViewAndSink(CLUSTER, "1");
+        waitForValue("1");
+        CLUSTER.execute(expandName("ALTER SINK $v SET (user = absent)"));
+        waitForFailure(CLUSTER, "does not exist");
+        waitUntil(() -> assertThat(queryTarget(SINK_SESSIONS_QUERY)).isEmpty());
+        executeInTarget("DROP TABLE $v; CREATE TABLE $v (value int, lockstep_row_hash uuid)");
+
+        CLUSTER.execute(expandName("ALTER SINK $v SET (user = postgres)"));
+
+        waitForValue("1");
+    }
+
     /** Exceeds the memory that a sink has for changes. */
     private static final String LARGE_INSERT =
             "INSERT INTO $v_rows SELECT id, 1, id || repeat('x', 10000) FROM generate_series(1, 4000) AS id";
