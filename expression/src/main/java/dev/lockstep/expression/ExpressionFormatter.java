@@ -53,7 +53,9 @@ public final class ExpressionFormatter {
     }
 
     private String formatCall(Call call) {
-        if (call.function() == ScalarFunction.CHECK_INPUT || call.function() == ScalarFunction.CHECK_DATETIME_INPUT) {
+        if (call.function() == ScalarFunction.CHECK_INPUT
+                || call.function() == ScalarFunction.CHECK_DATETIME_INPUT
+                || call.function() == ScalarFunction.CHECK_DATE_INPUT) {
             return formatNode(call.arguments().getFirst());
         }
         String name = call.function().getDisplayName();

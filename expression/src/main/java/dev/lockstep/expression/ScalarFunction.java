@@ -130,6 +130,8 @@ public enum ScalarFunction {
     CHECK_INPUT,
     /** The same for a cast to a date, timestamp or interval, which has another error code. */
     CHECK_DATETIME_INPUT,
+    /** The same for a cast to a date or timestamp, which also fails where {@code TextInput.checkDateSpelling} does. */
+    CHECK_DATE_INPUT,
     /** Takes a number with a static scale, and the scale that the result has. */
     WITH_SCALE,
     /** A square root with the scale of its operand, as in a standard deviation. */

@@ -9,6 +9,7 @@ import dev.lockstep.core.TableDefinition;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.Failure;
 import dev.lockstep.expression.Expression.Literal;
+import dev.lockstep.expression.binding.LenientBinding;
 import dev.lockstep.expression.value.SqlTimeZone;
 import dev.lockstep.optimizer.Optimizer;
 import dev.lockstep.plan.catalog.Catalog;
@@ -99,9 +100,9 @@ final class ViewRebinder {
                                 .map(column -> ViewRebuilds.quoteName(column.name()))
                                 .collect(Collectors.joining(", ")),
                         view.queryText());
-        ChangeCatalog change =
-                (ChangeCatalog) Binder.bind(catalog, SqlParser.parse(sql).getFirst(), List.of(), zone)
-                        .statement();
+        ChangeCatalog change = (ChangeCatalog) LenientBinding.callLeniently(
+                        () -> Binder.bind(catalog, SqlParser.parse(sql).getFirst(), List.of(), zone))
+                .statement();
         return (CatalogView) requireNonNull(change.catalog()).getRelation(TEMPORARY_NAME);
     }
 

@@ -23,14 +23,10 @@ final class Agreement {
                     // Lockstep refuses the statement before it meets PostgreSQL's error.
                     ".* => error .* => error 0A000 .*",
                     ".* => error 22.* => error (42804 IN types|42883 operator does not exist: unknown - ).*",
-                    // Untyped constants to which only Lockstep gives a type.
-                    "SELECT \"trunc\".* => error 42725 .* => .*",
-                    ".*ARRAY.* => error 42883 operator does not exist: [a-z ]+ [<=>]+ text => .*",
                     // A NULL or infinite argument hides an error in another argument, in either system.
                     ".*NULL.* => error 22.* => [\\w ]+ NULL",
                     ".*nonsense.* => numeric NULL => error 22023 .*",
                     "(?=.*infinity).*Nowhere.* => [\\w ]+ -?infinity => error 22023 .*",
-                    ".*Feb-\\d\\dT.* => error 22007 .* => .*",
                     // Patterns that PostgreSQL rejects depending on its matching algorithm.
                     ".* => error (22025 LIKE pattern must not end|2201B .* too complex).*",
                     // Refusals, and ranges in which PostgreSQL wraps around.

@@ -25,6 +25,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Compares every function, operator, cast and predicate with a real PostgreSQL, from the SQL text to the exact text of the
@@ -91,29 +92,38 @@ class ScalarAgreementTest {
         compareCases(target.toString(), generator -> generator.generateCast(target));
     }
 
-    /** {@link Agreement} tolerates these kinds of difference, although SQL does not leave them open. */
-    @Test
-    @KnownBug(id = "T3", failure = "results of invalid or rare input, differenceCount=4]")
-    void rejectsExactlyWhatPostgresRejects() throws SQLException {
-        List<String> expected = new ArrayList<>();
-        List<String> actual = new ArrayList<>();
-        for (String expression : List.of(
-                "'13/02/2024'::date", "1 < ALL (ARRAY['2'])", "trunc('1')", "'2024-01-01 10:00 MSK'::timestamptz")) {
-            ScalarCase scalarCase = new ScalarCase(expression, List.of(), List.of());
-            try (PreparedStatement statement = connection.prepareStatement("SELECT describe_result(?, 'UTC')")) {
-                statement.setString(1, scalarCase.toQuery());
-                ResultSet results = statement.executeQuery();
-                results.next();
-                expected.add(expression + " fails: " + results.getString(1).startsWith("error"));
-            }
-            actual.add(expression + " fails: "
-                    + scalarCase.evaluate(SqlTimeZone.UTC, false).startsWith("error"));
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "'13/02/2024'::date",
+                "'13.02.2024 10:00'::text::timestamptz",
+                "'02/13/2024'::date",
+                "'13 Feb 2024'::date",
+                "'3-Feb-24T02:30'::timestamp",
+                "'3-Feb-24 02:30'::timestamp",
+                "'13-2 2024'::text::interval",
+                "1 < ALL (ARRAY['2'])",
+                "'1'::varchar < ALL (ARRAY['2'])",
+                "1 < ALL (ARRAY['2', 3])",
+                "trunc('1')",
+                "trunc('1', 1)"
+            })
+    void rejectsExactlyWhatPostgresRejects(String expression) throws SQLException {
+        ScalarCase scalarCase = new ScalarCase(expression, List.of(), List.of());
+        try (PreparedStatement statement = connection.prepareStatement("SELECT describe_result(?, 'UTC')")) {
+            statement.setString(1, scalarCase.toQuery());
+            ResultSet results = statement.executeQuery();
+            results.next();
+            assertThat(scalarCase.evaluate(SqlTimeZone.UTC, false).startsWith("error"))
+                    .as("the failure of %s", expression)
+                    .isEqualTo(results.getString(1).startsWith("error"));
         }
-        long differenceCount =
-                actual.stream().filter(result -> !expected.contains(result)).count();
-        assertThat(actual)
-                .as("results of invalid or rare input, differenceCount=" + differenceCount)
-                .isEqualTo(expected);
+    }
+
+    @Test
+    @KnownBug(id = "T3", failure = "the failure of .* MSK")
+    void acceptsARareZoneAbbreviation() throws SQLException {
+        rejectsExactlyWhatPostgresRejects("'2024-01-01 10:00 MSK'::timestamptz");
     }
 
     private static void compareCases(String subject, Function<ScalarCaseGenerator, ScalarCase> generate)

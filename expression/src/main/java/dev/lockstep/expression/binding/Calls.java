@@ -49,6 +49,11 @@ public final class Calls {
             when (name.equals("log10") && count != 1) || (name.equals("like") && count != 2) ->
                 throw OverloadResolver.createUndefinedError(name, Coercions.getTypes(arguments));
             case String _
+            when name.equals("trunc")
+                    && Coercions.getTypes(arguments).equals(List.of(DataType.UNKNOWN))
+                    && !LenientBinding.isEnabled() ->
+                throw OverloadResolver.createAmbiguityError(name, Coercions.getTypes(arguments));
+            case String _
             when name.equals("date") && count == 1 ->
                 Coercions.coerce(arguments.getFirst(), DataType.DATE, CoercionContext.EXPLICIT);
             case String _

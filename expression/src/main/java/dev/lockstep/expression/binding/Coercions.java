@@ -188,6 +188,9 @@ public final class Coercions {
                     ConstantFolder.foldNode(new Call(ScalarFunction.RTRIM, List.of(operand), DataType.TEXT)), target);
         }
         if (operand instanceof Literal(String text, DataType source) && source.kind() == TypeKind.UNKNOWN) {
+            if (checksDateSpelling(target)) {
+                TextInput.checkDateSpelling(text);
+            }
             if (target.kind() == TypeKind.TIMESTAMPTZ) {
                 return SessionZones.parseConstant(text);
             }
@@ -211,7 +214,12 @@ public final class Coercions {
         ScalarFunction check = TextInput.getSyntaxErrorCode(target) == ErrorCode.INVALID_DATETIME_FORMAT
                 ? ScalarFunction.CHECK_DATETIME_INPUT
                 : ScalarFunction.CHECK_INPUT;
-        return ConstantFolder.foldNode(new Call(check, List.of(operand), DataType.TEXT));
+        return ConstantFolder.foldNode(new Call(
+                checksDateSpelling(target) ? ScalarFunction.CHECK_DATE_INPUT : check, List.of(operand), DataType.TEXT));
+    }
+
+    private static boolean checksDateSpelling(DataType target) {
+        return TypeCategory.forKind(target.kind()) == TypeCategory.DATE_TIME && !LenientBinding.isEnabled();
     }
 
     /** Recognizes most constants that need no rounding or range error, and so no evaluator, to become a {@code type}. */

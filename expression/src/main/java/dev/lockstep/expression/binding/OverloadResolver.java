@@ -50,6 +50,10 @@ final class OverloadResolver {
                 : createError(ErrorCode.UNDEFINED_FUNCTION, name, argumentTypes, "does not exist");
     }
 
+    static LockstepException createAmbiguityError(String name, List<DataType> argumentTypes) {
+        return createError(ErrorCode.UNDEFINED_FUNCTION, name, argumentTypes, "is not unique; add explicit type casts");
+    }
+
     private Overload selectCandidate() {
         if (candidates.isEmpty()) {
             throw createUndefinedError(function.getDisplayName(), argumentTypes);
@@ -67,11 +71,7 @@ final class OverloadResolver {
         }
         keepUniformSignature();
         if (candidates.size() > 1) {
-            throw createError(
-                    ErrorCode.UNDEFINED_FUNCTION,
-                    function.getDisplayName(),
-                    argumentTypes,
-                    "is not unique; add explicit type casts");
+            throw createAmbiguityError(function.getDisplayName(), argumentTypes);
         }
         return candidates.getFirst();
     }

@@ -85,6 +85,12 @@ public final class Casts {
         return checkCharacters(text, ErrorCode.INVALID_DATETIME_FORMAT, pool);
     }
 
+    @SqlFunction(value = ScalarFunction.CHECK_DATE_INPUT, types = "text -> text")
+    public static long checkDateInput(long text, ValuePool pool) {
+        TextInput.checkDateSpelling(TextWords.toString(checkDateTimeInput(text, pool), pool));
+        return text;
+    }
+
     private static long checkCharacters(long text, ErrorCode code, ValuePool pool) {
         byte[] bytes = TextWords.toUtf8(text, pool);
         if (!TextInput.hasValidCharacters(bytes, 0, bytes.length)) {

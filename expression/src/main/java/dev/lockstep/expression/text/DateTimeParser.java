@@ -30,6 +30,8 @@ final class DateTimeParser {
     private static final Pattern RELATIVE_TIME = Pattern.compile("(?:now|today|tomorrow|yesterday)\\b.*");
     private static final Pattern DATE_TIME = Pattern.compile("(?:(?:mon|tue|wed|thu|fri|sat|sun)[a-z]*,? +)?(?:" + DATE
             + ")(?: (?<dateEra>bc))?(?:(?:t|,? +)" + TIME + ")? *(?:" + ZONE + ")? *(?<era>bc|ad)?");
+    private static final Pattern ISO_DATE = Pattern.compile("\\d{4}-\\d");
+    private static final Pattern TIME_AFTER_NAMED_MONTH = Pattern.compile("\\d-[a-z]{3,9}-\\d+t\\d");
     private static final int MAX_TEXT_LENGTH = 128;
 
     private final String text;
@@ -69,6 +71,32 @@ final class DateTimeParser {
             case TIMESTAMP -> DateTimes.toTimestamp(epochDay, microsOfDay);
             default -> zone.toUtc(DateTimes.toLocalTime(epochDay, microsOfDay));
         };
+    }
+
+    /** Throws if a numeric date begins with its day, or if a {@code T} follows a date with a named month and hyphens. */
+    static void checkSpelling(String text) {
+        if (text.length() > MAX_TEXT_LENGTH || ISO_DATE.matcher(text).lookingAt()) {
+            return;
+        }
+        Matcher fields = DATE_TIME.matcher(Ascii.toLowerCase(text.strip()));
+        if (!fields.matches() || fields.group("first") == null) {
+            return;
+        }
+        String first = fields.group("first");
+        String second = fields.group("second");
+        if (first.length() <= 2 && !isName(first) && !isName(second) && Integer.parseInt(first) > 12) {
+            throw LockstepException.format(
+                    ErrorCode.DATETIME_OUT_OF_RANGE,
+                    "month=%s is out of range in %s; write YYYY-MM-DD",
+                    first,
+                    TextInput.quoteValue(text));
+        }
+        if (TIME_AFTER_NAMED_MONTH.matcher(fields.group()).find()) {
+            throw LockstepException.format(
+                    ErrorCode.INVALID_DATETIME_FORMAT,
+                    "a T may precede the time only after a numeric date: %s",
+                    TextInput.quoteValue(text));
+        }
     }
 
     private long parseDate() {

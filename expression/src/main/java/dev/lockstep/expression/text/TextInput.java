@@ -55,6 +55,11 @@ public final class TextInput {
         return true;
     }
 
+    /** Throws for a date that {@code parse} accepts for the sake of files, but that PostgreSQL rejects in SQL. */
+    public static void checkDateSpelling(String text) {
+        DateTimeParser.checkSpelling(text);
+    }
+
     public static ErrorCode getSyntaxErrorCode(DataType type) {
         return switch (type.kind()) {
             case DATE, TIMESTAMP, TIMESTAMPTZ, INTERVAL -> ErrorCode.INVALID_DATETIME_FORMAT;

@@ -15,6 +15,7 @@ import dev.lockstep.expression.ScalarFunction;
 import dev.lockstep.expression.binding.Calls;
 import dev.lockstep.expression.binding.CoercionContext;
 import dev.lockstep.expression.binding.Coercions;
+import dev.lockstep.expression.binding.LenientBinding;
 import dev.lockstep.sql.SqlErrors;
 import dev.lockstep.sql.SqlLimits;
 import dev.lockstep.sql.decorrelation.Plans;
@@ -107,7 +108,7 @@ final class ExpressionBinder {
             case QuantifiedList list -> {
                 List<Expression> operand = bindFields(list.operand());
                 yield Comparisons.applyQuantified(
-                        list.symbol(), list.isAll(), operand, bindElements(list, operand), list.isArray());
+                        list.symbol(), list.isAll(), operand, bindElements(list), list.isArray());
             }
             case QuantifiedArray array -> bindQuantifiedArray(array);
             case QuantifiedSubquery subquery ->
@@ -130,14 +131,14 @@ final class ExpressionBinder {
         return syntax instanceof RowConstructor row ? scope.bindAll(row.fields()) : List.of(bind(syntax));
     }
 
-    /** The elements of an array take their common type. If all are untyped, an operand other than a bpchar decides, as with IN. */
-    private List<List<Expression>> bindElements(QuantifiedList list, List<Expression> operand) {
+    /** The elements of an array take their common type. If all are untyped, that is text; in a {@link LenientBinding} the operand decides, as with IN. */
+    private List<List<Expression>> bindElements(QuantifiedList list) {
         List<List<Expression>> elements =
                 list.elements().stream().map(this::bindFields).toList();
         List<Expression> values = elements.stream().flatMap(List::stream).toList();
         return list.isArray()
                         && values.size() == elements.size()
-                        && (Coercions.containsPaddedText(operand)
+                        && (!LenientBinding.isEnabled()
                                 || values.stream()
                                         .anyMatch(value -> !value.type().equals(DataType.UNKNOWN)))
                 ? Coercions.unify(StringTypes.alignWithFirst(values, scope.context()), "ARRAY").stream()
