@@ -11,7 +11,7 @@ decide that themselves, because a group sees only its own shards' errors. A susp
 
 A hold reaches back one hour, so that a forgotten error cannot fill the log nodes. A feed that reconnects in an older error now continues, with its other views, until the error ends; it then gets `cursor_expired`.
 `LongErrorRetentionTest` is the expected failure. An unbounded hold would turn that refusal into full disks. Merging a view's held deltas into one would bound them by the view's size, but needs a new form of
-history chunk, and has not been tried.
+history chunk, and has not been tried. Holding only small views for longer does not bound the disks either: each stored section repeats every timestamp, even if its view has no delta.
 
 **Cost.** Up to an hour of history for a view in error. The hold follows every error, since a cursor within a short one also needs deltas from before it. While a view is held, its older cursors may be accepted beyond the retention.
 

@@ -19,7 +19,8 @@ A sibling, from a lead: the replay of `lockstep.unavailable_tables` lacked the r
 
 - A dropped view beyond 4 MiB of definitions. Without a bound every gateway would hold each replaced large definition, and counting them as retained catalog bytes would refuse DDL that works today.
 - `lockstep.missed_updates` from before a drop on build 5d6bf181, in the minute after that drop. Its checkpoints have only the timestamps of the deletions, so the read is refused.
+- A view that was dropped before an upgrade had bound it again, since its plan and rows may be wrong.
 - A grant on a dropped relation is gone with it. The grants of the timestamp would undo a later `REVOKE`.
-- A statement is described before its parameters are known, so a prepared `AS OF $1` finds only the current names, and a recreated table's current columns.
+- A statement is described before its parameters are known, so a prepared `AS OF $1` gets a recreated table's current columns. Only a name that no current relation has is looked up among the dropped ones.
 
-**Tests.** `ViewRewinderTest`, `MissedUpdatesTest`, `AsOfAfterRestartIT` and `DroppedRelationReadTest`, in which the grant, the parameter and the large definition are expected failures.
+**Tests.** `ViewRewinderTest`, `MissedUpdatesTest`, `AsOfAfterRestartIT`, `RemovedViewsTest` and `DroppedRelationReadTest`, in which the grant, the parameter and the large definition are expected failures. `OldMissedUpdatesTest` is the one for the old checkpoints.

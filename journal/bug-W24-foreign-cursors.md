@@ -9,7 +9,7 @@ output after the last seal when all gateways and workers are lost.
 **Fix, in part.** Each resumable event has a fingerprint of the cluster's id and output checksum, and a cursor that comes with it is compared with the
 history; see [history-epochs.md](history-epochs.md). The Java client always presents it. HTTP and SQL show it with `fingerprints`, because an event's id is promised to be its timestamp.
 
-**Not fixed: a bare cursor.** No fix exists while timestamps are milliseconds and clusters do not know of each other.
+**Not fixed: a bare cursor.** For two running clusters, no fix exists while timestamps are milliseconds and clusters do not know of each other.
 A healthy cluster issues at least 4 of each second's 1,000 numbers, and up to 500 for clients that wait for their commits. So no more than 250 idle
 clusters, or 2 busy ones, can have disjoint timestamps. Where two share a number, the foreign request is byte for byte one that must be accepted.
 
@@ -22,6 +22,17 @@ clusters, or 2 busy ones, can have disjoint timestamps. Where two share a number
 | Accepting only timestamps that this history has issued | Already the rule. The remaining cursors are numbers that it has issued. |
 | Refusing the bare cursors that are catch-up steps, or follow the last seal | Every subscriber that reconnects in or after a restart has one, and is promised to resume. |
 
+A second review took the other triggers one by one.
+
+| Trigger | Can it be fixed? |
+|---|---|
+| A restore after at most 40 s, or a cursor from normal operation, with right clocks | Already exact: the new history skips those numbers. |
+| A restore that sets the clocks back too | No. The cluster starts from the same disks at the same time as before, so this is the case of two running clusters. |
+| A cursor that is a catch-up step of the discarded history | Not by the choice of numbers. Every start from one copy has a step within its first 60 s, and any number of starts can follow, none knowing the others. Deriving the steps from the start time separates starts within 1,250 units of time, and makes some later pairs share every step. A week's outage shares about a dozen of 15,000 steps. |
+| The same, by making equal steps harmless | Possible, and rejected: if nothing is committed before the last step, both histories have the same rows there. But writes and DDL would wait 45 s for each day of every outage, also without a restore. Jumping to the clock instead makes all of the outage's expiries one step. |
+| A differing replay after all gateways and workers are lost | Possible, and not built: seal each timestamp's checksum before delivering it. That puts a quorum write, and a broadcast that is now made once a second, into each event's latency. A file on each gateway would not do, since another gateway can accept the cursor before that one starts. New timestamps cannot help, because a replay must keep the old ones. The trigger also needs a second bug: no input is known that replays differently, so there is no test of it. |
+| `min_timestamp` of a running cluster | Only by refusing numbers that were not issued, which breaks programs that pass the time of day or `T + 1`, and still accepts the shared ones. |
+
 The script often fails its set-up, also on build 5d6bf181, which is no sign of a fix. Both idle clusters issue a timestamp every 100 ms, give or take 1 or 2 ms, so their offset is a slow random
 walk. In one run of 150 s on each build it stayed between about 20 and 85 ms, and the clusters shared no number. A client that commits on one of them makes them share some.
 
@@ -29,4 +40,4 @@ walk. In one run of 150 s on each build it stayed between about 20 and 85 ms, an
 
 **Tests.** `ForeignCursorsTest.refusesItsOwnTimestampWithTheFingerprintOfAnotherClusterOrOutput` and `changesTheFingerprintWithTheOutput`;
 `SubscribeTest.passesFingerprintsInBothDirections`. The simulation's subscribers present fingerprints, so a false refusal fails it.
-`ConcurrentClustersTest` is the expected failure for a bare cursor.
+`ConcurrentClustersTest` and `RestoredHistoryTest` are the expected failures.

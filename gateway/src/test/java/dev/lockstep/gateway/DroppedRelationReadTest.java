@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.lockstep.client.LockstepClient;
 import dev.lockstep.client.QueryOptions;
 import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.query.RowCursor;
 import dev.lockstep.query.SqlSession;
+import dev.lockstep.query.StatementResult;
 import dev.lockstep.query.ViewRebuilds;
 import dev.lockstep.query.budget.QueryResources;
 import dev.lockstep.sql.parser.SqlParser;
@@ -192,7 +194,17 @@ class DroppedRelationReadTest {
     }
 
     @Test
-    @KnownBug(id = "R6", failure = "does not exist")
+    @KnownBug(id = "R6", failure = "column \"rate\" does not exist")
+    void preparesAQueryOfAnEarlierColumnWhoseTimestampIsAParameter() {
+        createTable();
+        execute("DROP TABLE @; CREATE TABLE @ (price bigint)");
+        SqlSession session = new SqlSession(cluster.gateways.getFirst(), Gateway.SUPERUSER_NAME);
+
+        session.prepare(
+                SqlParser.parse("SELECT rate FROM %s AS OF $1".formatted(name)).getFirst(), List.of());
+    }
+
+    @Test
     void preparesAQueryOfADroppedTableWhoseTimestampIsAParameter() {
         createTable();
         execute("DROP TABLE @");
@@ -231,7 +243,11 @@ class DroppedRelationReadTest {
                         catalog, Set.of(catalog.getRelation(name + "_total").id())))
                 .join();
 
-        session.executeScript("SELECT * FROM %s_total AS OF %d".formatted(name, timestamp), _ -> {});
+        session.executeScript("SELECT * FROM %s_total AS OF %d".formatted(name, timestamp), result -> {
+            try (RowCursor cursor = ((StatementResult.Rows) result).cursor()) {
+                assertThat(cursor.fetchBatch().getWord(0, 0)).isEqualTo(100_001);
+            }
+        });
     }
 
     private long createTable() {

@@ -485,4 +485,17 @@ class HttpProducerTest {
         }
         assertThat(readIds()).as("the refused transaction is applied").isEmpty();
     }
+
+    @Test
+    @KnownBug(id = "W11", failure = "the refused transaction is applied")
+    void doesNotApplyACopyOnAnOpenConnectionAfterASequenceGap() throws IOException {
+        try (HttpSocket delayed = openAcceptedSocket(http)) {
+            assertThat(http.post(createPath(2), createLine(2)).getError()).isEqualTo("409 sequence_gap");
+            assertThat(http.post(createPath(1), createLine(1)).status()).isEqualTo(200);
+
+            delayed.sendRequest(createPath(2), createLine(2), CLOSE_HEADER);
+            delayed.readRemaining();
+        }
+        assertThat(readIds()).as("the refused transaction is applied").containsExactly(1L);
+    }
 }

@@ -7,6 +7,7 @@ import dev.lockstep.client.ChangeEvent;
 import dev.lockstep.client.LockstepClient;
 import dev.lockstep.client.Subscription;
 import dev.lockstep.client.SubscriptionRequest;
+import dev.lockstep.testing.KnownBug;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,6 +50,27 @@ class PlanChangeTest {
             assertThatThrownBy(feed.getCompletion()::join).hasMessageContaining("was rebuilt");
             assertThat(client.query("SELECT total FROM %s_eur".formatted(table)).getValue(0, 0))
                     .isEqualTo(107L);
+        }
+    }
+
+    @Test
+    @KnownBug(id = "R16", failure = "the failure of the feed.*was rebuilt")
+    void continuesFeedOfViewThatIsReplannedInError() {
+        createLoans();
+        createTotals("eur");
+        List<ChangeEvent> events = new CopyOnWriteArrayList<>();
+        try (Subscription feed = subscribe("eur", events)) {
+            client.execute("INSERT INTO %s VALUES (3, 'eur', 0, 7)".formatted(table));
+            createTotals("usd");
+            correctRow(feed, events);
+
+            CompletableFuture<?> completion = feed.getCompletion();
+            assertThat(
+                            completion.isCompletedExceptionally()
+                                    ? completion.exceptionNow().getMessage()
+                                    : null)
+                    .as("the failure of the feed")
+                    .isNull();
         }
     }
 

@@ -14,6 +14,7 @@ import dev.lockstep.sql.statement.BoundStatement;
 import dev.lockstep.sql.statement.Statement;
 import dev.lockstep.sql.statement.StatementDescription;
 import dev.lockstep.sql.syntax.StatementSyntax;
+import dev.lockstep.state.StateStore;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
@@ -95,7 +96,9 @@ final class SessionBinder {
         Long timestamp = pendingCatalog == null ? findAsOfTimestamp(parsed, List.of()) : null;
         Function<Catalog, StatementDescription> describer = catalog -> Binder.describe(catalog, parsed, types);
         if (timestamp == null) {
-            return resolve(pendingCatalog, describer);
+            return pendingCatalog == null && hasAsOfParameter(parsed)
+                    ? describeWithDroppedRelations(describer)
+                    : resolve(pendingCatalog, describer);
         }
         try {
             Snapshot snapshot = waiter.await(backend.acquireSnapshot(new ReadOptions(timestamp, null, 0)));
@@ -107,6 +110,35 @@ final class SessionBinder {
             // A timestamp that is unreadable now may be readable at the execution, which otherwise reports the failure.
             try {
                 return resolve(null, describer);
+            } catch (LockstepException _) {
+                throw failure;
+            }
+        }
+    }
+
+    private boolean hasAsOfParameter(ParsedStatement parsed) {
+        try {
+            Binder.findAsOfTimestamp(parsed.syntax(), List.of(), settings.getTimeZone());
+            return false;
+        } catch (LockstepException _) {
+            return true;
+        }
+    }
+
+    /** The timestamp is not known yet, so a name that no current relation has may mean any that is still readable. */
+    private StatementDescription describeWithDroppedRelations(Function<Catalog, StatementDescription> describer) {
+        try {
+            return resolve(null, describer);
+        } catch (LockstepException failure) {
+            if (failure.getCode() != ErrorCode.UNDEFINED_TABLE) {
+                throw failure;
+            }
+            long newest = waiter.await(backend.acquireSnapshot(new ReadOptions(null, null, 0)))
+                    .timestamp();
+            ReadOptions oldest = new ReadOptions(Math.max(1, newest - StateStore.HISTORY_MILLIS), null, 0);
+            try {
+                return describer.apply(
+                        waiter.await(backend.acquireSnapshot(oldest)).catalog());
             } catch (LockstepException _) {
                 throw failure;
             }

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.change.ChangeSegmentBuilder;
 import dev.lockstep.gateway.Gateway;
+import dev.lockstep.query.ReadOptions;
+import dev.lockstep.query.Snapshot;
 import dev.lockstep.simulation.cluster.EnvironmentDecorator;
 import dev.lockstep.simulation.cluster.SimulatedCluster;
 import dev.lockstep.simulation.engine.EngineCluster;
@@ -13,6 +15,7 @@ import dev.lockstep.testing.KnownBug;
 import dev.lockstep.transport.simulation.Simulation;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** Two clusters that run at the same time, each with a view of the same name. */
@@ -47,6 +50,26 @@ class ConcurrentClustersTest {
             assertThat(sink.failure)
                     .as("the other cluster's cursor is accepted")
                     .isNotNull();
+        }
+    }
+
+    @Test
+    @KnownBug(id = "W24", failure = "the other cluster's min_timestamp is accepted")
+    void refusesAMinTimestampOfTheOtherCluster() {
+        Simulation first = new Simulation(1);
+        Simulation second = new Simulation(2);
+        EngineCluster firstEngine = createCluster(first);
+        EngineCluster secondEngine = createCluster(second);
+        try (SimulatedCluster _ = firstEngine.getCluster();
+                SimulatedCluster _ = secondEngine.getCluster()) {
+            long timestamp = createView(first, firstEngine).getPublishedTimestamp();
+            Gateway gateway = createView(second, secondEngine);
+            second.runUntil(() -> gateway.getPublishedTimestamp() > timestamp, TIMEOUT);
+
+            CompletableFuture<Snapshot> read = gateway.acquireSnapshot(new ReadOptions(null, null, timestamp));
+            second.runUntil(read::isDone, TIMEOUT);
+
+            assertThat(read).as("the other cluster's min_timestamp is accepted").isCompletedExceptionally();
         }
     }
 

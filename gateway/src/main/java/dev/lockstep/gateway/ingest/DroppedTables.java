@@ -10,6 +10,7 @@ import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogCodec;
 import dev.lockstep.plan.catalog.CatalogRelation;
 import dev.lockstep.plan.catalog.CatalogTable;
+import dev.lockstep.plan.catalog.CatalogView;
 import dev.lockstep.sequencer.RemovedTables;
 import java.util.Comparator;
 import java.util.List;
@@ -62,7 +63,9 @@ public record DroppedTables(
                         Map.entry(entry.dropTimestamp, new Catalog.RelationEntry(entry.table, catalog.getVersion())));
         Stream<Map.Entry<Long, Catalog.RelationEntry>> viewDrops = views.stream()
                 .filter(entry -> entry.dropTimestamp > timestamp)
-                .map(entry -> Map.entry(entry.dropTimestamp, entry.definition.get()));
+                .map(entry -> Map.entry(entry.dropTimestamp, entry.definition.get()))
+                // An earlier release's plan and rows may be wrong.
+                .filter(drop -> !(drop.getValue().relation() instanceof CatalogView view && view.hasOldBinding()));
         List<Catalog.RelationEntry> dropped = Stream.concat(tableDrops, viewDrops)
                 .sorted(Map.Entry.comparingByKey(Comparator.reverseOrder()))
                 .map(Map.Entry::getValue)
