@@ -14,8 +14,8 @@ are unchanged. A longer pause would have broken the bound on other input's delay
 If a written table has changed, the gateway reads both versions of just the changed rows, whose keys the shards take from their undo logs. It keeps its check unless it has named one
 of those keys, or a scanning statement selects one of those rows.
 
-Still open: a table without a primary key has no undo log by row, a write by a `bpchar` key is taken to depend on every row, and a shard lists at most 32,768 keys, because it does so between two steps. These repeat the whole check.
+Still open: a table without a primary key has no undo log by row, and a shard lists at most 32,768 keys, because it does so between two steps. These repeat the whole check.
 
 **Cost.** One more read in each repeated pause.
 
-**Test.** `PendingCatalogTest.keepsASlowCheckOfWritesWhoseTablesHaveNotChanged` and `keepsASlowCheckOfWritesWhileOtherKeysOfItsTableChange`; `keepsASlowCheckOfWritesWhileOtherRowsOfAKeylessTableChange` is an expected failure.
+**Test.** `PendingCatalogTest.keepsASlowCheckOfWritesWhoseTablesHaveNotChanged` and `keepsASlowCheckOfWritesWhileOtherKeysOfItsTableChange`; `keepsASlowCheckOfWritesWhileOtherRowsOfAKeylessTableChange` and `keepsASlowCheckOfWritesWhileManyOtherKeysChange` are expected failures.

@@ -5,6 +5,8 @@ import static dev.lockstep.query.Scripts.runScript;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.lockstep.expression.Expression.Literal;
+import dev.lockstep.core.DataType;
 import com.google.common.reflect.Reflection;
 import dev.lockstep.dataflow.read.ReadRequest;
 import dev.lockstep.plan.catalog.Catalog;
@@ -146,6 +148,26 @@ final class PendingCatalogTest {
                 .isEqualTo(expectedOutcome);
     }
 
+    @ParameterizedTest
+    @CsvSource({"'USD ', ok", "'EUR ', 40001"})
+    void keepsASlowCheckOfABpcharKeyUnlessAPaddingOfItAppears(String code, String expectedOutcome) {
+        runScript(other, "CREATE TABLE codes (code varchar PRIMARY KEY)");
+        SqlSession session = openSlowSession("INSERT INTO codes VALUES ('%s') ON CONFLICT DO NOTHING".formatted(code));
+        runScript(session, "BEGIN; DROP VIEW scratch");
+
+        session.execute(SqlParser.parse("DELETE FROM codes WHERE code = $1").getFirst(), List.of(new Literal("EUR", DataType.PADDED_TEXT)));
+
+        assertThat(findOutcome(session, "COMMIT")).isEqualTo(expectedOutcome);
+    }
+
+    @Test
+    @KnownBug(id = "H23", failure = "(?s).*the outcome of the slow commit.*40001.*")
+    void keepsASlowCheckOfWritesWhileManyOtherKeysChange() {
+        runScript(other, "INSERT INTO rates SELECT id, 0 FROM generate_series(3, 80000) id");
+
+        assertThat(commitWithSlowCheck("INSERT INTO rates VALUES (2, 20)", "UPDATE rates SET rate = rate + 1")).as("the outcome of the slow commit").isEqualTo("ok");
+    }
+
     /** The keys of a table without a primary key are not known. */
     @Test
     @KnownBug(id = "H23", failure = "(?s).*the outcome of the slow commit.*40001.*")
@@ -157,8 +179,12 @@ final class PendingCatalogTest {
                 .isEqualTo("ok");
     }
 
-    /** Each full check's first read takes so long that the pause of input expires, and another session writes. */
     private String commitWithSlowCheck(String write, String concurrentScript) {
+        return findOutcome(openSlowSession(concurrentScript), "DROP VIEW scratch; " + write);
+    }
+
+    /** Each full check's first read takes so long that the pause of input expires, and another session writes. */
+    private SqlSession openSlowSession(String concurrentScript) {
         AtomicBoolean isPaused = new AtomicBoolean();
         Backend slow = Reflection.newProxy(Backend.class, (_, method, arguments) -> {
             Object result = method.invoke(backend, arguments);
@@ -173,9 +199,7 @@ final class PendingCatalogTest {
             }
             return result;
         });
-        SqlSession session = new SqlSession(slow, EmbeddedBackend.USER_NAME);
-
-        return findOutcome(session, "DROP VIEW scratch; " + write);
+        return new SqlSession(slow, EmbeddedBackend.USER_NAME);
     }
 
     @Test

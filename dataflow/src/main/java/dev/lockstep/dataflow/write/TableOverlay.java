@@ -1,5 +1,7 @@
 package dev.lockstep.dataflow.write;
 
+import java.util.HashSet;
+import java.util.Set;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import dev.lockstep.change.ChangeKind;
@@ -46,9 +48,9 @@ public final class TableOverlay {
     private final int[] keyColumns;
     private final Map<ChangeShape, ChangeEvaluator> evaluators = new HashMap<>();
     private final List<Rule> rules = new ArrayList<>();
+    private final Set<ChangeShape> trimmedKeyShapes = new HashSet<>();
     private final OverlayRow row;
     private final long[] changeWords;
-    private boolean hasTrimmedKeys;
     private int finishedRuleCount;
     private long sweptPoolBytes;
     private long cachedShapeBytes;
@@ -98,7 +100,6 @@ public final class TableOverlay {
         int[] entries = table.hasPrimaryKey() ? openEntries(collectKeys(statements, false, changePool)) : null;
         Batch trimmedKeys = collectKeys(statements, true, changePool);
         if (!trimmedKeys.isEmpty()) {
-            hasTrimmedKeys = true;
             storedRows.lookUpTrimmedKeys(trimmedKeys, pool, this::holdNewRows);
         }
         // An evaluation may sweep the pool, and with it the keys.
@@ -110,6 +111,9 @@ public final class TableOverlay {
             for (int index = statement.from(); index < statement.to(); index++) {
                 ChangeList.Group group = statement.getGroup(index);
                 ChangeEvaluator evaluator = getEvaluator(group.shape());
+                if (group.shape().getKind().hasTrimmedKey()) {
+                    trimmedKeyShapes.add(group.shape());
+                }
                 if (group.shape().getKind().isBroadcast()) {
                     int scanIndex = !rules.isEmpty() && rules.getLast().transaction == transaction
                             ? rules.getLast().scanIndex + 1
@@ -160,8 +164,10 @@ public final class TableOverlay {
         BitSet selection = new BitSet();
         try (RuleSelector selector = new RuleSelector(0)) {
             listScanningRules().forEach(rule -> selector.selectRows(rule.shape, rows, rowPool, selection));
+            // The overlay holds no entry for a padded key that was absent.
+            trimmedKeyShapes.forEach(shape -> selector.selectRows(shape, rows, rowPool, selection));
         }
-        boolean isDependent = !selection.isEmpty() || (hasTrimmedKeys && !rows.isEmpty());
+        boolean isDependent = !selection.isEmpty();
         for (int index = 0; index < rows.getRowCount() && !isDependent; index++) {
             row.loadStoredRow(rows, index, rowPool, pool);
             isDependent = store.findEntry(row) != OverlayStore.ABSENT;
