@@ -17,9 +17,12 @@ An uncorrelated subquery was not guarded at all. Making it depend on its guard w
 them on one shard for any `WHERE quantity * price > 0`. Instead, `DeferredErrors` drops the rows whose `WHERE` or `HAVING` fails, and a second aggregate
 collects their error, which becomes the subquery's value.
 
-Still open: its join conditions and bounds of `now()`, which could no longer be indexed in that form, its partition keys, and a `WHERE` below a join or
-another `WHERE`, whose errors those may hide.
+The subquery of an `IN` is treated alike, although its comparison with the operand makes it correlated: PostgreSQL and the join evaluate all its rows, whatever the operand is. A `WHERE` over a plain
+subquery is merged with that subquery's, so that one still hides the other's errors.
+
+Still open: its join conditions and bounds of `now()`, which could no longer be indexed in that form, its partition keys, and a `WHERE` below a join, or below
+another `WHERE` with which it cannot be merged. Those may hide its errors, so collecting them all would put views in error that are right today.
 
 **Cost.** A guarded, uncorrelated subquery whose condition can fail reads its input twice.
 
-**Tests.** `ScriptTest` with `guards.sql`; `NestedGuardTest`, where `guardsTheJoinKeyOfAnUncorrelatedSubquery` is an expected failure.
+**Tests.** `ScriptTest` with `guards.sql`; `NestedGuardTest`, which has an expected failure for each open case.

@@ -49,6 +49,13 @@ class NestedGuardTest {
                 "CASE WHEN id > 1 THEN CASE WHEN id > 2 THEN (SELECT count(*) FROM t c WHERE c.id / c.divisor > 0) END END",
                 "CASE WHEN NOT EXISTS (SELECT FROM t WHERE divisor = 0) THEN (SELECT count(*) FROM t WHERE id / divisor > 0) END",
                 "CASE WHEN id > 2 THEN (SELECT count(*) FROM (SELECT * FROM t WHERE id / divisor > 0) s WHERE divisor <> 0) END",
+                "CASE WHEN id > 2 THEN id IN (SELECT c.id FROM t c WHERE c.id / c.divisor > 0) END",
+                "CASE WHEN id > 2 THEN id NOT IN (SELECT c.id FROM t c WHERE c.id / c.divisor > 0) END",
+                "CASE WHEN id > 2 THEN id IN (SELECT nullif(c.id, 1) FROM t c WHERE c.id / c.divisor > 0) END",
+                "CASE WHEN id > 1 THEN CASE WHEN id > 2 THEN 6 / divisor IN (SELECT c.id * 2 FROM t c WHERE c.id / c.divisor > 0) END END",
+                "CASE WHEN id > 1 THEN id IN (SELECT c.id FROM t c WHERE c.divisor <> 0 AND c.id / c.divisor > 2) END",
+                "CASE WHEN id > 2 THEN (SELECT count(*) FROM (SELECT id FROM t WHERE id / divisor > 0) c WHERE id > 0) END",
+                "CASE WHEN id > 0 THEN (SELECT count(*) FROM (SELECT id, divisor FROM t WHERE id * 2 > 2) c WHERE id / divisor + id * 2 > 0) END",
                 "sum((SELECT count(*) FROM t c WHERE c.id / c.divisor > 0)) FILTER (WHERE id > 2)"
             })
     void guardsTheConditionsOfAnUncorrelatedSubquery(String expression) {
@@ -66,6 +73,27 @@ class NestedGuardTest {
     @KnownBug(id = "R27", failure = "expected Succeeded.*actual Failed\\[sqlState=22012")
     void guardsTheJoinKeyOfAnUncorrelatedSubquery() {
         compareGuardedView("CASE WHEN id > 2 THEN (SELECT count(*) FROM t c JOIN t d ON d.id = c.id / c.divisor) END");
+    }
+
+    @Test
+    @KnownBug(id = "R27", failure = "expected Succeeded.*actual Failed\\[sqlState=22012")
+    void guardsThePartitionKeyOfAnUncorrelatedSubquery() {
+        compareGuardedView(
+                "CASE WHEN id > 2 THEN (SELECT max(r) FROM (SELECT rank() OVER (PARTITION BY id / divisor ORDER BY id) r FROM t) s) END");
+    }
+
+    @Test
+    @KnownBug(id = "R27", failure = "expected Succeeded.*actual Failed\\[sqlState=22012")
+    void guardsTheClockBoundOfAnUncorrelatedSubquery() {
+        compareGuardedView(
+                "CASE WHEN id > 2 THEN (SELECT count(*) FROM t WHERE to_timestamp(id / divisor) < now()) END");
+    }
+
+    @Test
+    @KnownBug(id = "R27", failure = "expected Succeeded.*actual Failed\\[sqlState=22012")
+    void guardsAConditionBelowAJoinOfAnUncorrelatedSubquery() {
+        compareGuardedView(
+                "CASE WHEN id > 2 THEN (SELECT count(*) FROM (SELECT id FROM t WHERE id / divisor > 0) c JOIN t d USING (id)) END");
     }
 
     private static void compareGuardedView(String expression) {

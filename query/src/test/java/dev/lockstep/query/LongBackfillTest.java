@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.reflect.Reflection;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.testing.KnownBug;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
@@ -50,6 +51,17 @@ final class LongBackfillTest {
         runScript(session, CREATE_VIEW);
 
         assertThat(backend.getCachedCatalog().findRelation("added")).isNotNull();
+    }
+
+    @Test
+    @KnownBug(id = "R19", failure = "the view that restarts the backfill")
+    void commitsANewViewWithWritesOnlyAfterTheBackfill() {
+        assertThat(findOutcome(session, CREATE_VIEW + "; INSERT INTO t VALUES (1)"))
+                .isNotEqualTo("ok");
+
+        assertThat(backend.getCachedCatalog().findRelation("added"))
+                .as("the view that restarts the backfill")
+                .isNull();
     }
 
     @ParameterizedTest

@@ -5,10 +5,10 @@ import static dev.lockstep.query.Scripts.runScript;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.lockstep.expression.Expression.Literal;
-import dev.lockstep.core.DataType;
 import com.google.common.reflect.Reflection;
+import dev.lockstep.core.DataType;
 import dev.lockstep.dataflow.read.ReadRequest;
+import dev.lockstep.expression.Expression.Literal;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.sql.parser.SqlParser;
 import dev.lockstep.testing.KnownBug;
@@ -155,7 +155,9 @@ final class PendingCatalogTest {
         SqlSession session = openSlowSession("INSERT INTO codes VALUES ('%s') ON CONFLICT DO NOTHING".formatted(code));
         runScript(session, "BEGIN; DROP VIEW scratch");
 
-        session.execute(SqlParser.parse("DELETE FROM codes WHERE code = $1").getFirst(), List.of(new Literal("EUR", DataType.PADDED_TEXT)));
+        session.execute(
+                SqlParser.parse("DELETE FROM codes WHERE code = $1").getFirst(),
+                List.of(new Literal("EUR", DataType.PADDED_TEXT)));
 
         assertThat(findOutcome(session, "COMMIT")).isEqualTo(expectedOutcome);
     }
@@ -165,7 +167,9 @@ final class PendingCatalogTest {
     void keepsASlowCheckOfWritesWhileManyOtherKeysChange() {
         runScript(other, "INSERT INTO rates SELECT id, 0 FROM generate_series(3, 80000) id");
 
-        assertThat(commitWithSlowCheck("INSERT INTO rates VALUES (2, 20)", "UPDATE rates SET rate = rate + 1")).as("the outcome of the slow commit").isEqualTo("ok");
+        assertThat(commitWithSlowCheck("INSERT INTO rates VALUES (2, 20)", "UPDATE rates SET rate = rate + 1"))
+                .as("the outcome of the slow commit")
+                .isEqualTo("ok");
     }
 
     /** The keys of a table without a primary key are not known. */

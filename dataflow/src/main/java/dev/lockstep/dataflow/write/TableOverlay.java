@@ -1,7 +1,5 @@
 package dev.lockstep.dataflow.write;
 
-import java.util.HashSet;
-import java.util.Set;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import dev.lockstep.change.ChangeKind;
@@ -22,8 +20,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Evaluates statements on one table without changing it. Workers use it to vote, and gateways to answer the statements of

@@ -4,7 +4,9 @@ import dev.lockstep.core.DataType;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.Call;
 import dev.lockstep.expression.Expression.Case;
+import dev.lockstep.expression.Expression.ColumnReference;
 import dev.lockstep.expression.Expression.When;
+import dev.lockstep.expression.ExpressionCosts;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.expression.ScalarFunction;
 import dev.lockstep.plan.logical.AggregateCall;
@@ -20,12 +22,16 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Separates the errors of an uncorrelated subquery's WHERE and HAVING from its rows, so that a guard can hide them as it hides any
  * error value. Joining the subquery with its guard instead would store a copy of its tables.
  */
 final class DeferredErrors {
+    /** Each merge may repeat the expressions of a projection. */
+    private static final long MAX_MERGED_BYTES = 16 << 10;
+
     private final IdentityHashMap<LogicalPlan, LogicalPlan> rewrittenNodes = new IdentityHashMap<>();
     private final List<LogicalPlan> errorRows = new ArrayList<>();
     private final LogicalPlan rows;
@@ -61,7 +67,33 @@ final class DeferredErrors {
         return rewritten;
     }
 
+    /** Merges a condition with the one below its projection, if all errors of both can then be deferred. It still hides the same errors. */
+    private @Nullable LogicalPlan tryMergeFilters(Filter filter) {
+        if (!(filter.input() instanceof Project project && project.input() instanceof Filter inner)
+                || !Expressions.isFallible(inner.predicate())
+                || LogicalPlans.listNodes(inner).stream().anyMatch(Join.class::isInstance)) {
+            return null;
+        }
+        Expression merged = Expressions.and(
+                inner.predicate(),
+                Expressions.transform(
+                        filter.predicate(),
+                        node -> node instanceof ColumnReference column
+                                ? project.expressions().get(column.index())
+                                : node));
+        boolean isMergeable = ExpressionCosts.estimateSizeBytes(merged) <= MAX_MERGED_BYTES
+                && Expressions.splitConjuncts(merged).stream()
+                        .allMatch(conjunct -> !Expressions.isFallible(conjunct) || isDeferrable(conjunct, false));
+        return isMergeable
+                ? LogicalPlans.replaceInputs(project, List.of(rewriteFilter(new Filter(inner.input(), merged))))
+                : null;
+    }
+
     private LogicalPlan rewriteFilter(Filter filter) {
+        LogicalPlan merged = tryMergeFilters(filter);
+        if (merged != null) {
+            return merged;
+        }
         // This condition may hide the errors of those below it, unless an aggregate without keys lies between.
         LogicalPlan source = filter.input();
         while (source instanceof Project) {

@@ -6,6 +6,7 @@ import dev.lockstep.expression.Expression.Case;
 import dev.lockstep.expression.Expression.ColumnReference;
 import dev.lockstep.expression.Expression.When;
 import dev.lockstep.expression.Expressions;
+import dev.lockstep.expression.ScalarFunction;
 import dev.lockstep.plan.logical.JoinKind;
 import dev.lockstep.plan.logical.LogicalPlan;
 import dev.lockstep.plan.logical.LogicalPlans;
@@ -77,13 +78,33 @@ final class SubqueryGuard {
         };
     }
 
-    /** The guard restricts only the bindings of this level, so the subquery reads the variables of enclosing ones through aliases. */
     private Expression guardSubquery(
             ColumnReference reference, LogicalPlan plan, Function<LogicalPlan, VariableDefinition> define) {
+        if (Variables.collect(plan).isEmpty()) {
+            return deferErrors(
+                    reference, plan, rows -> scope.context().createVariable(define.apply(rows), reference.type()));
+        }
+        // The subquery of an IN is evaluated for all its rows, whatever the operand is.
+        if (plan instanceof LogicalPlan.Filter(LogicalPlan input, Expression.Call comparison)
+                && comparison.function() == ScalarFunction.EQUAL
+                && Variables.collect(input).isEmpty()) {
+            Expression deferred = deferErrors(reference, input, rows -> {
+                LogicalPlan matches = new LogicalPlan.Filter(rows, comparison);
+                return guardCorrelated(
+                        scope.context().createVariable(define.apply(matches), reference.type()), matches, define);
+            });
+            if (!deferred.equals(reference)) {
+                return deferred;
+            }
+        }
+        return guardCorrelated(reference, plan, define);
+    }
+
+    /** The guard restricts only the bindings of this level, so the subquery reads the variables of enclosing ones through aliases. */
+    private Expression guardCorrelated(
+            ColumnReference reference, LogicalPlan plan, Function<LogicalPlan, VariableDefinition> define) {
         Set<ColumnReference> variables = Variables.collect(plan);
-        if (variables.isEmpty()) {
-            return deferErrors(reference, new DeferredErrors(plan), define);
-        } else if (!canFail(plan, variables)) {
+        if (!canFail(plan, variables)) {
             return reference;
         }
         Map<ColumnReference, Expression> aliases = new HashMap<>();
@@ -105,13 +126,14 @@ final class SubqueryGuard {
         return createGuarded(guard.get(), scope.context().createVariable(define.apply(aliased), reference.type()));
     }
 
-    /** Returns the value of an uncorrelated subquery, which is an error value if one of its conditions fails. */
+    /** Returns the value of an uncorrelated subquery, which is an error value if one of its conditions fails. {@code bindValue} gets its other rows. */
     private Expression deferErrors(
-            ColumnReference reference, DeferredErrors subquery, Function<LogicalPlan, VariableDefinition> define) {
+            ColumnReference reference, LogicalPlan plan, Function<LogicalPlan, Expression> bindValue) {
+        DeferredErrors subquery = new DeferredErrors(plan);
         if (subquery.getErrors().isEmpty()) {
             return reference;
         }
-        Expression value = scope.context().createVariable(define.apply(subquery.getRows()), reference.type());
+        Expression value = bindValue.apply(subquery.getRows());
         List<When> checks = subquery.getErrors().stream()
                 .map(error -> new When(
                         scope.context()
