@@ -15,18 +15,15 @@ all 373 aborts had a cause. Test: `HistoryCheckerTest.detectsSqlAbortWithoutACau
 
 **`verify` never filtered by a text key.** Half of the views whose first column is text now get an equality filter, and both workloads have that key as one more value.
 
+**`verify` did not compare a filtered ad hoc query of a view in error**, because the reference feed has no rows then. For a table, the model now keeps the filtered digest. For a view,
+the oracle evaluates the filtered query at each sample, and a reader runs it `AS OF` that timestamp. Reads at other timestamps are only counted (`filtered_queries_between_samples`):
+comparing them would need a minute of all tables' history. Views with doubles have no exact digest, and are left out. Test: `HistoryCheckerTest.detectsWrongFilteredQueryOfAViewInError`.
+
+**`verify` loaded an overflowed cell as 0.** A second PostgreSQL schema now shadows such a table by a view that casts the exact sums, so a query fails exactly if it evaluates the cell.
+`telecom` has a view on such a column. A view that groups by the table's key and selects other columns cannot be defined on the shadow, and still gets 0.
+Test: `PostgresOracleTest.failsExactlyTheQueriesThatEvaluateAnOverflowedCell`.
+
 ## Narrowed
 
 `verify` accepted any `cursor_expired` for a bare cursor inside a view's error. It now accepts only the refusal as ambiguous (see R4), but does not
 check that a snapshot was taken in that error.
-
-## Open
-
-No fix of these was attempted.
-
-| `verify` | Cause |
-|---|---|
-| Does not compare a filtered ad hoc query of a view in error | The filter may reject the offending row, and the reference feed has no rows during an error. |
-| Loads an overflowed cell into PostgreSQL as 0 | Its model lacks which views depend on such a cell. |
-
-Test: `HistoryCheckerTest.detectsWrongFilteredQueryOfAViewInError` shows the first as a known bug.

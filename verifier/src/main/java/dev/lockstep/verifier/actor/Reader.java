@@ -1,5 +1,6 @@
 package dev.lockstep.verifier.actor;
 
+import dev.lockstep.verifier.model.View;
 import com.google.common.base.Ascii;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.ImmutableSet;
@@ -64,6 +65,13 @@ public final class Reader implements Actor {
     }
 
     private ReadRequest createRequest() {
+        Map.Entry<View, Long> sampled = mode == ReadRequest.Mode.AS_OF && context.canScanTables()
+                ? context.history().getFilteredResults().pollRequestedRead()
+                : null;
+        if (sampled != null) {
+            Selection query = new Selection(sampled.getKey(), sampled.getKey().name(), true).toAdHoc();
+            return new ReadRequest(List.of(query), mode, sampled.getValue(), Duration.ofMillis(MAX_STALENESS_MILLIS));
+        }
         List<Selection> selections = context.pickSelections(random).stream()
                 .map(this::pickEquivalent)
                 .toList();

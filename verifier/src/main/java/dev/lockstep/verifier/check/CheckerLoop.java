@@ -72,7 +72,7 @@ public final class CheckerLoop implements AutoCloseable {
     private Future<?> startComparison() {
         Sample sample = checker.createSample();
         return executor.submit(() -> {
-            oracle.checkSample(sample, findings);
+            oracle.checkSample(sample, findings).forEach((view, digest) -> checker.addFilteredResult(sample.timestamp(), view, digest));
             return null;
         });
     }

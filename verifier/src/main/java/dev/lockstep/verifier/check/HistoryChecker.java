@@ -1,5 +1,7 @@
 package dev.lockstep.verifier.check;
 
+import dev.lockstep.verifier.model.Digest;
+import dev.lockstep.verifier.history.FilteredResults;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import dev.lockstep.verifier.history.Commit;
@@ -57,11 +59,12 @@ public final class HistoryChecker {
         this.findings = findings;
         this.sqlAbortChecker = new SqlAbortChecker(this::getTable, findings);
         for (Table table : schema.tables()) {
-            tables.put(table.name(), new TableModel(table, row -> sqlAbortChecker.recordChangedRow(table.name(), row)));
-            mirrors.put(table.name(), schema.getMirror(table.name()));
+            View mirror = schema.getMirror(table.name());
+            tables.put(table.name(), new TableModel(table, mirror::matchesFilter, row -> sqlAbortChecker.recordChangedRow(table.name(), row)));
+            mirrors.put(table.name(), mirror);
         }
         this.reference = new ReferenceViews(schema.views(), findings);
-        this.observationChecker = new ObservationChecker(reference, findings);
+        this.observationChecker = new ObservationChecker(reference, history.getFilteredResults(), findings);
         this.sqlWriteChecker = new SqlWriteChecker(findings);
     }
 
@@ -82,6 +85,7 @@ public final class HistoryChecker {
             replayTransactions(event.timestamp());
             sqlAbortChecker.finishTimestamp(event.timestamp());
             checkTables(event.timestamp());
+            recordFilteredTables(event.timestamp());
             // The snapshot holds the missed updates from before the run.
             if (checkedTimestamp != 0) {
                 checkMissedUpdates(event);
@@ -109,7 +113,13 @@ public final class HistoryChecker {
     /** Copies the state at the checked timestamp. */
     public Sample createSample() {
         Map<String, ZSet> tableRows = new HashMap<>();
-        tables.forEach((name, table) -> tableRows.put(name, table.copyStorableRows()));
+        Map<String, ZSet> exactRows = new HashMap<>();
+        tables.forEach((name, table) -> {
+            tableRows.put(name, table.copyStorableRows());
+            if (table.hasOverflow()) {
+                exactRows.put(name, table.getRows().copy());
+            }
+        });
         Map<View, Optional<ZSet>> viewRows = new LinkedHashMap<>();
         for (View view : schema.getViews(View.Kind.QUERY)) {
             viewRows.put(
@@ -118,7 +128,12 @@ public final class HistoryChecker {
                             ? Optional.empty()
                             : Optional.of(reference.getRows(view).copy()));
         }
-        return new Sample(checkedTimestamp, tableRows, viewRows);
+        return new Sample(checkedTimestamp, tableRows, exactRows, viewRows);
+    }
+
+    /** Takes the oracle's rows of a filtered query whose view is in error. Any thread may call it. */
+    public void addFilteredResult(long timestamp, View view, Digest digest) {
+        history.getFilteredResults().addSampledResult(timestamp, view, digest);
     }
 
     private void replayTransactions(long timestamp) {
@@ -181,6 +196,17 @@ public final class HistoryChecker {
         tableRowCount = tables.values().stream()
                 .mapToLong(table -> table.getRows().getDigest().rowCount())
                 .sum();
+    }
+
+    /** If the filter accepts an overflowed row, the digest has its exact sum, and so equals that of no possible answer. */
+    private void recordFilteredTables(long timestamp) {
+        FilteredResults results = history.getFilteredResults();
+        results.removeResultsBefore(reference.getTimeline().firstKey());
+        tables.forEach((name, table) -> {
+            if (table.hasOverflow()) {
+                results.addResult(timestamp, getMirror(name), table.getFilteredDigest());
+            }
+        });
     }
 
     private Optional<String> findDifference(TableModel table, View mirror) {

@@ -1,5 +1,6 @@
 package dev.lockstep.verifier.check;
 
+import dev.lockstep.verifier.history.FilteredResults;
 import dev.lockstep.verifier.history.Findings;
 import dev.lockstep.verifier.history.Observation;
 import dev.lockstep.verifier.history.Promise;
@@ -16,9 +17,11 @@ final class ObservationChecker {
     private static final long OUTAGE_STEP_MILLIS = 2_000;
 
     private final NavigableMap<Long, List<ReferenceViews.ViewState>> timeline;
+    private final FilteredResults filteredResults;
     private final Findings findings;
 
-    ObservationChecker(ReferenceViews reference, Findings findings) {
+    ObservationChecker(ReferenceViews reference, FilteredResults filteredResults, Findings findings) {
+        this.filteredResults = filteredResults;
         this.timeline = reference.getTimeline();
         this.findings = findings;
     }
@@ -49,7 +52,9 @@ final class ObservationChecker {
         }
         contents.digests().forEach((selection, actual) -> {
             Optional<Digest> expected = getDigest(states, selection);
-            if (!actual.equals(expected) && !(expected.isEmpty() && selection.canAvoidError())) {
+            if (expected.isEmpty() && actual.isPresent() && selection.canAvoidError()) {
+                checkFilteredQuery(contents, selection, actual.get());
+            } else if (!actual.equals(expected)) {
                 findings.addViolation(
                         Promise.CONSISTENT_READS,
                         "%s saw %s at timestamp=%d as %s; the reference feed has %s"
@@ -62,6 +67,18 @@ final class ObservationChecker {
             }
         });
         findings.addCount("view_contents_compared", contents.digests().size());
+    }
+
+    /** The model knows the rows of a table at every timestamp, and the oracle those of a view at each sample. */
+    private void checkFilteredQuery(Observation.Contents contents, Selection selection, Digest actual) {
+        Digest expected = filteredResults.findResult(contents.timestamp(), selection.view());
+        findings.incrementCount(expected == null ? "filtered_queries_between_samples" : "filtered_queries_compared");
+        if (expected != null && !expected.equals(actual)) {
+            findings.addViolation(
+                    Promise.CORRECT_RESULTS,
+                    "%s saw %s at timestamp=%d as %s; expected %s or an error"
+                            .formatted(contents.source(), selection, contents.timestamp(), actual, expected));
+        }
     }
 
     private void checkSuccession(Observation.Succession succession) {

@@ -40,11 +40,16 @@ public final class History {
             new PriorityQueue<>(Comparator.comparingLong(Observation::timestamp));
     private final BlockingQueue<FeedEvent> referenceEvents = new LinkedBlockingQueue<>(MAX_QUEUED_EVENTS);
     private final Set<String> fallibleViewNames = new HashSet<>();
+    private final FilteredResults filteredResults = new FilteredResults();
     private long readTimestamp;
     private Position acknowledgedPosition = Position.START;
 
     public History(Findings findings) {
         this.findings = findings;
+    }
+
+    public FilteredResults getFilteredResults() {
+        return filteredResults;
     }
 
     public synchronized Submission beginSubmission() {

@@ -20,21 +20,29 @@ public final class TableModel {
     private final Table table;
     private final Set<String> keyNames;
     private final Consumer<Row> rowListener;
+    private final Predicate<Row> filter;
     private final ZSet rows = new ZSet();
     private final Map<List<String>, Row> rowsByKey = new HashMap<>();
 
     /** By key, the names of the columns that are in error. An overflowed cell keeps its exact sum in {@link #rows}. */
     private final SetMultimap<List<String>, String> overflowedColumns = HashMultimap.create();
 
-    /** {@code rowListener} gets each row that is inserted or deleted. */
-    public TableModel(Table table, Consumer<Row> rowListener) {
+    private Digest filteredDigest = Digest.EMPTY;
+
+    /** {@code rowListener} gets each row that is inserted or deleted, and {@code filter} selects those of {@link #getFilteredDigest}. */
+    public TableModel(Table table, Predicate<Row> filter, Consumer<Row> rowListener) {
         this.table = table;
+        this.filter = filter;
         this.rowListener = rowListener;
         this.keyNames = Set.copyOf(table.keyNames());
     }
 
     public ZSet getRows() {
         return rows;
+    }
+
+    public Digest getFilteredDigest() {
+        return filteredDigest;
     }
 
     /** Returns a copy of the rows that PostgreSQL can store, in which each overflowed cell is 0. */
@@ -57,7 +65,7 @@ public final class TableModel {
         changes.stream()
                 .filter(change -> change.table().equals(table.name()))
                 .forEach(change -> matches.putAll(findRows(change)));
-        TableModel copy = new TableModel(table, _ -> {});
+        TableModel copy = new TableModel(table, filter, _ -> {});
         matches.forEach((row, weight) -> {
             copy.insertRow(row, weight);
             copy.overflowedColumns.putAll(getKey(row), overflowedColumns.get(getKey(row)));
@@ -179,14 +187,20 @@ public final class TableModel {
         if (!keyNames.isEmpty()) {
             rowsByKey.put(getKey(row), row);
         }
-        rows.add(row, weight);
-        rowListener.accept(row);
+        addWeight(row, weight);
     }
 
     private void deleteRow(Row row, long weight) {
         rowsByKey.remove(getKey(row));
         overflowedColumns.removeAll(getKey(row));
-        rows.add(row, -weight);
+        addWeight(row, -weight);
+    }
+
+    private void addWeight(Row row, long weight) {
+        rows.add(row, weight);
+        if (filter.test(row)) {
+            filteredDigest = filteredDigest.add(row, weight);
+        }
         rowListener.accept(row);
     }
 

@@ -40,13 +40,18 @@ public record View(int index, String name, Kind kind, String query, List<Column>
         if (value.equals(Column.NULL)) {
             return false;
         }
-        return column.isInteger() ? Long.parseLong(value) % 2 == 0 : !isText(column) || value.compareTo("m") < 0;
+        return column.isInteger() ? isEven(value) : !isText(column) || value.compareTo("m") < 0;
     }
 
     /** An equality makes a read a key lookup, and lets the workers filter a feed. */
     private boolean hasEqualityFilter() {
         Column column = columns.getFirst();
         return (column.isInteger() && index % 3 != 2) || (isText(column) && index % 2 == 0);
+    }
+
+    /** Also takes the exact sum of an overflowed {@code bigint}. */
+    private static boolean isEven(String integer) {
+        return (integer.charAt(integer.length() - 1) - '0') % 2 == 0;
     }
 
     private static boolean isText(Column column) {

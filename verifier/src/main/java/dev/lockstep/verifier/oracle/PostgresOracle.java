@@ -1,5 +1,9 @@
 package dev.lockstep.verifier.oracle;
 
+import dev.lockstep.verifier.model.Selection;
+import dev.lockstep.verifier.model.Digest;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.List;
 import dev.lockstep.verifier.history.Findings;
 import dev.lockstep.verifier.history.Promise;
 import dev.lockstep.verifier.model.Column;
@@ -50,32 +54,46 @@ public final class PostgresOracle implements AutoCloseable {
     private final String namespace = "verify_" + UUID.randomUUID().toString().replace('-', '_');
     private final Connection connection;
     private final Schema schema;
+    private final OverflowSchema overflows;
+    private final List<String> viewStatements;
 
     /** {@code script} holds the workload's {@code CREATE} statements. */
     public PostgresOracle(String jdbcUrl, String script) throws SQLException {
         this.jdbcUrl = jdbcUrl;
-        this.connection = openConnection();
+        this.connection = openConnection(namespace);
         executeStatement("CREATE SCHEMA " + namespace);
         checkCollation();
         setTimestamp(0);
-        this.schema = new SchemaLoader(connection).loadSchema(script);
+        SchemaLoader loader = new SchemaLoader(connection);
+        this.schema = loader.loadSchema(script);
+        this.viewStatements = loader.getViewStatements();
+        this.overflows = new OverflowSchema(connection, namespace + "_overflows", namespace);
     }
 
     public Schema getSchema() {
         return schema;
     }
 
-    public void checkSample(Sample sample, Findings findings)
+    /** Returns the digests of the filtered queries that succeed although their views fail, except those with doubles. */
+    public Map<View, Digest> checkSample(Sample sample, Findings findings)
             throws SQLException, IOException, InterruptedException, ExecutionException {
         setTimestamp(sample.timestamp());
         for (Map.Entry<String, ZSet> table : sample.tables().entrySet()) {
             loadTable(table.getKey(), table.getValue());
         }
+        loadOverflowedTables(sample.overflowedTables());
+        Map<View, Digest> filteredDigests = new ConcurrentHashMap<>();
         Queue<View> remaining = new LinkedBlockingQueue<>(sample.views().keySet());
         Callable<@Nullable Void> task = () -> {
-            try (Connection reader = openConnection()) {
+            try (Connection reader = openConnection(overflows.name() + ", " + namespace)) {
                 for (View view = remaining.poll(); view != null; view = remaining.poll()) {
-                    compareView(view, sample, evaluateView(reader, view), findings);
+                    Optional<ZSet> rows = evaluateSelection(reader, Selection.selectAll(view));
+                    compareView(view, sample, rows, findings);
+                    if (rows.isEmpty() && view.columns().stream().noneMatch(Column::isDouble)) {
+                        Selection filtered = new Selection(view, view.name(), true);
+                        evaluateSelection(reader, filtered)
+                                .ifPresent(selected -> filteredDigests.put(filtered.view(), selected.getDigest()));
+                    }
                 }
             }
             return null;
@@ -86,11 +104,13 @@ public final class PostgresOracle implements AutoCloseable {
             }
         }
         findings.incrementCount("oracle_samples");
+        return filteredDigests;
     }
 
     @Override
     public void close() throws SQLException {
         try (connection) {
+            overflows.dropSchema();
             executeStatement("DROP SCHEMA " + namespace + " CASCADE");
         }
     }
@@ -116,10 +136,10 @@ public final class PostgresOracle implements AutoCloseable {
     }
 
     /** Returns empty if the query fails on its data. */
-    private static Optional<ZSet> evaluateView(Connection reader, View view) throws SQLException {
+    private static Optional<ZSet> evaluateSelection(Connection reader, Selection selection) throws SQLException {
         try (Statement statement = reader.createStatement();
-                ResultSet result = statement.executeQuery("SELECT * FROM " + view.name())) {
-            return Optional.of(SqlText.readRows(result, view.columns()));
+                ResultSet result = statement.executeQuery(selection.getQuery())) {
+            return Optional.of(SqlText.readRows(result, selection.view().columns()));
         } catch (SQLException failure) {
             String state = String.valueOf(failure.getSQLState());
             if (state.startsWith("21") || state.startsWith("22")) {
@@ -149,6 +169,16 @@ public final class PostgresOracle implements AutoCloseable {
                 : value;
     }
 
+    private void loadOverflowedTables(Map<String, ZSet> rowsByTable) throws SQLException, IOException {
+        overflows.dropSchema();
+        if (!rowsByTable.isEmpty()) {
+            overflows.createSchema(rowsByTable.keySet().stream().map(schema::getTable).toList(), viewStatements);
+        }
+        for (Map.Entry<String, ZSet> table : rowsByTable.entrySet()) {
+            loadTable(overflows.getExactName(table.getKey()), table.getValue());
+        }
+    }
+
     private void loadTable(String name, ZSet rows) throws SQLException, IOException {
         executeStatement("TRUNCATE " + name);
         var stream = new PGCopyOutputStream(connection.unwrap(PGConnection.class), "COPY " + name + " FROM STDIN");
@@ -175,10 +205,10 @@ public final class PostgresOracle implements AutoCloseable {
         }
     }
 
-    private Connection openConnection() throws SQLException {
+    private Connection openConnection(String searchPath) throws SQLException {
         Connection opened = DriverManager.getConnection(jdbcUrl);
         try (Statement statement = opened.createStatement()) {
-            statement.execute("SET TIME ZONE 'UTC'; SET work_mem = '128MB'; SET search_path = " + namespace);
+            statement.execute("SET TIME ZONE 'UTC'; SET work_mem = '128MB'; SET search_path = " + searchPath);
         }
         return opened;
     }

@@ -31,6 +31,7 @@ final class SchemaLoader {
     private final List<Table> tables = new ArrayList<>();
     private final List<View> views = new ArrayList<>();
     private final List<String> statements = new ArrayList<>();
+    private final List<String> viewStatements = new ArrayList<>();
 
     SchemaLoader(Connection connection) {
         this.connection = connection;
@@ -60,6 +61,11 @@ final class SchemaLoader {
         return new Schema(tables, views, statements);
     }
 
+    /** Returns the statements that have created the views in PostgreSQL. */
+    List<String> getViewStatements() {
+        return viewStatements;
+    }
+
     private void loadStatement(String text) throws SQLException {
         statements.add(text);
         Matcher table = TABLE.matcher(text);
@@ -72,7 +78,8 @@ final class SchemaLoader {
             String name = Ascii.toLowerCase(view.group(2));
             String columnNames = Objects.requireNonNullElse(view.group(3), "");
             String query = "SELECT * FROM (%s\n) AS definition %s".formatted(view.group(4), columnNames);
-            executeStatement("CREATE VIEW %s AS %s".formatted(name, replaceCurrentTime(query)));
+            viewStatements.add("CREATE VIEW %s AS %s".formatted(name, replaceCurrentTime(query)));
+            executeStatement(viewStatements.getLast());
             if (view.group(1) != null) {
                 views.add(new View(views.size(), name, View.Kind.QUERY, query, describeColumns(name, false)));
             }

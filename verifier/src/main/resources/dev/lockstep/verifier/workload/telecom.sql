@@ -6,7 +6,7 @@ CREATE TABLE verify_lines (line_id uuid PRIMARY KEY, tower_code text, plan text 
     byte_count bigint NOT NULL, is_roaming boolean, sponsor_id uuid, nickname varchar(40));
 CREATE TABLE verify_calls (shift smallint NOT NULL, line_id uuid NOT NULL, seconds integer NOT NULL,
     started_at timestamptz NOT NULL);
--- Its increments overflow. Only its mirror view reads the overflowed cells.
+-- Its increments overflow.
 CREATE TABLE verify_quotas (quota_id integer PRIMARY KEY, used smallint NOT NULL, cost numeric(3,1) NOT NULL);
 
 CREATE MATERIALIZED VIEW verify_tower_credit AS
@@ -75,3 +75,5 @@ CREATE MATERIALIZED VIEW verify_channel_load AS
     SELECT c.plan, c.line_count / t.channel_count AS lines_per_channel, c.credit
     FROM verify_tower_credit c JOIN verify_towers t USING (tower_code) WHERE t.tower_code = 'a0';
 CREATE MATERIALIZED VIEW verify_peak_load AS SELECT max(lines_per_channel) AS lines_per_channel FROM verify_channel_load;
+-- In error while one of its rows has overflowed in `used`; `cost` does not concern it.
+CREATE MATERIALIZED VIEW verify_quota_use AS SELECT quota_id, used FROM verify_quotas WHERE quota_id <> 0;

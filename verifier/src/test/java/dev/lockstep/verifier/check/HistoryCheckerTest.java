@@ -12,7 +12,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableList;
-import dev.lockstep.testing.KnownBug;
 import dev.lockstep.testing.PostgresServer;
 import dev.lockstep.verifier.history.Acknowledgments;
 import dev.lockstep.verifier.history.FeedEvent;
@@ -77,13 +76,16 @@ final class HistoryCheckerTest {
     }
 
     @Test
-    @KnownBug(id = "T4", failure = "a row that no table has must be a violation")
     void detectsWrongFilteredQueryOfAViewInError() throws InterruptedException {
         acknowledgeTransaction(20, 0, List.of(createAdd("1", "100000000")));
         history.recordReferenceEvent(new FeedEvent(20, true, Map.of(), Set.of(JARS)));
         assertViolations();
 
         Selection query = new Selection(jars.view(), JARS, true).toAdHoc();
+        history.recordObservation(new Observation.Contents(
+                "read", 20, 20, Map.of(query, Optional.of(createRows("2,0").getDigest()))));
+        assertViolations();
+
         history.recordObservation(new Observation.Contents(
                 "read", 20, 20, Map.of(query, Optional.of(createRows("2,77").getDigest()))));
         assertThat(checkHistory())

@@ -2,6 +2,7 @@ package dev.lockstep.verifier.oracle;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.HashMap;
 import dev.lockstep.testing.PostgresServer;
 import dev.lockstep.verifier.history.Findings;
 import dev.lockstep.verifier.history.Promise;
@@ -51,6 +52,41 @@ final class PostgresOracleTest {
                 .containsExactly(Promise.CORRECT_RESULTS);
     }
 
+    @Test
+    void failsExactlyTheQueriesThatEvaluateAnOverflowedCell() throws Exception {
+        String script = """
+                CREATE TABLE jars (id integer PRIMARY KEY, size smallint, cost numeric(3,1));
+                CREATE MATERIALIZED VIEW sizes AS SELECT id, size FROM jars;
+                CREATE MATERIALIZED VIEW costs AS SELECT sum(cost) AS cost FROM jars;
+                CREATE MATERIALIZED VIEW grouped AS SELECT id, cost FROM jars WHERE id = 2 GROUP BY id;
+                """;
+        ZSet storable = createRows("1", "0", "1.5");
+        ZSet exact = createRows("1", "40000", "1.5");
+        List.of(storable, exact).forEach(rows -> rows.add(Row.create(List.of("2", "7", "1")), 1));
+        Findings findings = new Findings(_ -> {});
+        try (PostgresOracle oracle =
+                new PostgresOracle(PostgresServer.getShared().getJdbcUrl("postgres"), script)) {
+            List<View> views = oracle.getSchema().getViews(View.Kind.QUERY);
+            Map<View, Optional<ZSet>> published = new HashMap<>(Map.of(
+                    views.get(0), Optional.empty(),
+                    views.get(1), Optional.of(createRows("2.5")),
+                    views.get(2), Optional.of(createRows("2", "1"))));
+            Sample sample = new Sample(1, Map.of("jars", storable), Map.of("jars", exact), published);
+
+            assertThat(oracle.checkSample(sample, findings))
+                    .isEqualTo(Map.of(views.getFirst(), createRows("2", "7").getDigest()));
+            assertThat(findings.getViolations()).isEmpty();
+
+            ZSet sizes = createRows("1", "0");
+            sizes.add(Row.create(List.of("2", "7")), 1);
+            published.put(views.getFirst(), Optional.of(sizes));
+            oracle.checkSample(new Sample(1, Map.of("jars", storable), Map.of(), published), findings);
+            assertThat(findings.getViolations()).isEmpty();
+            oracle.checkSample(sample, findings);
+            assertThat(findings.getViolations()).hasSize(1);
+        }
+    }
+
     private static List<Promise> checkView(long timestamp, String size, Optional<ZSet> published) throws Exception {
         Findings findings = new Findings(_ -> {});
         try (PostgresOracle oracle =
@@ -60,6 +96,7 @@ final class PostgresOracleTest {
                     new Sample(
                             timestamp,
                             Map.of("jobs", createRows(NAME, size, "1970-01-01T00:00:01")),
+                            Map.of(),
                             Map.of(view, published)),
                     findings);
         }
