@@ -1,5 +1,7 @@
 package dev.lockstep.plan.catalog;
 
+import dev.lockstep.plan.logical.LogicalPlans;
+import java.util.Optional;
 import dev.lockstep.core.ByteReader;
 import dev.lockstep.core.ByteWriter;
 import dev.lockstep.core.Column;
@@ -115,6 +117,33 @@ public record CatalogView(
                 retention,
                 bindingRevision,
                 zone);
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return this == other
+                || (other instanceof CatalogView view
+                        && listFieldsExceptPlan().equals(view.listFieldsExceptPlan())
+                        && LogicalPlans.areEqual(plan, view.plan));
+    }
+
+    @Override
+    public int hashCode() {
+        return listFieldsExceptPlan().hashCode();
+    }
+
+    private List<Object> listFieldsExceptPlan() {
+        return List.of(
+                id,
+                name,
+                columns,
+                materialized,
+                ordering,
+                queryText,
+                dependencyIds,
+                historyRetention,
+                bindingRevision,
+                Optional.ofNullable(zone));
     }
 
     void writeTo(ByteWriter writer) {

@@ -41,6 +41,33 @@ public final class LogicalPlans {
         }
     }
 
+    /** Returns what {@code left.equals(right)} does, which takes exponential time if subplans are shared. */
+    public static boolean areEqual(LogicalPlan left, LogicalPlan right) {
+        return areEqual(left, right, new IdentityHashMap<>());
+    }
+
+    private static boolean areEqual(
+            LogicalPlan left, LogicalPlan right, IdentityHashMap<LogicalPlan, Set<LogicalPlan>> comparedPairs) {
+        // A pair that has differed has ended the comparison.
+        if (left == right
+                || !comparedPairs
+                        .computeIfAbsent(left, _ -> Collections.newSetFromMap(new IdentityHashMap<>(2)))
+                        .add(right)) {
+            return true;
+        }
+        List<LogicalPlan> leftInputs = left.getInputs();
+        List<LogicalPlan> rightInputs = right.getInputs();
+        if (leftInputs.size() != rightInputs.size() || !left.equals(replaceInputs(right, leftInputs))) {
+            return false;
+        }
+        for (int index = 0; index < leftInputs.size(); index++) {
+            if (!areEqual(leftInputs.get(index), rightInputs.get(index), comparedPairs)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     /** Returns the ids of the tables and materialized views that {@code root} scans, in ascending order. */
     public static SortedSet<Integer> getScannedRelationIds(LogicalPlan root) {
         SortedSet<Integer> relationIds = new TreeSet<>();
