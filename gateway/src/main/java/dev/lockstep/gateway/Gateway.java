@@ -1,5 +1,8 @@
 package dev.lockstep.gateway;
 
+import dev.lockstep.plan.catalog.Grant;
+import java.util.Set;
+import dev.lockstep.query.ViewRebuilds;
 import com.google.common.base.Suppliers;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.HeapBudget;
@@ -110,7 +113,7 @@ public final class Gateway implements Backend {
         workers.setDiscardListener(feeds::discardCursors);
         workers.subscribe(new Publisher(environment, catalogs, this::publishTimestamp)::addTimestamp);
         bootstrapCatalog(initialPassword);
-        ViewUpgrader.start(environment, this, workers.getCoordinator());
+        ViewUpgrader.start(environment, this, catalogs, workers.getCoordinator());
     }
 
     /** Limits the sum of this gateway's uploads and feeds, and of its process's queries. */
@@ -185,16 +188,22 @@ public final class Gateway implements Backend {
         return Math.max(getStallMillis(), catalogs.getAgeMillis());
     }
 
-    /** Returns whether users can log in and current timestamps are being published. */
+    /** Returns whether users can log in, the views are upgraded and current timestamps are being published. */
     public boolean isServing() {
         return getCachedCatalog().getVersion() > 0
                 && snapshots.isCaughtUp()
+                && !ViewRebuilds.hasOldBindings(getCachedCatalog())
                 && getOutageMillis() < MAX_HEALTHY_STALL_MILLIS;
     }
 
     @Override
     public Map<Integer, FailureCause> getFailedViews() {
         return timeline.getFailedViews();
+    }
+
+    @Override
+    public void checkUpgraded(Catalog catalog, Set<Grant> grants) {
+        ViewRebuilds.checkUpgraded(catalog, grants.stream().map(Grant::relationId).toList());
     }
 
     @Override

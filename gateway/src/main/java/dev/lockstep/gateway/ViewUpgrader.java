@@ -1,5 +1,6 @@
 package dev.lockstep.gateway;
 
+import dev.lockstep.gateway.read.CatalogCache;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.query.Backend;
 import dev.lockstep.query.ViewRebuilds;
@@ -23,23 +24,25 @@ final class ViewUpgrader {
 
     private final Environment environment;
     private final Backend backend;
+    private final CatalogCache catalogs;
     private final CoordinatorClient coordinator;
     private final Executor planner;
     private boolean mayHaveOldBindings = true;
     private CompletableFuture<?> attempt = CompletableFuture.completedFuture(null);
 
-    private ViewUpgrader(Environment environment, Backend backend, CoordinatorClient coordinator) {
+    private ViewUpgrader(Environment environment, Backend backend, CatalogCache catalogs, CoordinatorClient coordinator) {
         this.environment = environment;
         this.backend = backend;
+        this.catalogs = catalogs;
         this.coordinator = coordinator;
         this.planner = environment.createComputeExecutor("view-upgrade");
     }
 
-    static void start(Environment environment, Backend backend, CoordinatorClient coordinator) {
+    static void start(Environment environment, Backend backend, CatalogCache catalogs, CoordinatorClient coordinator) {
         environment
                 .getScheduler()
                 .scheduleRepeating(
-                        CHECK_INTERVAL, new ViewUpgrader(environment, backend, coordinator)::upgradeIfNeeded);
+                        CHECK_INTERVAL, new ViewUpgrader(environment, backend, catalogs, coordinator)::upgradeIfNeeded);
     }
 
     private void upgradeIfNeeded() {
@@ -62,12 +65,19 @@ final class ViewUpgrader {
                     .getClusterStatus()
                     .thenCompose(status -> status.isUpgrading() || !status.isServing()
                             ? CompletableFuture.completedFuture(null)
-                            : CompletableFuture.supplyAsync(() -> ViewRebuilds.upgradeViews(catalog, viewIds), planner)
-                                    .thenCompose(backend::changeCatalog));
+                            : commitRebuilds(catalog, viewIds));
             environment.whenComplete(
                     attempt,
                     _ -> {},
                     failure -> LOGGER.info("Rebuilding viewIds={} will be retried: {}", viewIds, failure.toString()));
         }
+    }
+
+    private CompletableFuture<Void> commitRebuilds(Catalog base, Set<Integer> viewIds) {
+        CompletableFuture<Catalog> planned =
+                CompletableFuture.supplyAsync(() -> ViewRebuilds.upgradeViews(base, viewIds), planner);
+        return mayHaveOldBindings
+                ? catalogs.commitUpgrade(planned).thenCompose(_ -> backend.awaitCatalogVersion(base.getVersion() + 1))
+                : planned.thenCompose(backend::changeCatalog);
     }
 }

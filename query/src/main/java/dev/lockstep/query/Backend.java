@@ -1,5 +1,7 @@
 package dev.lockstep.query;
 
+import dev.lockstep.plan.catalog.Grant;
+import java.util.Set;
 import dev.lockstep.dataflow.ShardStatistics;
 import dev.lockstep.dataflow.control.FailureCause;
 import dev.lockstep.dataflow.read.ReadRequest;
@@ -23,6 +25,9 @@ public interface Backend {
     default CompletableFuture<Void> awaitRecentCatalog() {
         return CompletableFuture.completedFuture(null);
     }
+
+    /** Throws UNAVAILABLE if a read with {@code grants} must wait for an upgrade. Only a backend that stores its catalog has one. */
+    default void checkUpgraded(Catalog catalog, Set<Grant> grants) {}
 
     /** Returns a catalog with every acknowledged change that {@linkplain Catalog#restrictsWritesOf restricts writes}. */
     default CompletableFuture<Catalog> fetchWriteCatalog() {

@@ -32,6 +32,16 @@ record SnapshotBinder(
     /** Like {@link #bindStatement()}, for a request whose queries read at {@code asOfTimestamp} unless they have their own. */
     Statement bindStatement(@Nullable Long asOfTimestamp) {
         transaction.refreshCatalog(parsed);
+        // The statement is bound against this version or a later one.
+        Catalog known = backend.getCachedCatalog();
+        Statement statement = bindNewestOrEarlier(asOfTimestamp);
+        if (!(statement instanceof Statement.ChangeCatalog)) {
+            backend.checkUpgraded(known, binder.getLastGrants());
+        }
+        return statement;
+    }
+
+    private Statement bindNewestOrEarlier(@Nullable Long asOfTimestamp) {
         try {
             return binder.bind(transaction.findPendingCatalog(), parsed, values);
         } catch (LockstepException failure) {
@@ -158,7 +168,9 @@ record SnapshotBinder(
 
     private @Nullable Statement tryBindAt(Snapshot snapshot) {
         try {
-            return binder.bindAtSnapshot(snapshot, parsed, values);
+            Statement statement = binder.bindAtSnapshot(snapshot, parsed, values);
+            backend.checkUpgraded(snapshot.catalog(), binder.getLastGrants());
+            return statement;
         } catch (LockstepException _) {
             return null;
         }

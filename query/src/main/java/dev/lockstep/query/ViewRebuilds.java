@@ -2,6 +2,11 @@ package dev.lockstep.query;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.lockstep.plan.logical.LogicalPlans;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.Collection;
 import com.google.common.collect.Sets;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
@@ -33,6 +38,26 @@ public final class ViewRebuilds {
         return catalog.getViews().stream().anyMatch(CatalogView::hasOldBinding);
     }
 
+    /** Returns whether {@code next} is the version that has bound again the views of an earlier release. */
+    public static boolean isUpgrade(Catalog base, Catalog next) {
+        return hasOldBindings(base) && !hasOldBindings(next);
+    }
+
+    /** Throws UNAVAILABLE if one of {@code relationIds} is, or reads, a view whose stored plan the upgrade has yet to check. */
+    public static void checkUpgraded(Catalog catalog, Collection<Integer> relationIds) {
+        Set<Integer> visitedIds = new HashSet<>();
+        Deque<Integer> remainingIds = new ArrayDeque<>(relationIds);
+        while (!remainingIds.isEmpty()) {
+            if (catalog.findRelation(remainingIds.remove()) instanceof CatalogView view && visitedIds.add(view.id())) {
+                if (view.hasOldBinding()) {
+                    throw new LockstepException(
+                            ErrorCode.UNAVAILABLE, "the views of an earlier release are being upgraded; retry");
+                }
+                remainingIds.addAll(view.dependencyIds());
+            }
+        }
+    }
+
     /** Returns the next version, in which {@code viewIds} are rebuilt, and so is each view that this release binds or plans with other results. */
     public static Catalog upgradeViews(Catalog base, Set<Integer> viewIds) {
         Catalog.Builder next = base.buildNextVersion();
@@ -45,7 +70,7 @@ public final class ViewRebuilds {
                 bound = ViewRebinder.rebindView(next.build(), view);
                 next.putRelation(bound);
             }
-            if (hasRedefinedInput || !bound.plan().equals(view.plan())) {
+            if (hasRedefinedInput || !LogicalPlans.areEqual(bound.plan(), view.plan())) {
                 redefinedIds.add(view.id());
             }
         }

@@ -1,5 +1,6 @@
 package dev.lockstep.gateway.feed;
 
+import dev.lockstep.query.ViewRebuilds;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.gateway.read.CursorValidator;
@@ -114,6 +115,7 @@ final class Admission {
             throw CursorValidator.createForeignCursorError(cursor);
         }
         checkAccess(subscriber, snapshot.catalog());
+        ViewRebuilds.checkUpgraded(snapshot.catalog(), request.views().stream().map(FeedView::id).toList());
     }
 
     private CompletableFuture<Optional<FeedEvent.ViewError>> positionView(Subscriber subscriber, int viewIndex) {

@@ -1,5 +1,6 @@
 package dev.lockstep.gateway.read;
 
+import dev.lockstep.query.ViewRebuilds;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.plan.catalog.Catalog;
@@ -40,6 +41,7 @@ public final class CatalogCache {
     private final CatalogLease lease;
     private volatile Catalog catalog = Catalog.EMPTY;
     private @Nullable CompletableFuture<Void> load;
+    private CompletableFuture<?> upgrade = CompletableFuture.completedFuture(null);
     private volatile long confirmationMillis;
     private volatile CompletableFuture<Void> nextConfirmation = new CompletableFuture<>();
 
@@ -131,20 +133,35 @@ public final class CatalogCache {
         }
     }
 
+    /** Commits the upgrade of the views once it is planned. Other changes wait for that, since each would make it conflict. */
+    public CompletableFuture<Long> commitUpgrade(CompletableFuture<Catalog> planned) {
+        CompletableFuture<Long> commit =
+                planned.thenComposeAsync(next -> commitNextVersion(new CatalogCommit(next), null), scheduler);
+        upgrade = commit;
+        return commit;
+    }
+
     /** Commits a catalog, with writes unless that is null. Returns the timestamp, or fails with CATALOG_CONFLICT. */
     public CompletableFuture<Long> commitCatalog(CatalogCommit commit, @Nullable InputEntry writes) {
+        return upgrade.isDone()
+                ? commitNextVersion(commit, writes)
+                : upgrade.handle((_, _) -> commit).thenComposeAsync(_ -> commitNextVersion(commit, writes), scheduler);
+    }
+
+    private CompletableFuture<Long> commitNextVersion(CatalogCommit commit, @Nullable InputEntry writes) {
         Catalog base = catalog;
         Catalog next = commit.catalog();
         if (base.getVersion() != next.getVersion() - 1) {
             return CompletableFuture.failedFuture(commit.createConflictError());
         }
         boolean restrictsWrites = next.restrictsWritesOf(base);
-        // A DROP, a REVOKE or a new password must not wait for earlier changes to expire.
+        // A DROP, a REVOKE, a new password or an upgrade must not wait for earlier changes to expire.
         boolean definesRelations = !next.listChangedViews(base).isEmpty()
                 || next.listChangedTableIds(base).stream().anyMatch(id -> next.findRelation(id) != null);
+        boolean needsCapacity = definesRelations && !ViewRebuilds.isUpgrade(base, next);
         return CompletableFuture.supplyAsync(() -> CatalogCodec.encodeDifference(base, next), decoder)
                 .thenComposeAsync(
-                        bytes -> definesRelations
+                        bytes -> needsCapacity
                                 ? sequencer.checkCatalogCapacity(bytes.length).thenApply(_ -> bytes)
                                 : CompletableFuture.completedFuture(bytes),
                         scheduler)

@@ -151,13 +151,13 @@ public final class PointQueries {
      * Binds two constants. With just one, the equality in the plan could be a view's own filter, into which the query's
      * predicate was merged, and a later constant would replace that filter.
      */
-    private static Optional<Template> createTemplate(Key key, Catalog catalog, Object value) {
+    private Optional<Template> createTemplate(Key key, Catalog catalog, Object value) {
         Object otherValue = value instanceof Long number ? (Object) (number ^ 1) : value + "x";
         return bindTemplate(key, catalog, otherValue).flatMap(_ -> bindTemplate(key, catalog, value));
     }
 
     /** A refusal is left to the session, which also tries a newer catalog. */
-    private static Optional<Template> bindTemplate(Key key, Catalog catalog, Object value) {
+    private Optional<Template> bindTemplate(Key key, Catalog catalog, Object value) {
         CatalogUser user = catalog.findUser(key.userName);
         if (user == null || !PREFIX_PATTERN.matcher(key.prefix).matches()) {
             return Optional.empty();
@@ -166,6 +166,7 @@ public final class PointQueries {
         try {
             BoundStatement bound = Binder.bind(catalog, SqlParser.parse(query).getFirst(), List.of());
             bound.checkAccess(catalog, user);
+            backend.checkUpgraded(catalog, bound.requiredGrants());
             return bound.statement() instanceof Statement.Select select
                     ? matchTemplate(key, select, value)
                     : Optional.empty();
