@@ -1,8 +1,5 @@
 package dev.lockstep.gateway;
 
-import dev.lockstep.plan.catalog.Grant;
-import java.util.Set;
-import dev.lockstep.query.ViewRebuilds;
 import com.google.common.base.Suppliers;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.HeapBudget;
@@ -32,6 +29,7 @@ import dev.lockstep.gateway.read.WriteOutcomes;
 import dev.lockstep.gateway.status.StatusReporter;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogUser;
+import dev.lockstep.plan.catalog.Grant;
 import dev.lockstep.plan.catalog.ScramVerifier;
 import dev.lockstep.plan.catalog.SecretCipher;
 import dev.lockstep.query.Backend;
@@ -40,6 +38,7 @@ import dev.lockstep.query.ReadOptions;
 import dev.lockstep.query.RowScan;
 import dev.lockstep.query.Snapshot;
 import dev.lockstep.query.TransactionWriter;
+import dev.lockstep.query.ViewRebuilds;
 import dev.lockstep.query.budget.QueryMemory;
 import dev.lockstep.query.feed.FeedService;
 import dev.lockstep.query.read.PointQueries;
@@ -52,6 +51,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.LongConsumer;
@@ -203,7 +203,8 @@ public final class Gateway implements Backend {
 
     @Override
     public void checkUpgraded(Catalog catalog, Set<Grant> grants) {
-        ViewRebuilds.checkUpgraded(catalog, grants.stream().map(Grant::relationId).toList());
+        ViewRebuilds.checkUpgraded(
+                catalog, grants.stream().map(Grant::relationId).toList());
     }
 
     @Override

@@ -30,7 +30,8 @@ final class ViewUpgrader {
     private boolean mayHaveOldBindings = true;
     private CompletableFuture<?> attempt = CompletableFuture.completedFuture(null);
 
-    private ViewUpgrader(Environment environment, Backend backend, CatalogCache catalogs, CoordinatorClient coordinator) {
+    private ViewUpgrader(
+            Environment environment, Backend backend, CatalogCache catalogs, CoordinatorClient coordinator) {
         this.environment = environment;
         this.backend = backend;
         this.catalogs = catalogs;

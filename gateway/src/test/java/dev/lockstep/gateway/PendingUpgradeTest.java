@@ -41,8 +41,8 @@ class PendingUpgradeTest {
             assertThat(runQuery("SELECT id FROM " + table).body()).contains("[111]", "[777]");
         } finally {
             cluster.startGateway(TestCluster.createName("upgrading"));
-            TestCluster.waitUntil(() -> cluster.gateways.stream()
-                    .noneMatch(each -> ViewRebuilds.hasOldBindings(each.getCachedCatalog())));
+            TestCluster.waitUntil(() ->
+                    cluster.gateways.stream().noneMatch(each -> ViewRebuilds.hasOldBindings(each.getCachedCatalog())));
         }
 
         for (String suffix : List.of("_plain", "_reader", "_stored")) {

@@ -1,16 +1,16 @@
 package dev.lockstep.query;
 
-import dev.lockstep.plan.catalog.Grant;
-import java.util.Set;
 import dev.lockstep.dataflow.ShardStatistics;
 import dev.lockstep.dataflow.control.FailureCause;
 import dev.lockstep.dataflow.read.ReadRequest;
 import dev.lockstep.dataflow.write.WriteOutcome;
 import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.catalog.Grant;
 import dev.lockstep.plan.catalog.SecretCipher;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** The storage and compute that a {@link SqlSession} runs on. Methods are thread-safe and never block. */

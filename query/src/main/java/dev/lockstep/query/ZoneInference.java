@@ -17,6 +17,7 @@ import dev.lockstep.plan.catalog.CatalogView;
 import dev.lockstep.plan.logical.LogicalPlan;
 import dev.lockstep.plan.logical.LogicalPlans;
 import java.time.ZoneId;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -32,6 +33,7 @@ import java.util.stream.Stream;
  */
 final class ZoneInference {
     private static final Set<TypeKind> TIME_KINDS = Set.of(TypeKind.DATE, TypeKind.TIMESTAMP, TypeKind.TIMESTAMPTZ);
+    private static final int OFFSET_STEP_SECONDS = 15 * 60;
 
     /**
      * What a zone leaves in a plan, and what the corrections of the binder leave unchanged.
@@ -74,15 +76,53 @@ final class ZoneInference {
 
     /** Returns the binding that agrees with {@code storedPlan}. Throws FEATURE_NOT_SUPPORTED if there is none, or several differ. */
     static CatalogView findBinding(LogicalPlan storedPlan, Function<SqlTimeZone, CatalogView> binder) {
-        Traces stored = Traces.of(storedPlan);
-        List<CatalogView> candidates = Stream.concat(
+        List<CatalogView> named = Stream.concat(
                         Stream.of(SqlTimeZone.UTC), streamNamedZones(storedPlan).filter(zone -> !zone.isUtc()))
                 .distinct()
                 .map(binder)
                 .toList();
+        return findEqualPlan(storedPlan, named)
+                .orElseGet(() -> selectBinding(
+                        storedPlan,
+                        Stream.concat(named.stream(), bindInFixedZones(binder)).toList(),
+                        binder));
+    }
+
+    /**
+     * Returns a binding for each distinct plan in which the zone has left only constants and the outcomes of folded conditions. The
+     * latter leave no trace, so another zone's plan must be ruled out before UTC's is accepted.
+     */
+    private static Stream<CatalogView> bindInFixedZones(Function<SqlTimeZone, CatalogView> binder) {
+        List<CatalogView> bindings = new ArrayList<>();
+        for (long offsetSeconds = -12 * 3_600; offsetSeconds <= 14 * 3_600; offsetSeconds += OFFSET_STEP_SECONDS) {
+            CatalogView bound;
+            try {
+                bound = binder.apply(TimeZoneNames.getFixedZone(offsetSeconds));
+            } catch (LockstepException _) {
+                // The view cannot have been created in this zone.
+                continue;
+            }
+            if (!namesOwnZone(bound) && findEqualPlan(bound.plan(), bindings).isEmpty()) {
+                bindings.add(bound);
+            }
+        }
+        return bindings.stream();
+    }
+
+    private static boolean namesOwnZone(CatalogView bound) {
+        return streamNamedZones(bound.plan()).anyMatch(zone -> zone.equals(bound.zone()));
+    }
+
+    private static Optional<CatalogView> findEqualPlan(LogicalPlan plan, List<CatalogView> candidates) {
         return candidates.stream()
-                .filter(bound -> bound.plan().equals(storedPlan))
-                .findFirst()
+                .filter(bound -> LogicalPlans.areEqual(bound.plan(), plan))
+                .findFirst();
+    }
+
+    private static CatalogView selectBinding(
+            LogicalPlan storedPlan, List<CatalogView> candidates, Function<SqlTimeZone, CatalogView> binder) {
+        Traces stored = Traces.of(storedPlan);
+        return findEqualPlan(storedPlan, candidates)
                 .or(() -> findByTraces(storedPlan, candidates, stored::isKeptWithSameTimesIn, binder))
                 .or(() -> findByTraces(storedPlan, candidates, stored::isKeptIn, binder))
                 .orElseThrow(() ->
@@ -111,7 +151,7 @@ final class ZoneInference {
         return matches.stream()
                 .findFirst()
                 .filter(first ->
-                        matches.stream().skip(1).allMatch(bound -> bound.plan().equals(first.plan())));
+                        matches.stream().skip(1).allMatch(bound -> LogicalPlans.areEqual(bound.plan(), first.plan())));
     }
 
     /** If the zone shows only in constants, every zone that yields them gives the same plan. */
@@ -119,8 +159,7 @@ final class ZoneInference {
             Predicate<Traces> isMatch, Function<SqlTimeZone, CatalogView> binder) {
         return streamAllZones()
                 .map(binder)
-                .filter(bound -> isMatch.test(Traces.of(bound.plan()))
-                        && streamNamedZones(bound.plan()).noneMatch(zone -> zone.equals(bound.zone())))
+                .filter(bound -> isMatch.test(Traces.of(bound.plan())) && !namesOwnZone(bound))
                 .findFirst();
     }
 

@@ -100,6 +100,31 @@ final class ViewUpgradeTest {
         bindsAViewAgainOnlyInItsOwnZone(zoneName, condition, expectedRow);
     }
 
+    /** The instant is on a Monday in Rome and on a Sunday in UTC. The text's {@code min} stands for a correction. */
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', quoteCharacter = '"', textBlock = """
+            Europe/Rome;  extract(isodow FROM timestamptz '2026-01-04 23:00+00') < 6;  max; 2
+            UTC;          extract(isodow FROM timestamptz '2026-01-04 23:00+00') < 6;  max; 100.50
+            Europe/Rome;  timestamptz '2026-01-04 23:00+00' >= '2026-01-05';           max; 2
+            Asia/Kolkata; extract(minute FROM timestamptz '2026-01-04 23:00+00') = 30; max; 2
+            Europe/Rome;  extract(isodow FROM timestamptz '2026-01-04 23:00+00') < 6;  min; 0A000
+            Europe/Rome;  extract(year FROM timestamptz '2026-01-04 23:00+00') = 2026; min; 1
+            """)
+    void infersAZoneThatDecidedOnlyAFoldedCondition(
+            String zoneName, String condition, String correctedFunction, String expectedOutcome) {
+        String query = "SELECT %s(CASE WHEN " + condition + " THEN id ELSE amount END) FROM t";
+        runScript(
+                session,
+                "SET TIME ZONE '%s'; CREATE MATERIALIZED VIEW v (id) AS %s"
+                        .formatted(zoneName, query.formatted("max")));
+        storeOldView("v", query.formatted(correctedFunction));
+        upgradeViews();
+
+        String outcome = Scripts.findOutcome(session, "TABLE v");
+        assertThat(outcome.equals("ok") ? runScript(session, "TABLE v").getFirst() : outcome)
+                .isEqualTo(expectedOutcome);
+    }
+
     @Test
     void bindsTheReadersOfAnInputWhoseEncodingChanges() {
         runScript(session, """

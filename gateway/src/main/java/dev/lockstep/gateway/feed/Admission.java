@@ -1,6 +1,5 @@
 package dev.lockstep.gateway.feed;
 
-import dev.lockstep.query.ViewRebuilds;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.gateway.read.CursorValidator;
@@ -10,6 +9,7 @@ import dev.lockstep.plan.catalog.CatalogView;
 import dev.lockstep.plan.catalog.Grant;
 import dev.lockstep.plan.catalog.Privilege;
 import dev.lockstep.query.Snapshot;
+import dev.lockstep.query.ViewRebuilds;
 import dev.lockstep.query.feed.FeedEvent;
 import dev.lockstep.query.feed.FeedRequest;
 import dev.lockstep.query.feed.FeedView;
@@ -115,7 +115,8 @@ final class Admission {
             throw CursorValidator.createForeignCursorError(cursor);
         }
         checkAccess(subscriber, snapshot.catalog());
-        ViewRebuilds.checkUpgraded(snapshot.catalog(), request.views().stream().map(FeedView::id).toList());
+        ViewRebuilds.checkUpgraded(
+                snapshot.catalog(), request.views().stream().map(FeedView::id).toList());
     }
 
     private CompletableFuture<Optional<FeedEvent.ViewError>> positionView(Subscriber subscriber, int viewIndex) {

@@ -1,12 +1,12 @@
 package dev.lockstep.gateway.read;
 
-import dev.lockstep.query.ViewRebuilds;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogCodec;
 import dev.lockstep.query.CatalogCommit;
 import dev.lockstep.query.Snapshot;
+import dev.lockstep.query.ViewRebuilds;
 import dev.lockstep.sequencer.CatalogUpdate;
 import dev.lockstep.sequencer.InputEntry;
 import dev.lockstep.sequencer.SequencerClient;

@@ -1,7 +1,5 @@
 package dev.lockstep.plan.catalog;
 
-import dev.lockstep.plan.logical.LogicalPlans;
-import java.util.Optional;
 import dev.lockstep.core.ByteReader;
 import dev.lockstep.core.ByteWriter;
 import dev.lockstep.core.Column;
@@ -9,9 +7,11 @@ import dev.lockstep.expression.value.SqlTimeZone;
 import dev.lockstep.expression.value.TimeZoneNames;
 import dev.lockstep.plan.logical.LogicalPlan;
 import dev.lockstep.plan.logical.LogicalPlanCodec;
+import dev.lockstep.plan.logical.LogicalPlans;
 import dev.lockstep.plan.logical.SortKey;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,5 @@
 package dev.lockstep.verifier.actor;
 
-import dev.lockstep.verifier.model.View;
 import com.google.common.base.Ascii;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.ImmutableSet;
@@ -8,6 +7,7 @@ import dev.lockstep.verifier.history.Observation;
 import dev.lockstep.verifier.history.Promise;
 import dev.lockstep.verifier.history.Retention;
 import dev.lockstep.verifier.model.Selection;
+import dev.lockstep.verifier.model.View;
 import dev.lockstep.verifier.protocol.Gateway;
 import dev.lockstep.verifier.protocol.ReadConnection;
 import dev.lockstep.verifier.protocol.ReadRequest;

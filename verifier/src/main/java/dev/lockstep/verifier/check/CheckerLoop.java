@@ -72,7 +72,8 @@ public final class CheckerLoop implements AutoCloseable {
     private Future<?> startComparison() {
         Sample sample = checker.createSample();
         return executor.submit(() -> {
-            oracle.checkSample(sample, findings).forEach((view, digest) -> checker.addFilteredResult(sample.timestamp(), view, digest));
+            oracle.checkSample(sample, findings)
+                    .forEach((view, digest) -> checker.addFilteredResult(sample.timestamp(), view, digest));
             return null;
         });
     }

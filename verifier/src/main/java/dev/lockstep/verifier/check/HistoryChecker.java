@@ -1,16 +1,16 @@
 package dev.lockstep.verifier.check;
 
-import dev.lockstep.verifier.model.Digest;
-import dev.lockstep.verifier.history.FilteredResults;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import dev.lockstep.verifier.history.Commit;
 import dev.lockstep.verifier.history.FeedEvent;
+import dev.lockstep.verifier.history.FilteredResults;
 import dev.lockstep.verifier.history.Findings;
 import dev.lockstep.verifier.history.History;
 import dev.lockstep.verifier.history.Promise;
 import dev.lockstep.verifier.history.Timing;
 import dev.lockstep.verifier.model.Change;
+import dev.lockstep.verifier.model.Digest;
 import dev.lockstep.verifier.model.OrderWitness;
 import dev.lockstep.verifier.model.Row;
 import dev.lockstep.verifier.model.Schema;
@@ -60,7 +60,10 @@ public final class HistoryChecker {
         this.sqlAbortChecker = new SqlAbortChecker(this::getTable, findings);
         for (Table table : schema.tables()) {
             View mirror = schema.getMirror(table.name());
-            tables.put(table.name(), new TableModel(table, mirror::matchesFilter, row -> sqlAbortChecker.recordChangedRow(table.name(), row)));
+            tables.put(
+                    table.name(),
+                    new TableModel(
+                            table, mirror::matchesFilter, row -> sqlAbortChecker.recordChangedRow(table.name(), row)));
             mirrors.put(table.name(), mirror);
         }
         this.reference = new ReferenceViews(schema.views(), findings);

@@ -52,7 +52,8 @@ record OverflowSchema(Connection connection, String name, String baseName) {
                 executeStatement("ALTER TABLE %s ALTER \"%s\" TYPE numeric".formatted(exactName, column.name()));
             }
         }
-        String columns = table.columns().stream().map(OverflowSchema::castColumn).collect(Collectors.joining(", "));
+        String columns =
+                table.columns().stream().map(OverflowSchema::castColumn).collect(Collectors.joining(", "));
         executeStatement("CREATE VIEW %s.%s AS SELECT %s FROM %s".formatted(name, table.name(), columns, exactName));
     }
 
@@ -62,7 +63,8 @@ record OverflowSchema(Connection connection, String name, String baseName) {
 
     private static String castColumn(Column column) {
         String quoted = '"' + column.name() + '"';
-        String type = column.isInteger() ? column.type() : "numeric(%d, %d)".formatted(column.precision(), column.scale());
+        String type =
+                column.isInteger() ? column.type() : "numeric(%d, %d)".formatted(column.precision(), column.scale());
         return isBounded(column) ? "CAST(%s AS %s) AS %s".formatted(quoted, type, quoted) : quoted;
     }
 

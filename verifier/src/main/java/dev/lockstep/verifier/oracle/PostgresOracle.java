@@ -1,14 +1,12 @@
 package dev.lockstep.verifier.oracle;
 
-import dev.lockstep.verifier.model.Selection;
-import dev.lockstep.verifier.model.Digest;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.List;
 import dev.lockstep.verifier.history.Findings;
 import dev.lockstep.verifier.history.Promise;
 import dev.lockstep.verifier.model.Column;
+import dev.lockstep.verifier.model.Digest;
 import dev.lockstep.verifier.model.Row;
 import dev.lockstep.verifier.model.Schema;
+import dev.lockstep.verifier.model.Selection;
 import dev.lockstep.verifier.model.View;
 import dev.lockstep.verifier.model.ZSet;
 import dev.lockstep.verifier.protocol.SqlText;
@@ -26,11 +24,13 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Instant;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -172,7 +172,8 @@ public final class PostgresOracle implements AutoCloseable {
     private void loadOverflowedTables(Map<String, ZSet> rowsByTable) throws SQLException, IOException {
         overflows.dropSchema();
         if (!rowsByTable.isEmpty()) {
-            overflows.createSchema(rowsByTable.keySet().stream().map(schema::getTable).toList(), viewStatements);
+            overflows.createSchema(
+                    rowsByTable.keySet().stream().map(schema::getTable).toList(), viewStatements);
         }
         for (Map.Entry<String, ZSet> table : rowsByTable.entrySet()) {
             loadTable(overflows.getExactName(table.getKey()), table.getValue());

@@ -12,4 +12,8 @@ import java.util.Optional;
  * @param overflowedTables the rows of the tables that have such a cell, with its exact sum
  * @param views the rows that the cluster published; empty for a view in error
  */
-public record Sample(long timestamp, Map<String, ZSet> tables, Map<String, ZSet> overflowedTables, Map<View, Optional<ZSet>> views) {}
+public record Sample(
+        long timestamp,
+        Map<String, ZSet> tables,
+        Map<String, ZSet> overflowedTables,
+        Map<View, Optional<ZSet>> views) {}

@@ -2,7 +2,6 @@ package dev.lockstep.verifier.oracle;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.HashMap;
 import dev.lockstep.testing.PostgresServer;
 import dev.lockstep.verifier.history.Findings;
 import dev.lockstep.verifier.history.Promise;
@@ -10,6 +9,7 @@ import dev.lockstep.verifier.model.Column;
 import dev.lockstep.verifier.model.Row;
 import dev.lockstep.verifier.model.View;
 import dev.lockstep.verifier.model.ZSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
