@@ -21,7 +21,7 @@ The subquery of an `IN` is treated alike, although its comparison with the opera
 subquery is merged with that subquery's, so that one still hides the other's errors.
 
 Still open: its join conditions and bounds of `now()`, which could no longer be indexed in that form, its partition keys, and a `WHERE` below a join, or below
-another `WHERE` with which it cannot be merged. Those may hide its errors, so collecting them all would put views in error that are right today.
+another `WHERE` with which it cannot be merged. Those may hide its errors, so collecting them all would put views in error that are right today. An uncorrelated part of a correlated subquery is not guarded either.
 
 **Cost.** A guarded, uncorrelated subquery whose condition can fail reads its input twice.
 

@@ -96,6 +96,13 @@ class NestedGuardTest {
                 "CASE WHEN id > 2 THEN (SELECT count(*) FROM (SELECT id FROM t WHERE id / divisor > 0) c JOIN t d USING (id)) END");
     }
 
+    @Test
+    @KnownBug(id = "R27", failure = "expected Succeeded.*actual Failed\\[sqlState=22012")
+    void guardsAnUncorrelatedPartOfACorrelatedSubquery() {
+        compareGuardedView(
+                "CASE WHEN id > 2 THEN (SELECT c.id FROM (SELECT id FROM t WHERE id / divisor > 0) c WHERE c.id = t.id) END");
+    }
+
     private static void compareGuardedView(String expression) {
         try (ViewComparison comparison = new ViewComparison(2)) {
             comparison.execute(

@@ -1,6 +1,8 @@
 package dev.lockstep.dataflow.control;
 
+import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.SemanticsChanges;
+import dev.lockstep.plan.logical.WindowCall;
 import dev.lockstep.plan.physical.Operator;
 import java.time.zone.ZoneRulesProvider;
 
@@ -27,7 +29,7 @@ public record SemanticsVersion(int revision, String platform) {
     public boolean affectsOperator(SemanticsVersion other, Operator operator) {
         if (hasRevision(3) != other.hasRevision(3)
                 && operator instanceof Operator.Window window
-                && window.calls().stream().anyMatch(call -> call.frame().hasCalendarOffset())) {
+                && window.calls().stream().anyMatch(call -> call.frame().hasCalendarOffset() || lacksOffset(call))) {
             return true;
         }
         boolean isOtherPlatform = !platform.isEmpty() && !other.platform.isEmpty() && !platform.equals(other.platform);
@@ -35,6 +37,14 @@ public record SemanticsVersion(int revision, String platform) {
         return OperatorExpressions.listExpressions(operator).stream()
                 .anyMatch(expression -> (hasOtherFunctions && SemanticsChanges.isChangedSinceRelease(expression))
                         || (isOtherPlatform && SemanticsChanges.dependsOnPlatform(expression)));
+    }
+
+    /** Before revision 3, the planner replaced an offset by the column of an equal key, and the operator then used 0. */
+    private static boolean lacksOffset(WindowCall call) {
+        return switch (call.function()) {
+            case LAG, LEAD, NTH_VALUE -> !(call.arguments().get(1) instanceof Expression.Literal);
+            default -> false;
+        };
     }
 
     @Override

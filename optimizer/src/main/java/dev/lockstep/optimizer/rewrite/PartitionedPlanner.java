@@ -171,7 +171,8 @@ final class PartitionedPlanner {
                 callColumns,
                 column -> window.calls().get(column - inputCount).mapExpressions(operand -> {
                     TemporalPredicates.checkClockFree(operand);
-                    return Scalars.referTo(operand, columns);
+                    // The operator reads an offset from its literal, so a constant key must not replace that.
+                    return operand instanceof Expression.Literal ? operand : Scalars.referTo(operand, columns);
                 }));
         List<Integer> partitionColumns = findColumns(window.partitionKeys(), columns);
         Relation computed = relations.intern(new RelationNode.Partitioned(
