@@ -71,11 +71,14 @@ public record ClientConfiguration(
     }
 
     private static InetSocketAddress parseAddress(String address) {
-        URI uri = URI.create("lockstep://" + address);
+        // URI finds no host in a name with an underscore, which containers have.
+        URI uri = URI.create("lockstep://" + address.replace('_', 'x'));
         if (uri.getHost() == null || uri.getPort() < 0) {
             throw new IllegalArgumentException("gateway=%s is not of the form HOST:PORT".formatted(address));
         }
-        return InetSocketAddress.createUnresolved(uri.getHost(), uri.getPort());
+        int hostStart = address.indexOf('@') + 1;
+        return InetSocketAddress.createUnresolved(
+                address.substring(hostStart, hostStart + uri.getHost().length()), uri.getPort());
     }
 
     private static String decodePercent(String text) {

@@ -147,7 +147,8 @@ public final class LockstepClient implements AutoCloseable {
         return new Producer(
                 new ProducerChannel(
                         connector, producerId, firstSequence, isReplaying, connector.getHistory()::recordTimestamp),
-                this::getDefaults);
+                this::getDefaults,
+                requestTimeout);
     }
 
     private Message.TableDescription describeTable(String tableName) {

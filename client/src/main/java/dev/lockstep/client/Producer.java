@@ -3,6 +3,7 @@ package dev.lockstep.client;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lockstep.change.ChangeDraft;
 import dev.lockstep.change.ChangeSegment;
 import dev.lockstep.change.ChangeSegmentBuilder;
@@ -38,7 +39,11 @@ public final class Producer implements AutoCloseable {
 
     private static final long LOCK_RETRY_MICROS = 1000;
 
+    /** How often a thread that waits for another's transaction checks whether to give up. */
+    private static final long LOCK_CHECK_MILLIS = 50;
+
     private final ProducerChannel channel;
+    private final Duration callbackTimeout;
     private final Function<TableDefinition, List<Expression>> defaultsByTable;
     private final ReentrantLock lock = new ReentrantLock();
     private final ChangeSegmentBuilder builder = new ChangeSegmentBuilder();
@@ -47,14 +52,19 @@ public final class Producer implements AutoCloseable {
     /** Guarded by its own monitor, so that the end of the producer need not wait for an open transaction. */
     private final List<CompletableFuture<Commit>> unsentCommits = new ArrayList<>();
 
-    private @Nullable CompletableFuture<Commit> lastCommit;
+    private volatile @Nullable CompletableFuture<Commit> lastCommit;
     private boolean hasOpenChunks;
     /** Set by the linger timer when it finds a transaction open, so that the transaction's end sends the segment. */
     private volatile boolean isSendDue;
 
     private volatile @Nullable CompletableFuture<Commit> firstUnsentCommit;
 
-    Producer(ProducerChannel channel, Function<TableDefinition, List<Expression>> defaultsByTable) {
+    /** @param callbackTimeout how long an event loop waits for another thread's transaction */
+    Producer(
+            ProducerChannel channel,
+            Function<TableDefinition, List<Expression>> defaultsByTable,
+            Duration callbackTimeout) {
+        this.callbackTimeout = callbackTimeout;
         this.defaultsByTable = defaultsByTable;
         this.channel = channel;
         channel.getEnd().thenAccept(this::failUnsentCommits);
@@ -81,11 +91,15 @@ public final class Producer implements AutoCloseable {
     public void flush() {
         checkNoOpenTransaction();
         CompletableFuture<?> completion;
-        lock.lock();
-        try {
-            completion = sendAll();
-        } finally {
-            lock.unlock();
+        if (acquireLockUnlessEnded()) {
+            try {
+                sendCommitted();
+                completion = getLastCompletion();
+            } finally {
+                lock.unlock();
+            }
+        } else {
+            completion = getLastCompletion();
         }
         if (!completion.isDone()) {
             channel.checkMayBlock("flush");
@@ -211,8 +225,31 @@ public final class Producer implements AutoCloseable {
 
     private void acquireLock() {
         checkNoOpenTransaction();
-        channel.awaitCapacity();
-        lock.lock();
+        do {
+            // This throws once the producer has ended.
+            channel.awaitCapacity();
+        } while (!acquireLockUnlessEnded());
+    }
+
+    /**
+     * Returns false if the producer ends while another thread's transaction is open. An event loop throws after
+     * {@link #callbackTimeout}, because that thread may be waiting for a reply that only the event loop can deliver.
+     */
+    private boolean acquireLockUnlessEnded() {
+        if (lock.tryLock()) {
+            return true;
+        }
+        long startNanos = System.nanoTime();
+        while (!Uninterruptibles.tryLockUninterruptibly(lock, LOCK_CHECK_MILLIS, TimeUnit.MILLISECONDS)) {
+            if (channel.getEnd().isDone()) {
+                return false;
+            }
+            if (Duration.ofNanos(System.nanoTime() - startNanos).compareTo(callbackTimeout) > 0) {
+                channel.checkMayBlock("another thread's transaction, open for over requestTimeout=%s, possibly"
+                        .formatted(callbackTimeout));
+            }
+        }
+        return true;
     }
 
     private void sendCommitted() {
@@ -224,12 +261,12 @@ public final class Producer implements AutoCloseable {
         }
     }
 
-    /** Sends the committed transactions, and returns a future that completes once the last of them is applied. */
-    private CompletableFuture<?> sendAll() {
-        sendCommitted();
-        return lastCommit == null
+    /** Returns a future that completes once the last committed transaction is applied. */
+    private CompletableFuture<?> getLastCompletion() {
+        CompletableFuture<Commit> commit = lastCommit;
+        return commit == null
                 ? completedFuture(null)
-                : lastCommit.exceptionallyCompose(
+                : commit.exceptionallyCompose(
                         failure -> LockstepException.from(failure).getCode() == ErrorCode.ALREADY_APPLIED
                                 ? completedFuture(null)
                                 : failedFuture(failure));

@@ -23,6 +23,13 @@ class ClientConfigurationTest {
     }
 
     @Test
+    void acceptsAnUnderscoreInAHostName() {
+        assertThat(ClientConfiguration.fromUrl("lockstep://desk:secret@shop_gateway_1:7402")
+                        .gateways())
+                .containsExactly(InetSocketAddress.createUnresolved("shop_gateway_1", 7402));
+    }
+
+    @Test
     void refusesAMalformedUrlWithoutRepeatingItsPassword() {
         assertThatThrownBy(() -> ClientConfiguration.fromUrl("http://desk:secret@host:1"))
                 .hasMessageContaining("lockstep[s]://")

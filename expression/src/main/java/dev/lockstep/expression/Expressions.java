@@ -144,7 +144,17 @@ public final class Expressions {
     public static boolean containsNode(Expression expression, Predicate<Expression> predicate) {
         WorkBudget.chargeCurrent(ExpressionCosts.UNITS_PER_NODE);
         return predicate.test(expression)
-                || expression.getChildren().stream().anyMatch(child -> containsNode(child, predicate));
+                || matchesAny(expression.getChildren(), child -> containsNode(child, predicate));
+    }
+
+    /** Unlike a stream, this adds few frames to each level of a recursion over a deep expression. */
+    public static boolean matchesAny(List<Expression> expressions, Predicate<Expression> predicate) {
+        for (Expression expression : expressions) {
+            if (predicate.test(expression)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     public static boolean containsNow(Expression expression) {
@@ -157,7 +167,7 @@ public final class Expressions {
             case Failure _ -> true;
             case Call call -> Lowering.lowerCall(call).canFail();
             case Cast cast -> Lowering.lowerCast(cast).canFail();
-            default -> expression.getChildren().stream().anyMatch(Expressions::isFallible);
+            default -> matchesAny(expression.getChildren(), Expressions::isFallible);
         };
     }
 

@@ -26,6 +26,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.function.BiPredicate;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Assertions;
 
 /** Checks that the evaluator, generated code and a real PostgreSQL agree on an expression's text or SQLSTATE. */
 final class PostgresComparison implements AutoCloseable {
@@ -123,7 +124,7 @@ final class PostgresComparison implements AutoCloseable {
         ExpressionCodec.write(expression, encoded);
         assertThat(ExpressionCodec.read(new ByteReader(encoded.toByteArray()))).isEqualTo(expression);
         Batch generated = new Batch(1);
-        try (Kernel kernel = KernelCompiler.compile(Expressions.TRUE, List.of(expression), pool)) {
+        try (Kernel kernel = KernelCompiler.compile(Expressions.TRUE, List.of(expression), pool, Assertions::fail)) {
             kernel.apply(input, generated, new Batch(1));
         }
         Evaluator evaluator = Evaluator.create(expression, pool);

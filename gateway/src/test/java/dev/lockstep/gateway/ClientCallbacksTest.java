@@ -1,6 +1,7 @@
 package dev.lockstep.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lockstep.client.ChangeEvent;
 import dev.lockstep.client.ClientConfiguration;
@@ -42,14 +43,18 @@ class ClientCallbacksTest {
     @BeforeEach
     void connectClient() throws IOException {
         proxy = new TcpProxy(cluster.servers.getFirst().getClientPort());
-        client = LockstepClient.connect(new ClientConfiguration(
+        client = LockstepClient.connect(createConfiguration());
+    }
+
+    private ClientConfiguration createConfiguration() {
+        return new ClientConfiguration(
                 List.of(new InetSocketAddress(InetAddress.getLoopbackAddress(), proxy.getPort())),
                 Gateway.SUPERUSER_NAME,
                 TestCluster.PASSWORD,
                 false,
                 null,
                 1,
-                Duration.ofSeconds(30)));
+                Duration.ofSeconds(30));
     }
 
     @AfterEach
@@ -86,6 +91,31 @@ class ClientCallbacksTest {
         });
 
         assertThat(outcome.get(30, TimeUnit.SECONDS).sequence()).isEqualTo(1);
+    }
+
+    @Test
+    void endsAListenersWaitForAnotherThreadsTransaction() throws Exception {
+        try (LockstepClient shortTimeoutClient =
+                LockstepClient.connect(createConfiguration().withRequestTimeout(Duration.ofMillis(200)))) {
+            Producer producer = shortTimeoutClient.createProducer(name, 1);
+            try (Transaction _ = producer.beginTransaction()) {
+                Subscription subscription = shortTimeoutClient.subscribe(
+                        request, _ -> producer.beginTransaction().close());
+
+                assertThat(awaitFailure(subscription)).hasMessageContaining("another thread's transaction");
+            }
+        }
+    }
+
+    @Test
+    void closesAProducerWithinItsTimeoutWhileATransactionIsOpen() throws Exception {
+        Producer producer = client.createProducer(name);
+        try (Transaction _ = producer.beginTransaction()) {
+            CompletableFuture.runAsync(() -> producer.close(Duration.ofMillis(10)), Thread.ofVirtual()::start)
+                    .get(30, TimeUnit.SECONDS);
+        }
+
+        assertThatThrownBy(producer::beginTransaction).hasMessageContaining("the producer is closed");
     }
 
     @Test

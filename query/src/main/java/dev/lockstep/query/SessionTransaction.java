@@ -149,6 +149,11 @@ final class SessionTransaction implements WriteContext {
                 query.asOfTimestamp() == null ? options : new ReadOptions(query.asOfTimestamp(), null, 0));
     }
 
+    /** Returns the newest timestamp at which a write has read rows, or 0. */
+    long getWriteSnapshotTimestamp() {
+        return writeSnapshotTimestamp;
+    }
+
     @Nullable
     Snapshot findSnapshot() {
         return snapshot;

@@ -140,6 +140,11 @@ public final class SqlSession {
         return lastReadTimestamp;
     }
 
+    /** Returns the timestamp below which no later read goes. */
+    public long getSeenTimestamp() {
+        return seenTimestamp;
+    }
+
     /** Keeps later reads at or above a timestamp that the connection has delivered by other means, such as a feed. */
     public void observeTimestamp(long timestamp) {
         seenTimestamp = Math.max(seenTimestamp, timestamp);
@@ -549,6 +554,10 @@ public final class SqlSession {
 
     private void endTransaction(boolean isCommitted) {
         endHandler.accept(isCommitted);
+        if (transaction != null) {
+            // The errors and row counts of its writes have shown the client this snapshot, also without a commit.
+            observeTimestamp(transaction.getWriteSnapshotTimestamp());
+        }
         transaction = null;
         writes.clear();
         pendingDdlMemory.close();

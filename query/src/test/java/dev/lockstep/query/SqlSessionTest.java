@@ -80,6 +80,13 @@ final class SqlSessionTest {
     }
 
     @Test
+    void truncatesWithTheOptionsThatHaveNoEffectHere() {
+        run("TRUNCATE ONLY accounts RESTART IDENTITY CASCADE");
+        run("TRUNCATE TABLE accounts CONTINUE IDENTITY");
+        assertThat(run("SELECT count(*) FROM accounts")).containsExactly("0");
+    }
+
+    @Test
     void readsAnEarlierTimestamp() {
         String timestamp = run("SHOW last_commit_timestamp").getFirst();
         run("TRUNCATE accounts");

@@ -103,7 +103,7 @@ public final class JsonTransactionReader {
         boolean hasUpdate = false;
         for (String field; (field = parser.nextFieldName()) != null; ) {
             parser.nextToken();
-            hasRow |= field.equals("row");
+            hasRow |= field.equals("row") && parser.currentToken() != JsonToken.VALUE_NULL;
             hasUpdate |= field.equals("set") || field.equals("add");
             switch (field) {
                 case "op" -> operation = readName(parser, field, operation);

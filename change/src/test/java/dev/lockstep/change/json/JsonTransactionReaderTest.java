@@ -80,6 +80,7 @@ class JsonTransactionReaderTest {
             {'op':'update','table':'t','key':{'id':1},'add':{'amount':0.005}}        | at most 2 decimal digits
             {'op':'update','table':'t','set':{'note':'a'}}                           | missing from the key
             {'op':'update','table':'t','key':{'id':1},'set':{'id':2}}                | cannot be updated
+            {'op':'insert','table':'t','row':null}                                   | insert takes row
             {'op':'upsert','table':'t','row':{'id':1}}                               | op="upsert"
             {'op':'delete','table':'t','keys':{'id':1}}                              | unknown field "keys"
             {'op':'delete','table':'t','key':{'id':1}}]} {'changes':[                | only one transaction

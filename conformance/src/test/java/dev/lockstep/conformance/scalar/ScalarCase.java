@@ -30,6 +30,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Assertions;
 
 /** A scalar expression over one row, whose columns {@code c0, c1, ...} hold {@code values}; null is NULL. */
 record ScalarCase(String expression, List<DataType> types, List<String> values) {
@@ -97,7 +98,7 @@ record ScalarCase(String expression, List<DataType> types, List<String> values) 
         Batch input = new Batch(row.length);
         input.appendRow(row, 1);
         Batch output = new Batch(1);
-        try (Kernel kernel = KernelCompiler.compile(Expressions.TRUE, List.of(expression), pool)) {
+        try (Kernel kernel = KernelCompiler.compile(Expressions.TRUE, List.of(expression), pool, Assertions::fail)) {
             kernel.apply(input, output, new Batch(1));
         }
         return output.getWord(0, 0);

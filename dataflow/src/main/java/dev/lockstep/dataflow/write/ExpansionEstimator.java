@@ -59,11 +59,16 @@ interface ExpansionEstimator {
                 parts.add(operandSize);
             }
         }
-        return parts.isEmpty()
-                ? null
-                : (row, inputBytes) -> parts.stream()
-                        .mapToLong(part -> part.estimateBytes(row, inputBytes))
-                        .sum();
+        if (parts.size() <= 1) {
+            return parts.isEmpty() ? null : parts.getFirst();
+        }
+        return (row, inputBytes) -> {
+            long sizeBytes = 0;
+            for (ExpansionEstimator part : parts) {
+                sizeBytes += part.estimateBytes(row, inputBytes);
+            }
+            return sizeBytes;
+        };
     }
 
     /** Covers the result of {@code call} and the computation of its {@code magnitude}. */

@@ -1,7 +1,6 @@
 package dev.lockstep.expression.codegen;
 
 import dev.lockstep.core.DataType;
-import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.Words;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.And;
@@ -18,6 +17,7 @@ import dev.lockstep.expression.Expression.Parameter;
 import dev.lockstep.expression.Expression.When;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.expression.function.Invocation;
+import dev.lockstep.expression.function.InvocationErrors;
 import dev.lockstep.expression.function.Logic;
 import dev.lockstep.expression.function.Lowering;
 import java.util.ArrayDeque;
@@ -41,6 +41,9 @@ import java.util.stream.Collectors;
 public final class ExpressionEmitter {
     /** HotSpot does not compile a method above 8,000 bytes, and a node takes up to about 50. */
     private static final int MAX_NODE_COUNT = 150;
+
+    /** A method may have 64 KB of bytecode, and these statements take over two characters for each byte. */
+    private static final int MAX_SOURCE_LENGTH = 128 << 10;
 
     private static final String WORDS = Words.class.getName();
     private static final String LOGIC = Logic.class.getName();
@@ -70,8 +73,19 @@ public final class ExpressionEmitter {
         return nodes.stream().mapToInt(node -> node.getChildren().size()).sum() <= MAX_NODE_COUNT;
     }
 
+    /**
+     * Returns whether the source is too long for one method, and therefore incomplete. {@link #fitsInMethod} does not rule that
+     * out, because sibling blocks each repeat a shared subexpression.
+     */
+    public boolean isTooLong() {
+        return source.length() > MAX_SOURCE_LENGTH;
+    }
+
     /** Appends the statements, and returns the local variable or literal that holds the expression's word. */
     public String emitExpression(Expression expression) {
+        if (isTooLong()) {
+            return "0L";
+        }
         for (Map<Expression, String> scope : scopes) {
             String variable = scope.get(expression);
             if (variable != null) {
@@ -129,12 +143,9 @@ public final class ExpressionEmitter {
             source.append("if (%s) %s = %s; else ".formatted(guard, result, propagated));
         }
         // Like the interpreter, this does not rely on Invocation.fallible, which ignores the limits of extreme values.
-        source.append("try { %1$s = %2$s; } catch (%3$s failure) { %1$s = %4$s.fromError(failure.getCode()); }\n"
+        source.append("try { %1$s = %2$s; } catch (RuntimeException failure) { %1$s = %3$s.toErrorWord(failure); }\n"
                 .formatted(
-                        result,
-                        JavaSource.formatInvocation(invocation, operands),
-                        LockstepException.class.getName(),
-                        WORDS));
+                        result, JavaSource.formatInvocation(invocation, operands), InvocationErrors.class.getName()));
         return result;
     }
 

@@ -6,15 +6,20 @@ import dev.lockstep.core.Words;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.expression.evaluation.Evaluator;
+import java.lang.System.Logger.Level;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Creates {@link Kernel}s. */
 public final class KernelCompiler {
+    private static final System.Logger LOGGER = System.getLogger(KernelCompiler.class.getName());
+
     /** The generated class's interface. */
     public interface Loop {
         void run(Batch input, Batch output, Batch errors, long[] constants, ValuePool pool);
@@ -22,17 +27,33 @@ public final class KernelCompiler {
 
     private KernelCompiler() {}
 
-    /** Returns a generated kernel, or an interpreted one if the expressions are too large for one method. */
+    /**
+     * Returns a generated kernel, or an interpreted one if the expressions are too large for one method or the compiler fails.
+     * Both give the same results, so replicas need not agree on the choice.
+     */
     public static Kernel compile(Expression predicate, List<Expression> projections, ValuePool pool) {
+        return compile(
+                predicate,
+                projections,
+                pool,
+                cause -> LOGGER.log(Level.WARNING, "Interpreting an expression that cannot be compiled", cause));
+    }
+
+    /** Passes a failure of the compiler to {@code failureHandler} before it falls back to the interpreter. */
+    public static Kernel compile(
+            Expression predicate, List<Expression> projections, ValuePool pool, Consumer<Throwable> failureHandler) {
         List<Expression> expressions = new ArrayList<>(projections);
         expressions.add(predicate);
-        if (!ExpressionEmitter.fitsInMethod(expressions)) {
-            return interpret(predicate, projections, pool);
-        }
         ConstantTable constants = new ConstantTable();
-        String source =
-                formatLoop(declareColumns(expressions, projections.size()), emitRow(predicate, projections, constants));
-        return new GeneratedKernel(ClassCompiler.createInstance(Loop.class, source), constants.retainWords(pool), pool);
+        String rowStatements =
+                ExpressionEmitter.fitsInMethod(expressions) ? emitRow(predicate, projections, constants) : null;
+        Loop loop = rowStatements == null
+                ? null
+                : compileLoop(
+                        formatLoop(declareColumns(expressions, projections.size()), rowStatements), failureHandler);
+        return loop == null
+                ? interpret(predicate, projections, pool)
+                : new GeneratedKernel(loop, constants.retainWords(pool), pool);
     }
 
     /** Returns a kernel with no compilation cost, for short inputs. */
@@ -56,6 +77,15 @@ public final class KernelCompiler {
                 }
             }
         };
+    }
+
+    private static @Nullable Loop compileLoop(String source, Consumer<Throwable> failureHandler) {
+        try {
+            return ClassCompiler.createInstance(Loop.class, source);
+        } catch (RuntimeException | LinkageError | StackOverflowError cause) {
+            failureHandler.accept(cause);
+            return null;
+        }
     }
 
     private static String formatLoop(String declarations, String rowStatements) {
@@ -87,7 +117,9 @@ public final class KernelCompiler {
                 .collect(Collectors.joining());
     }
 
-    private static String emitRow(Expression predicate, List<Expression> projections, ConstantTable constants) {
+    /** Returns null if the statements are too long for one method. */
+    private static @Nullable String emitRow(
+            Expression predicate, List<Expression> projections, ConstantTable constants) {
         StringBuilder source = new StringBuilder();
         ExpressionEmitter emitter = new ExpressionEmitter(source, index -> "in" + index + "[row]", constants);
         source.append("""
@@ -101,7 +133,7 @@ public final class KernelCompiler {
             source.append(
                     "out%s[outputCount] = %s;\n".formatted(index, emitter.emitExpression(projections.get(index))));
         }
-        return source.toString();
+        return emitter.isTooLong() ? null : source.toString();
     }
 
     private record GeneratedKernel(Loop loop, long[] constants, ValuePool pool) implements Kernel {

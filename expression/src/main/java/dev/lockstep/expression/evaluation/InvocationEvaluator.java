@@ -6,6 +6,7 @@ import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Words;
 import dev.lockstep.core.WorkBudget;
 import dev.lockstep.expression.function.Invocation;
+import dev.lockstep.expression.function.InvocationErrors;
 import dev.lockstep.expression.function.Representation;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -66,18 +67,22 @@ final class InvocationEvaluator implements Evaluator {
                 arguments[index] = operandRepresentations[index].decode(words[index], type, pool);
             }
             return resultRepresentation.encode(invocation.method().invoke(null, arguments), invocation.type(), pool);
-        } catch (LockstepException failure) {
-            lastFailure = failure;
-            return Words.fromError(failure.getCode());
+        } catch (RuntimeException exception) {
+            return handleException(exception);
         } catch (ReflectiveOperationException exception) {
-            if (exception.getCause() instanceof LockstepException failure) {
-                lastFailure = failure;
-                return Words.fromError(failure.getCode());
+            if (exception.getCause() instanceof RuntimeException cause) {
+                return handleException(cause);
             }
-            if (exception.getCause() instanceof RuntimeException failure) {
-                throw failure;
+            if (exception.getCause() instanceof Error error) {
+                throw error;
             }
             throw new LinkageError("cannot invoke method=" + invocation.method(), exception);
         }
+    }
+
+    private long handleException(RuntimeException exception) {
+        long word = InvocationErrors.toErrorWord(exception);
+        lastFailure = LockstepException.from(exception);
+        return word;
     }
 }

@@ -55,7 +55,7 @@ public record Invocation(
 
     /** Returns whether the method or one of its operands can cause a runtime error. */
     public boolean canFail() {
-        return fallible || operands.stream().anyMatch(Expressions::isFallible);
+        return fallible || Expressions.matchesAny(operands, Expressions::isFallible);
     }
 
     public boolean takesPool() {

@@ -1,14 +1,18 @@
 package dev.lockstep.expression.codegen;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.lockstep.core.AbortedException;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.Interval;
+import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TextWords;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Words;
+import dev.lockstep.core.WorkBudget;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.ColumnReference;
 import dev.lockstep.expression.Expression.Literal;
@@ -17,9 +21,12 @@ import dev.lockstep.expression.Expressions;
 import dev.lockstep.expression.ScalarFunction;
 import dev.lockstep.expression.binding.Calls;
 import dev.lockstep.expression.text.TextInput;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -58,7 +65,7 @@ class KernelCompilerTest {
 
     @Test
     void predicateErrorKeepsItsWeight() {
-        KernelCompiler.compile(IS_LARGE, List.of(QUOTIENT), pool)
+        KernelCompiler.compile(IS_LARGE, List.of(QUOTIENT), pool, Assertions::fail)
                 .apply(createBatch(0, 2, 5, Words.NULL), output, errors);
         assertThat(Arrays.copyOf(output.getColumn(0), output.getRowCount())).containsExactly(5);
         assertThat(errors.copyRow(0)).containsExactly(DIVISION_BY_ZERO);
@@ -86,8 +93,8 @@ class KernelCompilerTest {
     @Test
     void constantSurvivesSweepUntilClose() {
         String text = "a \"quoted\" constant\\";
-        try (Kernel kernel =
-                KernelCompiler.compile(Expressions.TRUE, List.of(new Literal(text, DataType.TEXT)), pool)) {
+        try (Kernel kernel = KernelCompiler.compile(
+                Expressions.TRUE, List.of(new Literal(text, DataType.TEXT)), pool, Assertions::fail)) {
             pool.sweep();
             kernel.apply(createBatch(1), output, errors);
             assertThat(TextWords.toString(output.getWord(0, 0), pool)).isEqualTo(text);
@@ -104,13 +111,64 @@ class KernelCompilerTest {
         assertThat(projectRows(isMember, 9_998, 9_999)).containsExactly(1, 0);
     }
 
+    /** Each operand of the inner OR is in a block of its own, and so repeats the code of the shared CASE. */
+    @Test
+    void evaluatesFewDistinctNodesThatRepeatBeyondOneMethod() {
+        Expression total = COLUMN;
+        for (int index = 0; index < 10; index++) {
+            total = Calls.bind(ScalarFunction.ADD, total, COLUMN);
+        }
+        List<When> branches = new ArrayList<>();
+        for (int value = 1; value <= 10; value++) {
+            branches.add(new When(Calls.bind(ScalarFunction.EQUAL, COLUMN, createInteger(value)), total));
+        }
+        Expression conditional = Calls.bindCase(branches, createInteger(0));
+        List<Expression> operands = new ArrayList<>(List.of(Expressions.isNull(COLUMN)));
+        for (int value = 1; value <= 20; value++) {
+            operands.add(Calls.bind(ScalarFunction.EQUAL, conditional, createInteger(22 * value)));
+        }
+        assertThat(projectRows(Expressions.or(operands), 1, 2, 10, 11)).containsExactly(0, 1, 1, 0);
+    }
+
+    /** The declarations of the columns take this method beyond 64 KB. */
+    @Test
+    void interpretsWhatTheCompilerRefuses() {
+        List<Expression> columns = Collections.nCopies(4_000, COLUMN);
+        Batch wide = new Batch(columns.size());
+        List<Throwable> failures = new ArrayList<>();
+        KernelCompiler.compile(Expressions.TRUE, columns, pool, failures::add).apply(createBatch(7), wide, errors);
+        assertThat(failures).hasSize(1);
+        assertThat(wide.copyRow(0)).containsOnly(7);
+    }
+
+    /** No known value makes a function throw a JDK exception, so a word that is no date stands in for one. */
+    @Test
+    void yieldsAnInternalErrorForAnUnexpectedException() {
+        Expression cast = new Expression.Cast(new ColumnReference(0, DataType.DATE), DataType.TEXT);
+        assertThat(projectRows(cast, 1L << 60)).containsExactly(Words.fromError(ErrorCode.INTERNAL_ERROR));
+    }
+
+    @Test
+    void propagatesAnAbortFromWithinACall() {
+        Expression repeated = Calls.bind(ScalarFunction.REPEAT, new Literal("a", DataType.TEXT), COLUMN);
+        WorkBudget budget = new WorkBudget(() -> {
+            throw new AbortedException(new LockstepException(ErrorCode.QUERY_CANCELED, "canceled"));
+        });
+        for (Kernel kernel : List.of(
+                KernelCompiler.interpret(Expressions.TRUE, List.of(repeated), pool),
+                KernelCompiler.compile(Expressions.TRUE, List.of(repeated), pool))) {
+            assertThatThrownBy(() -> budget.run(() -> kernel.apply(createBatch(1_000_000), output, errors)))
+                    .isInstanceOf(AbortedException.class);
+        }
+    }
+
     /** Returns the generated kernel's results after checking that the interpreted kernel agrees. */
     private long[] projectRows(Expression projection, long... words) {
         Batch interpreted = new Batch(1, words.length);
         Batch generated = new Batch(1, words.length);
         KernelCompiler.interpret(Expressions.TRUE, List.of(projection), pool)
                 .apply(createBatch(words), interpreted, errors);
-        KernelCompiler.compile(Expressions.TRUE, List.of(projection), pool)
+        KernelCompiler.compile(Expressions.TRUE, List.of(projection), pool, Assertions::fail)
                 .apply(createBatch(words), generated, errors);
         assertThat(generated.getColumn(0)).isEqualTo(interpreted.getColumn(0));
         return generated.getColumn(0);

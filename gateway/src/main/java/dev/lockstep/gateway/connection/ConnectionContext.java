@@ -80,7 +80,6 @@ public record ConnectionContext(Gateway gateway, Semaphore requestPermits, Atomi
             if (session.getCommitCount() == 0) {
                 throw cause;
             }
-            seenTimestamp.accumulate(session.getLastCommitTimestamp());
             LockstepException failure = describeFailure(cause);
             throw LockstepException.format(
                     ErrorCode.OUTCOME_UNKNOWN,
@@ -88,6 +87,8 @@ public record ConnectionContext(Gateway gateway, Semaphore requestPermits, Atomi
                     session.getCommitCount(),
                     failure.getCode().getSqlState(),
                     failure.getMessage());
+        } finally {
+            seenTimestamp.accumulate(session.getSeenTimestamp());
         }
         return Math.max(session.getLastCommitTimestamp(), session.getLastReadTimestamp());
     }

@@ -68,7 +68,14 @@ final class WriteParser {
 
     StatementSyntax parseTruncate() {
         tokens.accept("table");
-        List<String> tableNames = tokens.parseList(tokens::expectRelationName);
+        List<String> tableNames = tokens.parseList(() -> {
+            tokens.accept("only");
+            return tokens.expectRelationName();
+        });
+        // No table has child tables, sequences or foreign keys, so the options have no effect.
+        if (tokens.acceptAny("restart", "continue")) {
+            tokens.expect("identity");
+        }
         tokens.acceptAny("cascade", "restrict");
         return new TruncateSyntax(tableNames);
     }

@@ -10,6 +10,7 @@ import dev.lockstep.transport.Scheduler;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.FastThreadLocalThread;
 import io.netty.util.concurrent.RejectedExecutionHandlers;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -44,6 +45,12 @@ public final class NodeEnvironment implements Environment, AutoCloseable {
     /** Netty's default of 1 s would let a chain of tasks starve the sockets. */
     private static final long MAX_TASK_QUANTUM_MILLIS = 1;
 
+    /**
+     * Before the JIT compiler has run, a pass over an expression of the maximum depth takes up to 2 MB, twice the default stack. An
+     * overflow would depend on the process's age, so no replica could repeat it as an outcome. Only the used pages take memory.
+     */
+    private static final long STACK_BYTES = 16 << 20;
+
     private static final Clock SYSTEM_CLOCK = new Clock() {
         @Override
         public long getThreadCpuNanos() {
@@ -75,7 +82,12 @@ public final class NodeEnvironment implements Environment, AutoCloseable {
         this.haltHandler = haltHandler;
         this.loop = new SingleThreadIoEventLoop(
                 null,
-                new DefaultThreadFactory("event-loop"),
+                new DefaultThreadFactory("event-loop") {
+                    @Override
+                    protected Thread newThread(Runnable task, String name) {
+                        return new FastThreadLocalThread(threadGroup, task, name, STACK_BYTES);
+                    }
+                },
                 SocketTransport.createIoHandlerFactory(),
                 Integer.MAX_VALUE,
                 RejectedExecutionHandlers.reject(),
@@ -141,8 +153,11 @@ public final class NodeEnvironment implements Environment, AutoCloseable {
 
     @Override
     public Executor createComputeExecutor(String threadName) {
-        ExecutorService executor = Executors.newSingleThreadExecutor(
-                Thread.ofPlatform().name(threadName).daemon().factory());
+        ExecutorService executor = Executors.newSingleThreadExecutor(Thread.ofPlatform()
+                .name(threadName)
+                .stackSize(STACK_BYTES)
+                .daemon()
+                .factory());
         computeExecutors.add(executor);
         return task -> executor.execute(() -> scheduler.runGuarded(task));
     }
