@@ -42,7 +42,7 @@ final class Backfill {
     private final Graph graph;
     private final Scratch scratch;
     private final ShardContext shard;
-    private final int expensiveCallCount;
+    private final ExpensiveCalls expensiveCalls;
     private long plannedRowCount;
     private final List<BackfillSource> sources = new ArrayList<>();
     private final List<AggregateSource> aggregateSources = new ArrayList<>();
@@ -74,7 +74,7 @@ final class Backfill {
         graph = new Graph(plan, operators, gateIds, true);
         addSources(tables);
         addAggregatedTables(plan, gateIds, tables);
-        expensiveCallCount = ExpensiveCalls.countCalls(operators.values()).totalCount();
+        expensiveCalls = ExpensiveCalls.countCalls(operators.values());
     }
 
     private void addAggregatedTables(PhysicalPlan plan, Set<Integer> gateIds, BaseTables tables) {
@@ -106,13 +106,11 @@ final class Backfill {
 
     BackfillPacer createPacer(int maxRowCount) {
         return new BackfillPacer(
-                maxRowCount,
-                expensiveCallCount,
-                tableSources.values().stream().anyMatch(TableSource::isInInsertionOrder));
+                maxRowCount, expensiveCalls, tableSources.values().stream().anyMatch(TableSource::isInInsertionOrder));
     }
 
     boolean hasExpensiveCalls() {
-        return expensiveCallCount > 0;
+        return expensiveCalls.totalCount() > 0;
     }
 
     Graph getGraph() {

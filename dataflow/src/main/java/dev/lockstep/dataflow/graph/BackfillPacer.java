@@ -28,7 +28,9 @@ final class BackfillPacer {
     private long slowNanos;
 
     /** @param readsInsertionOrder whether a source is not read in hash order, so that its earlier rows are no sample of its later ones */
-    BackfillPacer(int maxRowCount, int expensiveCallCount, boolean readsInsertionOrder) {
+    BackfillPacer(int maxRowCount, ExpensiveCalls calls, boolean readsInsertionOrder) {
+        // A text function is cheap for most values, so all of them together count as one call.
+        int expensiveCallCount = calls.numericCount() + Integer.signum(calls.totalCount() - calls.numericCount());
         this.initialRowCount = expensiveCallCount > 0 ? 1 : INITIAL_ROW_COUNT;
         this.maxRowCount = expensiveCallCount > 0 && readsInsertionOrder
                 ? Math.min(maxRowCount, Math.max(INITIAL_ROW_COUNT, MAX_CALLS_PER_STEP / expensiveCallCount))

@@ -1,16 +1,38 @@
 package dev.lockstep.dataflow.graph;
 
+import static dev.lockstep.dataflow.ShardConfiguration.DEFAULT_BACKFILL_ROWS_PER_STEP;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.lockstep.dataflow.ShardConfiguration;
+import dev.lockstep.testing.KnownBug;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 class BackfillPacerTest {
-    /** 500,000 rows take 100 ns each, and the next 60,000 take 200 microseconds for 4 calls, which the {@link WorkLimiter} allows. */
     @Test
     void keepsStepsShortWhenExpensiveRowsFollowCheapOnes() {
-        BackfillPacer pacer = new BackfillPacer(ShardConfiguration.of(0, 1).backfillRowsPerStep(), 4, true);
+        verifyStepsAreShort(new ExpensiveCalls(4, 4));
+    }
+
+    @Test
+    @KnownBug(id = "R63", failure = "the longest step")
+    void keepsStepsShortWhenLargeValuesFollowSmallOnes() {
+        verifyStepsAreShort(new ExpensiveCalls(0, 0));
+    }
+
+    @Test
+    void takesLargeStepsWithManyCheapTextCalls() {
+        BackfillPacer pacer = new BackfillPacer(DEFAULT_BACKFILL_ROWS_PER_STEP, new ExpensiveCalls(20, 0), true);
+
+        for (int count = 0; count < 10; count++) {
+            pacer.addMeasurement(pacer.getRowCount(), 1_000L * pacer.getRowCount());
+        }
+
+        assertThat(pacer.getRowCount()).isEqualTo(8_192);
+    }
+
+    /** 500,000 rows take 100 ns each, and the next 60,000 take 200 microseconds, which the {@link WorkLimiter} allows. */
+    private static void verifyStepsAreShort(ExpensiveCalls calls) {
+        BackfillPacer pacer = new BackfillPacer(DEFAULT_BACKFILL_ROWS_PER_STEP, calls, true);
         long maxStepNanos = 0;
         for (int index = 0; index < 560_000; ) {
             int rowCount = pacer.getRowCount();
