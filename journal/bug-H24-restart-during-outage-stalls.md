@@ -18,6 +18,10 @@ messages in both runs, and continuing in the second loses that transaction. So t
 | Compare with the log nodes' newest blob, as an epoch does | DDL writes no blob, and blobs are normally ahead of a log that has stalled, so it errs both ways. |
 | A leader continues if it heard from A shortly before A's restart | Rests on clocks, and a restart takes longer than an election. |
 
+A second model checked this argument against `RestartGate`, by reading, and it holds. It also covers a C that leads: in the second run A and B elect
+a leader of a higher term, of which C hears nothing. A mark of a clean shutdown does not help, since a snapshot copies it. The witness rows are weaker than stated:
+a log node's disk may be old too, so a witnessed term would need quorums that overlap in two nodes, across changes of the log membership. None of these was built.
+
 Five sequencers tolerate the case, and the deployment guide recommends them.
 
 **Test.** `SequencerFailureTest.commitsAfterARestartDuringAnotherMembersOutage` is expected to fail.
