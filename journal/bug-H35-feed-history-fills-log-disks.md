@@ -34,6 +34,6 @@ and checkpoint blobs, and then the workers for those that they need.
 **Cost.** A cluster with full disks has 64 MB less for history. Up to a sixteenth of the history is copied once before it expires. A nearly full node may copy 15 bytes for each
 that it frees. The stored topology has a new optional field.
 
-**Limits.** A blob that only repair or compaction has stored is not listed, because a copy may be input; it goes with the garbage fence. Data that is still needed and does not fit needs more space.
+**Limits.** Compaction keeps recent history in history files. A blob that is only in files of copies is not listed, because a copy may be input; it goes with the garbage fence. Data that is still needed and does not fit needs more space.
 
-**Tests.** `FullLogDisksTest`, all but its first test, and `LogNodeTest.compactsAFileWithLittleGarbageOnlyOnAFullDisk`.
+**Tests.** `FullLogDisksTest`, all but its first test, `LogNodeTest.compactsAFileWithLittleGarbageOnlyOnAFullDisk` and `listsHistoryThatCompactionHasMoved`.

@@ -255,7 +255,7 @@ final class BlobStore {
         return environment.getDisk().getFreeBytes() - LogClient.MAX_BLOB_BYTES < getReservedBytes(BlobKind.INPUT, 0);
     }
 
-    /** Copies {@code blob} into the current segment of copies. That may use the checkpoints' reserve if it frees a segment. */
+    /** Copies {@code blob} into a current segment. That may use the checkpoints' reserve if it frees a segment. */
     CompletableFuture<Void> moveBlob(BlobId blob) {
         return readBlob(blob).thenCompose(data -> {
             Segment source = segmentsByBlob.get(blob);
@@ -264,7 +264,10 @@ final class BlobStore {
             }
             long reservedBytes =
                     (canMoveAllBlobs(source) ? SMALL_BULK_RESERVED_BYTES : BULK_RESERVED_BYTES) + getPendingBytes();
-            return getWriter(blob, BlobKind.COPY).appendBlob(blob, data.get(), reservedBytes, (segment, location) -> {
+            // History that no checkpoint may list yet keeps its kind, so that listWorkerBlobs finds it.
+            boolean isRecentHistory =
+                    source.getKind() == BlobKind.HISTORY && blob.createdUptimeMillis() >= fence.uptimeMillis();
+            return getWriter(blob, isRecentHistory ? BlobKind.HISTORY : BlobKind.COPY).appendBlob(blob, data.get(), reservedBytes, (segment, location) -> {
                 if (containsBlob(blob)) {
                     indexBlob(segment, location);
                 }

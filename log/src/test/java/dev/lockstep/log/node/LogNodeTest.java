@@ -3,6 +3,8 @@ package dev.lockstep.log.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.lockstep.transport.rpc.RpcType.Empty;
+import dev.lockstep.log.LogProtocol;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.log.BlobId;
 import dev.lockstep.log.BlobKind;
@@ -49,12 +51,16 @@ class LogNodeTest {
                 nodes[index] = new LogNode(messenger, createClient(messenger));
             }))
             .toList();
+    private Messenger clientMessenger;
     private LogClient client;
     private long viewVersion;
 
     @BeforeEach
     void startClient() {
-        simulation.addNode(new Address("client", 0), environment -> client = createClient(new Messenger(environment)));
+        simulation.addNode(new Address("client", 0), environment -> {
+            clientMessenger = new Messenger(environment);
+            client = createClient(clientMessenger);
+        });
         publishView();
     }
 
@@ -307,6 +313,26 @@ class LogNodeTest {
         assertThat(nodes[0].getStoredBytes()).isEqualTo(12L * BlobFormat.getRecordBytes(1 << 20));
         assertThat(nodes[1].getStoredBytes()).isEqualTo(16L * BlobFormat.getRecordBytes(1 << 20));
         assertThat(blobs.subList(4, 16)).allMatch(nodes[0]::containsBlob);
+    }
+
+    /** A writer that restarts after the compaction would otherwise leave blobs that nothing finds. */
+    @Test
+    void listsHistoryThatCompactionHasMoved() {
+        List<BlobId> blobs = Stream.generate(() -> waitFor(client.write(createData(1 << 20), BlobKind.HISTORY)))
+                .limit(8)
+                .toList();
+        waitFor(client.write(new byte[1], BlobKind.INPUT));
+        machines.getFirst().getDisk().setCapacityBytes(200 << 20);
+
+        nodes[0].collectGarbage(new GarbageFence(0, Set.of(), Set.copyOf(blobs.subList(0, 2))));
+        simulation.runFor(Duration.ofSeconds(3));
+        nodes[0].collectGarbage(new GarbageFence(0, Set.of(), Set.copyOf(blobs.subList(0, 2))));
+        assertThat(nodes[0].getStoredBytes()).isLessThan(7 << 20);
+
+        assertThat(waitFor(clientMessenger.call(
+                                machines.getFirst().getAddress(), LogProtocol.LIST_WORKER_BLOBS, new Empty(), TIMEOUT))
+                        .blobs())
+                .containsExactlyInAnyOrderElementsOf(blobs.subList(2, 8));
     }
 
     private List<BlobId> writeBlobs(int count, int sizeBytes) {
