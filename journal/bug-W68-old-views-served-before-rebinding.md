@@ -14,4 +14,4 @@
 
 **Cost.** Views are unavailable for the planning time of the rebinding, about 1.5 s for 3,000 views, since only that tells which are right.
 
-**Test.** `PendingUpgradeTest` shows the refusal. The exemption and the order of the commits have no test in the project; the finder's reproduction covers the exemption.
+**Test.** `PendingUpgradeTest` shows the refusal of queries, and `UpgradeCommitTest` the order of the commits. Only the finder's reproduction covers the exemption.

@@ -267,11 +267,12 @@ final class BlobStore {
             // History that no checkpoint may list yet keeps its kind, so that listWorkerBlobs finds it.
             boolean isRecentHistory =
                     source.getKind() == BlobKind.HISTORY && blob.createdUptimeMillis() >= fence.uptimeMillis();
-            return getWriter(blob, isRecentHistory ? BlobKind.HISTORY : BlobKind.COPY).appendBlob(blob, data.get(), reservedBytes, (segment, location) -> {
-                if (containsBlob(blob)) {
-                    indexBlob(segment, location);
-                }
-            });
+            return getWriter(blob, isRecentHistory ? BlobKind.HISTORY : BlobKind.COPY)
+                    .appendBlob(blob, data.get(), reservedBytes, (segment, location) -> {
+                        if (containsBlob(blob)) {
+                            indexBlob(segment, location);
+                        }
+                    });
         });
     }
 
