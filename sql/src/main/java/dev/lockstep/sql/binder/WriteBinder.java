@@ -1,5 +1,6 @@
 package dev.lockstep.sql.binder;
 
+import dev.lockstep.core.DataType;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.expression.Expression;
@@ -112,8 +113,12 @@ final class WriteBinder {
             return new Statement.ConflictAction(List.of(), Expressions.FALSE);
         }
         RowExpressionBinder binder = new RowExpressionBinder(context, table.columns(), List.of(alias, "excluded"));
+        List<Assignment> assignments = bindAssignments(table, conflict.assignments(), binder);
+        Expression predicate = binder.bindPredicate(conflict.where());
+        // FALSE without assignments means DO NOTHING, which unlike DO UPDATE allows a key to be proposed twice.
         return new Statement.ConflictAction(
-                bindAssignments(table, conflict.assignments(), binder), binder.bindPredicate(conflict.where()));
+                assignments,
+                predicate.equals(Expressions.FALSE) ? new Expression.Literal(null, DataType.BOOLEAN) : predicate);
     }
 
     /** Requires the READ privilege if {@code expression} reads a column, which results, counts and errors would reveal. */

@@ -32,6 +32,7 @@ final class AggregateBinder {
     }
 
     Expression bindAggregate(FunctionCall call) {
+        int firstColumnIndex = scope.context().getResolvedColumns().size();
         List<Expression> arguments = Aggregates.bindArguments(call, scope);
         Expression filter = call.filter() == null ? null : scope.bindCondition(call.filter());
         List<SortKey> ordering = scope.bindOrdering(call.ordering());
@@ -43,8 +44,15 @@ final class AggregateBinder {
                     ErrorCode.INVALID_COLUMN_REFERENCE,
                     "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list");
         }
-        QueryLevel owner = findOwner(Plans.concatenate(
-                arguments, filter == null ? sortExpressions : Plans.concatenate(sortExpressions, List.of(filter))));
+        QueryLevel owner = findOwner(
+                Plans.concatenate(
+                        arguments,
+                        filter == null ? sortExpressions : Plans.concatenate(sortExpressions, List.of(filter))),
+                scope.context()
+                        .getResolvedColumns()
+                        .subList(
+                                firstColumnIndex,
+                                scope.context().getResolvedColumns().size()));
         List<SortKey> concatenationOrdering = (ordering.isEmpty() && !call.distinct()
                         ? owner.getInputOrdering()
                         : ordering)
@@ -69,7 +77,7 @@ final class AggregateBinder {
             throw LockstepException.format(
                     ErrorCode.SYNTAX_ERROR, "GROUPING takes 1 to %d arguments", MAX_GROUPING_ARGUMENT_COUNT);
         }
-        QueryLevel owner = findOwner(arguments);
+        QueryLevel owner = findOwner(arguments, List.of());
         return owner.getGroupingCalls().computeIfAbsent(arguments, _ -> createResult(owner, DataType.INTEGER));
     }
 
@@ -77,8 +85,12 @@ final class AggregateBinder {
         return scope.context().createVariable(new VariableDefinition.GroupResult(owner), type);
     }
 
-    private QueryLevel findOwner(List<Expression> operands) {
-        QueryLevel owner = listLevels(Variables.collect(operands))
+    /** @param namedColumns those that the call names, also in its subqueries and in parts that constant folding has removed */
+    private QueryLevel findOwner(List<Expression> operands, List<Expression> namedColumns) {
+        QueryLevel owner = Stream.concat(
+                        listLevels(Variables.collect(operands)),
+                        listLevels(Variables.collect(namedColumns))
+                                .filter(level -> level.getId() <= scope.level().getId()))
                 .max(Comparator.comparingInt(QueryLevel::getId))
                 .orElse(scope.level());
         if (Variables.collect(operands).stream()

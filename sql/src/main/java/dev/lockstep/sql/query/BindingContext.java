@@ -35,6 +35,7 @@ public final class BindingContext {
     private static final int MAX_TABLE_REFERENCE_COUNT = 2000;
 
     private final Catalog catalog;
+    private final List<Expression> resolvedColumns = new ArrayList<>();
     private final List<Expression> parameters;
     private final ParameterUses parameterUses;
     private final List<VariableDefinition> variables = new ArrayList<>();
@@ -187,5 +188,10 @@ public final class BindingContext {
         T result = step.get();
         nestingDepth--;
         return result;
+    }
+
+    /** Returns the value of each column name that has been bound so far, in that order. */
+    List<Expression> getResolvedColumns() {
+        return resolvedColumns;
     }
 }

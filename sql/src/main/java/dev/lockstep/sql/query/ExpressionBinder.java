@@ -85,7 +85,11 @@ final class ExpressionBinder {
             case BooleanConstant constant -> new Literal(constant.value(), DataType.BOOLEAN);
             case NullConstant _ -> Constants.createUntyped(null);
             case ParameterMarker parameter -> scope.context().getParameter(parameter.index());
-            case ColumnName column -> scope.resolveColumn(column);
+            case ColumnName column -> {
+                Expression value = scope.resolveColumn(column);
+                scope.context().getResolvedColumns().add(value);
+                yield value;
+            }
             case OperatorCall call -> bindOperator(call);
             case Conjunction conjunction ->
                 new And(conjunction.operands().stream()

@@ -22,6 +22,7 @@ import dev.lockstep.expression.binding.Coercions;
 import dev.lockstep.expression.binding.SessionZones;
 import dev.lockstep.expression.evaluation.Evaluator;
 import dev.lockstep.expression.value.SqlTimeZone;
+import dev.lockstep.expression.value.TimeZoneNames;
 import dev.lockstep.plan.logical.LogicalPlan;
 import dev.lockstep.plan.logical.LogicalPlan.ConstantRows;
 import dev.lockstep.sql.SqlErrors;
@@ -51,24 +52,56 @@ final class SeriesBinder {
         List<Expression> operands = convertArguments(arguments).stream()
                 .map(scope.context()::finish)
                 .toList();
-        if (operands.subList(0, 2).stream()
-                        .allMatch(bound -> bound instanceof Expression.Cast && SessionZones.needsZone(bound))
+        if (operands.subList(0, 2).stream().allMatch(SeriesBinder::isLocalTime)
                 && operands.getLast() instanceof Literal(Interval step, DataType _)
                 && step.microseconds() == 0) {
-            // In a plain view, the calendar days are in the zone of the statement that reads the view.
-            List<Expression> localBounds = operands.subList(0, 2).stream()
-                    .map(bound -> Coercions.coerce(
-                            bound.getChildren().getFirst(), DataType.TIMESTAMP, CoercionContext.EXPLICIT))
-                    .toList();
-            LogicalPlan days = createRows(Plans.concatenate(localBounds, operands.subList(2, 3)), SqlTimeZone.UTC);
-            return Plans.project(
-                    days, List.of(new Expression.Cast(Plans.getColumns(days).getFirst(), DataType.TIMESTAMPTZ)));
+            return bindCalendarDays(operands);
         }
         boolean hasInstants =
                 operands.stream().anyMatch(operand -> Expressions.containsNode(operand, SessionZones::isInstant));
         SqlTimeZone zone = hasInstants ? scope.context().getZone() : SqlTimeZone.UTC;
         ConstantRows rows = createRows(operands, zone);
         return hasInstants && scope.context().defersZone() ? checkReaderZone(rows, operands, zone) : rows;
+    }
+
+    /** Returns whether {@code bound} is read in a zone that is not applied yet. A text with an offset is not. */
+    private static boolean isLocalTime(Expression bound) {
+        return bound instanceof Expression.Cast
+                && SessionZones.needsZone(bound)
+                && !applyZone(bound, SqlTimeZone.UTC).equals(applyZone(bound, TimeZoneNames.getFixedZone(1)));
+    }
+
+    /**
+     * In a plain view, the calendar days are in the zone of the statement that reads the view. If that zone skips one of their local
+     * times, PostgreSQL continues from a later one, so the view refuses a reader for whom any step differs.
+     */
+    private static LogicalPlan bindCalendarDays(List<Expression> operands) {
+        Expression stop = operands.get(1);
+        Expression step = operands.get(2);
+        List<Expression> localBounds = operands.subList(0, 2).stream()
+                .map(bound ->
+                        Coercions.coerce(bound.getChildren().getFirst(), DataType.TIMESTAMP, CoercionContext.EXPLICIT))
+                .toList();
+        ConstantRows days = createRows(Plans.concatenate(localBounds, List.of(step)), SqlTimeZone.UTC);
+        ScalarFunction isInRange = Calls.bind(ScalarFunction.GREATER, step, Constants.createUntyped("0"))
+                        .equals(Expressions.TRUE)
+                ? ScalarFunction.LESS_OR_EQUAL
+                : ScalarFunction.GREATER_OR_EQUAL;
+        Expression day = Plans.getColumns(days).getFirst();
+        Expression instant = new Expression.Cast(day, DataType.TIMESTAMPTZ);
+        Expression nextDay = Calls.bind(ScalarFunction.ADD, day, step);
+        Expression nextInstant = Calls.bind(ScalarFunction.ADD, instant, step);
+        Expression agrees = Expressions.and(
+                Calls.bind(isInRange, instant, stop),
+                Calls.bindCase(
+                        List.of(new Expression.When(
+                                Calls.bind(isInRange, nextDay, localBounds.getLast()),
+                                Calls.bind(
+                                        ScalarFunction.EQUAL,
+                                        nextInstant,
+                                        new Expression.Cast(nextDay, DataType.TIMESTAMPTZ)))),
+                        Expressions.not(Calls.bind(isInRange, nextInstant, stop))));
+        return Plans.project(refuseUnless(agrees, days), List.of(instant));
     }
 
     /** A plain view stores the rows of its creator's {@code zone}, so it refuses a reader in whose zone the series differs. */
@@ -89,20 +122,28 @@ final class SeriesBinder {
                                 .map(zoned -> applyZone(Expressions.substituteColumns(zoned, row), zone))
                                 .toList()))
                 .toList();
-        LogicalPlan stored = new ConstantRows(
+        ConstantRows stored = new ConstantRows(
                 rows,
                 Stream.concat(Stream.of(value), zonedValues.stream())
                         .map(Expression::type)
                         .toList());
         Expression agrees = Expressions.and(
                 Plans.matchIdentical(zonedValues, Plans.getColumns(stored, 1, stored.getColumnCount())));
+        return Plans.keepLeadingColumns(refuseUnless(agrees, stored), 1);
+    }
+
+    /** Returns {@code series}, which fails with FEATURE_NOT_SUPPORTED unless every row satisfies {@code agrees}. */
+    private static LogicalPlan refuseUnless(Expression agrees, ConstantRows series) {
         Expression check = Calls.bindCase(
                 List.of(new Expression.When(agrees, Expressions.TRUE)),
                 new Expression.Failure(ErrorCode.FEATURE_NOT_SUPPORTED, DataType.BOOLEAN));
         // Below a limit, no condition of a reader can drop a row before it fails.
-        LogicalPlan checked =
-                new LogicalPlan.TopK(new LogicalPlan.Filter(stored, check), List.of(), List.of(), 0, rows.size());
-        return Plans.keepLeadingColumns(checked, 1);
+        return new LogicalPlan.TopK(
+                new LogicalPlan.Filter(series, check),
+                List.of(),
+                List.of(),
+                0,
+                series.rows().size());
     }
 
     private static Expression applyZone(Expression expression, SqlTimeZone zone) {
