@@ -103,6 +103,13 @@ class NestedGuardTest {
                 "CASE WHEN id > 2 THEN (SELECT c.id FROM (SELECT id FROM t WHERE id / divisor > 0) c WHERE c.id = t.id) END");
     }
 
+    @Test
+    @KnownBug(id = "R27", failure = "expected Succeeded.*actual Failed\\[sqlState=22012")
+    void guardsAConditionBelowTheLimitOfAWithQuery() {
+        compareGuardedView(
+                "CASE WHEN id > 2 THEN (WITH c AS (SELECT id FROM t WHERE id / divisor > 0 ORDER BY id LIMIT 1) SELECT id FROM c) END");
+    }
+
     private static void compareGuardedView(String expression) {
         try (ViewComparison comparison = new ViewComparison(2)) {
             comparison.execute(

@@ -1,5 +1,6 @@
 package dev.lockstep.sql.query;
 
+import com.google.common.collect.Sets;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
@@ -25,6 +26,7 @@ import dev.lockstep.sql.decorrelation.Variables;
 import dev.lockstep.sql.system.SystemViews;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Supplier;
@@ -35,6 +37,7 @@ public final class BindingContext {
     private static final int MAX_TABLE_REFERENCE_COUNT = 2000;
 
     private final Catalog catalog;
+    private final Set<LogicalPlan> sharedNodes = Sets.newIdentityHashSet();
     private final List<Expression> resolvedColumns = new ArrayList<>();
     private final List<Expression> parameters;
     private final ParameterUses parameterUses;
@@ -188,6 +191,18 @@ public final class BindingContext {
         T result = step.get();
         nestingDepth--;
         return result;
+    }
+
+    /** Notes the plan of a WITH query or a plain view, which the statement may read several times. */
+    void markShared(LogicalPlan plan) {
+        if (!sharedNodes.contains(plan)) {
+            sharedNodes.addAll(LogicalPlans.listNodes(plan));
+        }
+    }
+
+    /** Returns whether a copy of {@code node} could break ties differently than another reference to it does. */
+    boolean breaksSharedTies(LogicalPlan node) {
+        return (node instanceof LogicalPlan.TopK || node instanceof LogicalPlan.Window) && sharedNodes.contains(node);
     }
 
     /** Returns the value of each column name that has been bound so far, in that order. */

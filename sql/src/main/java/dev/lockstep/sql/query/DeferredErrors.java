@@ -34,9 +34,11 @@ final class DeferredErrors {
 
     private final IdentityHashMap<LogicalPlan, LogicalPlan> rewrittenNodes = new IdentityHashMap<>();
     private final List<LogicalPlan> errorRows = new ArrayList<>();
+    private final BindingContext context;
     private final LogicalPlan rows;
 
-    DeferredErrors(LogicalPlan plan) {
+    DeferredErrors(LogicalPlan plan, BindingContext context) {
+        this.context = context;
         rows = rewriteQuery(plan);
     }
 
@@ -57,6 +59,7 @@ final class DeferredErrors {
             rewritten = switch (node) {
                 case Filter filter -> rewriteFilter(filter);
                 case Join _ -> node;
+                case LogicalPlan _ when context.breaksSharedTies(node) -> node;
                 default ->
                     LogicalPlans.replaceInputs(
                             node,

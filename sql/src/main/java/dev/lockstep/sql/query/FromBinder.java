@@ -81,6 +81,7 @@ final class FromBinder {
     private FromItem bindNamedTable(NamedTable table) {
         BoundQuery commonTable = table.isQualified() ? null : scope.findCommonTable(table.name());
         if (commonTable != null) {
+            scope.context().markShared(commonTable.plan());
             return createItem(table.name(), commonTable, List.of());
         }
         String alias = table.name().substring(table.name().indexOf('.') + 1);
@@ -93,6 +94,7 @@ final class FromBinder {
             case CatalogTable _ -> new TableScan(relation.id(), relation.getColumnTypes());
             case CatalogView view -> view.materialized() ? new ViewScan(view.id(), view.getColumnTypes()) : view.plan();
         };
+        scope.context().markShared(plan);
         List<Integer> primaryKey =
                 relation instanceof CatalogTable base ? base.definition().primaryKey() : List.of();
         return createItem(

@@ -104,7 +104,9 @@ final class SubqueryGuard {
     private Expression guardCorrelated(
             ColumnReference reference, LogicalPlan plan, Function<LogicalPlan, VariableDefinition> define) {
         Set<ColumnReference> variables = Variables.collect(plan);
-        if (!canFail(plan, variables)) {
+        // The guard would give a correlated WITH query other bindings, and so a second plan.
+        if (!canFail(plan, variables)
+                || LogicalPlans.listNodes(plan).stream().anyMatch(this::breaksTiesOfEnclosingQuery)) {
             return reference;
         }
         Map<ColumnReference, Expression> aliases = new HashMap<>();
@@ -129,7 +131,7 @@ final class SubqueryGuard {
     /** Returns the value of an uncorrelated subquery, which is an error value if one of its conditions fails. {@code bindValue} gets its other rows. */
     private Expression deferErrors(
             ColumnReference reference, LogicalPlan plan, Function<LogicalPlan, Expression> bindValue) {
-        DeferredErrors subquery = new DeferredErrors(plan);
+        DeferredErrors subquery = new DeferredErrors(plan, scope.context());
         if (subquery.getErrors().isEmpty()) {
             return reference;
         }
@@ -142,6 +144,11 @@ final class SubqueryGuard {
                         value))
                 .toList();
         return new Case(checks, value, reference.type());
+    }
+
+    private boolean breaksTiesOfEnclosingQuery(LogicalPlan node) {
+        return scope.context().breaksSharedTies(node)
+                && Variables.collect(node).stream().anyMatch(variable -> !isOwnVariable(variable));
     }
 
     private Expression createGuarded(Expression condition, ColumnReference subquery) {
