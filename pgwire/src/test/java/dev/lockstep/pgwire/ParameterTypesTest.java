@@ -2,6 +2,7 @@ package dev.lockstep.pgwire;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lockstep.sql.system.PostgresType;
 import java.sql.Connection;
@@ -92,6 +93,19 @@ final class ParameterTypesTest {
     void refusesDifferentTypesIfNoUseIsKnownToBeFirst(String statement, String expectedReply) throws Exception {
         try (ProtocolClient client = ProtocolClient.connect(server)) {
             assertThat(client.addParse("", statement).sync()).containsExactly(expectedReply, "Z I");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"day, 13/02/2024, 22008", "booked, 13/02/2024, 22008", "booked, 3-Feb-24T02:30, 22007"})
+    void rejectsADateThatIsInvalidAsALiteral(String column, String text, String expectedState) throws SQLException {
+        try (Connection connection = server.connect("");
+                PreparedStatement statement =
+                        connection.prepareStatement("INSERT INTO postings (%s) VALUES (?)".formatted(column))) {
+            statement.setObject(1, "02/13/2024", Types.OTHER);
+            assertThat(statement.executeUpdate()).isEqualTo(1);
+            statement.setObject(1, text, Types.OTHER);
+            assertThatThrownBy(statement::executeUpdate).hasFieldOrPropertyWithValue("SQLState", expectedState);
         }
     }
 

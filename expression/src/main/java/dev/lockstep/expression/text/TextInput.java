@@ -45,6 +45,15 @@ public final class TextInput {
         return parseUnchecked(bytes, offset, length, type, zone, pool);
     }
 
+    /** Like {@code parse}, but for the text of a SQL parameter, which is as strict about dates as a constant. */
+    public static long parseParameter(byte[] bytes, DataType type, SqlTimeZone zone, ValuePool pool) {
+        switch (type.kind()) {
+            case DATE, TIMESTAMP, TIMESTAMPTZ -> checkDateSpelling(new String(bytes, UTF_8));
+            default -> {}
+        }
+        return parse(bytes, 0, bytes.length, type, zone, pool);
+    }
+
     /** Returns whether the bytes are ASCII without U+001C to U+001F, which are white space to Java but not to PostgreSQL. */
     public static boolean hasValidCharacters(byte[] bytes, int offset, int length) {
         for (int index = offset; index < offset + length; index++) {

@@ -168,13 +168,8 @@ final class ExtendedQueries {
             if (bytes != null) {
                 word = formats.isBinary(index)
                         ? BinaryFormat.read(bytes, types.get(index), parameterPool)
-                        : TextInput.parse(
-                                bytes,
-                                0,
-                                bytes.length,
-                                type,
-                                session.getSettings().getTimeZone(),
-                                parameterPool);
+                        : TextInput.parseParameter(
+                                bytes, type, session.getSettings().getTimeZone(), parameterPool);
             }
             literals.add(new Literal(Values.toObject(word, type, parameterPool), type));
         }
