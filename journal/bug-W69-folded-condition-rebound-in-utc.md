@@ -11,6 +11,6 @@ bindings compete by their traces, so a view whose plan this release corrects, an
 
 **Cost.** 105 more bindings, once, for each view that depends on its zone and whose plan changes or has zoned constants. Such a corrected view must be created again even if its zone was UTC.
 
-**Limit.** Constants on both sides of a daylight-saving transition fit no fixed offset, and are still matched by their traces alone.
+**Limit.** Constants on both sides of a daylight-saving transition fit no fixed offset, and were matched by their traces alone until [W78](bug-W78-upgrade-binds-view-at-fixed-offset.md).
 
 **Test.** `ViewUpgradeTest.infersAZoneThatDecidedOnlyAFoldedCondition`.

@@ -23,6 +23,7 @@ import dev.lockstep.sql.statement.Statement.ChangeCatalog;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Gives a view that an earlier release has bound the plan of this release. No view can keep another from being upgraded. */
 final class ViewRebinder {
@@ -88,13 +89,25 @@ final class ViewRebinder {
         }
         boolean lacksZone =
                 bound.zone() != null && view.zone() == null && view.bindingRevision() >= FIRST_ZONED_REVISION;
-        return lacksZone ? ZoneInference.findBinding(view.plan(), zone -> bindText(catalog, view, zone)) : bound;
+        if (!lacksZone) {
+            return bound;
+        }
+        List<SqlTimeZone> knownZones = catalog.getViews().stream()
+                .flatMap(other -> Stream.ofNullable(other.zone()))
+                .distinct()
+                .toList();
+        return new ZoneInference(view.plan(), knownZones, zone -> bindText(catalog, view, zone))
+                .findBinding(ZoneInference.dependsOnlyOnTimes(() -> bindText(catalog, view, SqlTimeZone.UTC, false)));
     }
 
     private static CatalogView bindText(Catalog catalog, CatalogView view, SqlTimeZone zone) {
+        return bindText(catalog, view, zone, view.materialized());
+    }
+
+    private static CatalogView bindText(Catalog catalog, CatalogView view, SqlTimeZone zone, boolean isMaterialized) {
         String sql = "CREATE %s %s (%s) AS %s"
                 .formatted(
-                        view.materialized() ? "MATERIALIZED VIEW" : "VIEW",
+                        isMaterialized ? "MATERIALIZED VIEW" : "VIEW",
                         ViewRebuilds.quoteName(TEMPORARY_NAME),
                         view.columns().stream()
                                 .map(column -> ViewRebuilds.quoteName(column.name()))

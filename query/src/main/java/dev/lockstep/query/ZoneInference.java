@@ -9,23 +9,32 @@ import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TypeKind;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.Call;
+import dev.lockstep.expression.Expression.ColumnReference;
 import dev.lockstep.expression.Expression.Literal;
+import dev.lockstep.expression.Expressions;
 import dev.lockstep.expression.binding.SessionZones;
+import dev.lockstep.expression.binding.ZonelessBinding;
 import dev.lockstep.expression.value.SqlTimeZone;
 import dev.lockstep.expression.value.TimeZoneNames;
 import dev.lockstep.plan.catalog.CatalogView;
 import dev.lockstep.plan.logical.LogicalPlan;
 import dev.lockstep.plan.logical.LogicalPlans;
 import java.time.ZoneId;
+import java.time.zone.ZoneRules;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Recovers the zone of a view of binding revision 2, which did not store it. Outside UTC, the plan names the zone in each call that
@@ -34,6 +43,7 @@ import java.util.stream.Stream;
 final class ZoneInference {
     private static final Set<TypeKind> TIME_KINDS = Set.of(TypeKind.DATE, TypeKind.TIMESTAMP, TypeKind.TIMESTAMPTZ);
     private static final int OFFSET_STEP_SECONDS = 15 * 60;
+    private static final List<SqlTimeZone> ALL_ZONES = listDistinctZones();
 
     /**
      * What a zone leaves in a plan, and what the corrections of the binder leave unchanged.
@@ -57,8 +67,17 @@ final class ZoneInference {
         }
 
         private Multiset<Expression> getTimes() {
-            return Multisets.filter(
-                    constants, constant -> TIME_KINDS.contains(constant.type().kind()));
+            return Multisets.filter(constants, Traces::isTime);
+        }
+
+        Traces omit(Predicate<Expression> isOmitted) {
+            return new Traces(
+                    ImmutableMultiset.copyOf(Multisets.filter(constants, constant -> !isOmitted.test(constant))),
+                    hasUnzonedNode);
+        }
+
+        static boolean isTime(Expression constant) {
+            return TIME_KINDS.contains(constant.type().kind());
         }
 
         static Traces of(LogicalPlan plan) {
@@ -72,68 +91,111 @@ final class ZoneInference {
         }
     }
 
-    private ZoneInference() {}
+    private final LogicalPlan storedPlan;
+    private final Function<SqlTimeZone, CatalogView> binder;
+    private final Set<SqlTimeZone> namedZones = new LinkedHashSet<>(List.of(SqlTimeZone.UTC));
+    private final Set<SqlTimeZone> zones = new LinkedHashSet<>();
 
-    /** Returns the binding that agrees with {@code storedPlan}. Throws FEATURE_NOT_SUPPORTED if there is none, or several differ. */
-    static CatalogView findBinding(LogicalPlan storedPlan, Function<SqlTimeZone, CatalogView> binder) {
-        List<CatalogView> named = Stream.concat(
-                        Stream.of(SqlTimeZone.UTC), streamNamedZones(storedPlan).filter(zone -> !zone.isUtc()))
-                .distinct()
-                .map(binder)
-                .toList();
-        return findEqualPlan(storedPlan, named)
-                .orElseGet(() -> selectBinding(
-                        storedPlan,
-                        Stream.concat(named.stream(), bindInFixedZones(binder)).toList(),
-                        binder));
+    /** The stored constants, other than dates and times, that no binding has had so far. */
+    private final Set<Expression> missingConstants = new HashSet<>();
+
+    /** @param likelyZones are tried early, such as those of the views that are upgraded already */
+    ZoneInference(LogicalPlan storedPlan, List<SqlTimeZone> likelyZones, Function<SqlTimeZone, CatalogView> binder) {
+        this.storedPlan = storedPlan;
+        this.binder = binder;
+        streamNamedZones(storedPlan).filter(zone -> !zone.isUtc()).forEach(namedZones::add);
+        zones.addAll(namedZones);
+        zones.addAll(likelyZones);
+        zones.addAll(ALL_ZONES);
     }
 
     /**
-     * Returns a binding for each distinct plan in which the zone has left only constants and the outcomes of folded conditions. The
-     * latter leave no trace, so another zone's plan must be ruled out before UTC's is accepted.
+     * Returns whether every constant that a zone decides is a date or time. The zone then folds no condition, so all of its effects are
+     * traces.
+     *
+     * @param plainViewBinder binds the view's text as a plain view
      */
-    private static Stream<CatalogView> bindInFixedZones(Function<SqlTimeZone, CatalogView> binder) {
-        List<CatalogView> bindings = new ArrayList<>();
-        for (long offsetSeconds = -12 * 3_600; offsetSeconds <= 14 * 3_600; offsetSeconds += OFFSET_STEP_SECONDS) {
-            CatalogView bound;
-            try {
-                bound = binder.apply(TimeZoneNames.getFixedZone(offsetSeconds));
-            } catch (LockstepException _) {
-                // The view cannot have been created in this zone.
-                continue;
-            }
-            if (!namesOwnZone(bound) && findEqualPlan(bound.plan(), bindings).isEmpty()) {
-                bindings.add(bound);
-            }
+    static boolean dependsOnlyOnTimes(Supplier<CatalogView> plainViewBinder) {
+        CatalogView plainView;
+        try {
+            plainView = ZonelessBinding.callWithoutZone(plainViewBinder);
+        } catch (LockstepException _) {
+            // The text needs its zone for a value that cannot be deferred, such as a LIMIT.
+            return false;
         }
-        return bindings.stream();
+        return plainView.zone() == null
+                && streamNodes(plainView.plan())
+                        .allMatch(node -> Traces.isTime(node)
+                                || Expressions.containsNode(node, ColumnReference.class::isInstance)
+                                || !Expressions.containsNode(node, SessionZones::needsZone));
     }
 
-    private static boolean namesOwnZone(CatalogView bound) {
-        return streamNamedZones(bound.plan()).anyMatch(zone -> zone.equals(bound.zone()));
-    }
-
-    private static Optional<CatalogView> findEqualPlan(LogicalPlan plan, List<CatalogView> candidates) {
-        return candidates.stream()
-                .filter(bound -> LogicalPlans.areEqual(bound.plan(), plan))
-                .findFirst();
-    }
-
-    private static CatalogView selectBinding(
-            LogicalPlan storedPlan, List<CatalogView> candidates, Function<SqlTimeZone, CatalogView> binder) {
-        Traces stored = Traces.of(storedPlan);
-        return findEqualPlan(storedPlan, candidates)
-                .or(() -> findByTraces(storedPlan, candidates, stored::isKeptWithSameTimesIn, binder))
-                .or(() -> findByTraces(storedPlan, candidates, stored::isKeptIn, binder))
+    /**
+     * Returns the binding that agrees with the stored plan. Throws FEATURE_NOT_SUPPORTED if there is none, or several differ.
+     *
+     * @param hasAllTraces see {@link #dependsOnlyOnTimes}
+     */
+    CatalogView findBinding(boolean hasAllTraces) {
+        Traces all = Traces.of(storedPlan);
+        // A text may be a zone's name.
+        Traces stored = all.omit(constant ->
+                hasAllTraces && !Traces.isTime(constant) && !constant.type().isText());
+        missingConstants.addAll(stored.constants().elementSet());
+        missingConstants.removeIf(Traces::isTime);
+        return searchZones(stored, hasAllTraces)
+                // A constant that no zone yields has been replaced by a correction, and says nothing about the zone.
+                .or(() -> missingConstants.isEmpty()
+                        ? Optional.empty()
+                        : searchZones(stored.omit(missingConstants::contains), hasAllTraces))
                 .orElseThrow(() ->
                         new LockstepException(ErrorCode.FEATURE_NOT_SUPPORTED, "the view's time zone is unknown"));
     }
 
-    private static Optional<CatalogView> findByTraces(
-            LogicalPlan storedPlan,
-            List<CatalogView> candidates,
-            Predicate<Traces> isMatch,
-            Function<SqlTimeZone, CatalogView> binder) {
+    /**
+     * Returns the first binding that equals the stored plan, or else the only one that keeps its traces. The outcome of a folded
+     * condition leaves no trace, so the latter needs every zone unless {@code hasAllTraces}.
+     */
+    private Optional<CatalogView> searchZones(Traces stored, boolean hasAllTraces) {
+        // A binding can hold megabytes of constant rows, so only the distinct ones that can be selected are retained.
+        List<CatalogView> candidates = new ArrayList<>();
+        int checkedCount = 0;
+        for (SqlTimeZone zone : zones) {
+            if (hasAllTraces && !namedZones.contains(zone) && candidates.size() > checkedCount) {
+                checkedCount = candidates.size();
+                Optional<CatalogView> match = findByTraces(candidates, stored::isKeptWithSameTimesIn);
+                if (match.isPresent()) {
+                    return match;
+                }
+            }
+            CatalogView bound = tryBind(zone);
+            if (bound == null
+                    || candidates.stream().anyMatch(other -> LogicalPlans.areEqual(other.plan(), bound.plan()))) {
+                continue;
+            }
+            if (LogicalPlans.areEqual(bound.plan(), storedPlan)) {
+                return Optional.of(bound);
+            }
+            Traces traces = Traces.of(bound.plan());
+            missingConstants.removeIf(traces.constants()::contains);
+            if (stored.isKeptIn(traces)) {
+                candidates.add(bound);
+            }
+        }
+        return findByTraces(candidates, stored::isKeptWithSameTimesIn)
+                .or(() -> findByTraces(candidates, stored::isKeptIn));
+    }
+
+    /** Returns null if the view cannot have been created in {@code zone}. */
+    private @Nullable CatalogView tryBind(SqlTimeZone zone) {
+        try {
+            CatalogView bound = binder.apply(zone);
+            return namedZones.contains(zone) || streamNamedZones(bound.plan()).noneMatch(zone::equals) ? bound : null;
+        } catch (LockstepException _) {
+            return null;
+        }
+    }
+
+    private Optional<CatalogView> findByTraces(List<CatalogView> candidates, Predicate<Traces> isMatch) {
         List<CatalogView> matches = candidates.stream()
                 .filter(bound -> isMatch.test(Traces.of(bound.plan())))
                 .toList();
@@ -141,26 +203,13 @@ final class ZoneInference {
         return findOnlyPlan(matches, _ -> true)
                 // The text names zones too, which only their uses tell from the session's.
                 .or(() -> findOnlyPlan(matches, plan -> collectZoneUses(plan).equals(storedUses)))
-                .or(() -> findOnlyPlan(matches, plan -> collectZoneUses(plan).containsAll(storedUses)))
-                .or(() -> matches.isEmpty() ? findByConstants(isMatch, binder) : Optional.empty());
+                .or(() -> findOnlyPlan(matches, plan -> collectZoneUses(plan).containsAll(storedUses)));
     }
 
     private static Optional<CatalogView> findOnlyPlan(List<CatalogView> candidates, Predicate<LogicalPlan> isMatch) {
         List<CatalogView> matches =
                 candidates.stream().filter(bound -> isMatch.test(bound.plan())).toList();
-        return matches.stream()
-                .findFirst()
-                .filter(first ->
-                        matches.stream().skip(1).allMatch(bound -> LogicalPlans.areEqual(bound.plan(), first.plan())));
-    }
-
-    /** If the zone shows only in constants, every zone that yields them gives the same plan. */
-    private static Optional<CatalogView> findByConstants(
-            Predicate<Traces> isMatch, Function<SqlTimeZone, CatalogView> binder) {
-        return streamAllZones()
-                .map(binder)
-                .filter(bound -> isMatch.test(Traces.of(bound.plan())) && !namesOwnZone(bound))
-                .findFirst();
+        return matches.size() == 1 ? Optional.of(matches.getFirst()) : Optional.empty();
     }
 
     /** Describes each node that names a zone or needs one, and each parent of such a node. Corrections move columns, so those are left out. */
@@ -188,10 +237,19 @@ final class ZoneInference {
     }
 
     /** Starts with the whole hours, which serve unless the constants lie on both sides of a transition. */
-    private static Stream<SqlTimeZone> streamAllZones() {
+    private static List<SqlTimeZone> listDistinctZones() {
+        Stream<SqlTimeZone> fixedZones = IntStream.rangeClosed(
+                        -12 * 3_600 / OFFSET_STEP_SECONDS, 14 * 3_600 / OFFSET_STEP_SECONDS)
+                .mapToObj(stepCount -> stepCount * OFFSET_STEP_SECONDS)
+                .sorted(Comparator.comparing((Integer offsetSeconds) -> offsetSeconds % 3_600 != 0)
+                        .thenComparingInt(Math::abs))
+                .map(TimeZoneNames::getFixedZone);
+        Set<ZoneRules> distinctRules = new HashSet<>();
         return Stream.concat(
-                IntStream.rangeClosed(-12, 14).mapToObj(hours -> TimeZoneNames.getFixedZone(hours * 3_600L)),
-                ZoneId.getAvailableZoneIds().stream().sorted().flatMap(ZoneInference::parseZone));
+                        fixedZones,
+                        ZoneId.getAvailableZoneIds().stream().sorted().flatMap(ZoneInference::parseZone))
+                .filter(zone -> distinctRules.add(zone.rules()))
+                .toList();
     }
 
     private static Stream<SqlTimeZone> streamNamedZones(LogicalPlan plan) {

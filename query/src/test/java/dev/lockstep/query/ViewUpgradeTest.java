@@ -109,6 +109,12 @@ final class ViewUpgradeTest {
             Asia/Kolkata; extract(minute FROM timestamptz '2026-01-04 23:00+00') = 30; max; 2
             Europe/Rome;  extract(isodow FROM timestamptz '2026-01-04 23:00+00') < 6;  min; 0A000
             Europe/Rome;  extract(year FROM timestamptz '2026-01-04 23:00+00') = 2026; min; 1
+            Europe/Rome;  current_setting('timezone') = 'Europe/Rome';                 min; 0A000
+            Europe/Rome;  timestamptz '2026-01-04 23:00+00' >= '2026-01-05';           min; 0A000
+            Europe/Rome;  id IN (SELECT id FROM t ORDER BY id LIMIT extract(day FROM timestamptz '2026-01-01 23:00+00')); min; 0A000
+            Europe/Rome;  (timestamptz '2026-01-04 22:30+00' < '2026-01-05') = (at < '2026-07-01'); max; 2
+            Europe/Rome;  (timestamptz '2026-01-04 22:30+00' < '2026-01-05') = (at < '2026-07-01'); min; 0A000
+            Europe/Rome;  timestamptz '2026-01-04 22:30+00' < '2026-01-05' AND timestamptz '2026-07-04 22:30+00' >= '2026-07-05'; max; 2
             """)
     void infersAZoneThatDecidedOnlyAFoldedCondition(
             String zoneName, String condition, String correctedFunction, String expectedOutcome) {
@@ -123,6 +129,25 @@ final class ViewUpgradeTest {
         String outcome = Scripts.findOutcome(session, "TABLE v");
         assertThat(outcome.equals("ok") ? runScript(session, "TABLE v").getFirst() : outcome)
                 .isEqualTo(expectedOutcome);
+    }
+
+    /** The text's 8 stands for a correction that replaces a constant. Only Rome has both rows on 2 March. */
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', quoteCharacter = '"', textBlock = """
+            UTC;         at::date >= '2026-03-02'; 10
+            Europe/Rome; at::date >= '2026-03-02'; 9
+            UTC;         at >= '2026-03-02';       10
+            Europe/Rome; at >= '2026-03-02';       9
+            """)
+    void infersTheZoneIfACorrectionReplacesAConstant(String zoneName, String condition, String expectedRow) {
+        String query = "SELECT min(id + %d) FROM t WHERE " + condition;
+        runScript(
+                session,
+                "SET TIME ZONE '%s'; CREATE MATERIALIZED VIEW v (id) AS %s".formatted(zoneName, query.formatted(7)));
+        storeOldView("v", query.formatted(8));
+        upgradeViews();
+
+        assertThat(runScript(session, "TABLE v")).containsExactly(expectedRow);
     }
 
     @Test

@@ -14,6 +14,7 @@ import dev.lockstep.expression.binding.CoercionContext;
 import dev.lockstep.expression.binding.Coercions;
 import dev.lockstep.expression.binding.ScaledValue;
 import dev.lockstep.expression.binding.SessionZones;
+import dev.lockstep.expression.binding.ZonelessBinding;
 import dev.lockstep.expression.evaluation.UnsupportedArguments;
 import dev.lockstep.expression.value.SqlTimeZone;
 import dev.lockstep.plan.catalog.Catalog;
@@ -23,6 +24,7 @@ import dev.lockstep.plan.logical.LogicalPlans;
 import dev.lockstep.sql.SqlErrors;
 import dev.lockstep.sql.SqlLimits;
 import dev.lockstep.sql.decorrelation.Variables;
+import dev.lockstep.sql.syntax.QuerySyntax.SelectSyntax;
 import dev.lockstep.sql.system.SystemViews;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,6 +40,7 @@ public final class BindingContext {
 
     private final Catalog catalog;
     private final Set<LogicalPlan> sharedNodes = Sets.newIdentityHashSet();
+    private final Set<SelectSyntax> selectsSortedByOutputs = Sets.newIdentityHashSet();
     private final List<Expression> resolvedColumns = new ArrayList<>();
     private final List<Expression> parameters;
     private final ParameterUses parameterUses;
@@ -107,7 +110,7 @@ public final class BindingContext {
             if (node instanceof Parameter parameter) {
                 parameterUses.recordType(parameter);
             }
-            Expression zoned = defersZone && !SessionZones.isLocalConstant(node)
+            Expression zoned = defersZone && (!SessionZones.isLocalConstant(node) || ZonelessBinding.isEnabled())
                     ? SessionZones.foldWithoutZone(node)
                     : SessionZones.applyZone(node, SessionZones.needsZone(node) ? getZone() : zone);
             UnsupportedArguments.checkPattern(zoned);
@@ -203,6 +206,15 @@ public final class BindingContext {
     /** Returns whether a copy of {@code node} could break ties differently than another reference to it does. */
     boolean breaksSharedTies(LogicalPlan node) {
         return (node instanceof LogicalPlan.TopK || node instanceof LogicalPlan.Window) && sharedNodes.contains(node);
+    }
+
+    /** Notes that the collated sort keys of {@code select} mean its outputs, also when an enclosing query is bound again. */
+    void markSortedByOutputs(SelectSyntax select) {
+        selectsSortedByOutputs.add(select);
+    }
+
+    boolean isSortedByOutputs(SelectSyntax select) {
+        return selectsSortedByOutputs.contains(select);
     }
 
     /** Returns the value of each column name that has been bound so far, in that order. */

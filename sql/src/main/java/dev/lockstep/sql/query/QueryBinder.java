@@ -58,7 +58,7 @@ public final class QueryBinder {
 
     private static BoundQuery bindSorted(QuerySyntax query, List<SortItem> ordering, Scope scope) {
         return scope.context().bindNested(() -> switch (query) {
-            case SelectSyntax select -> new SelectBinder(select, scope).bind(ordering);
+            case SelectSyntax select -> SelectBinder.bindSelect(select, ordering, scope);
             case WithQuery with -> bindSorted(with.body(), ordering, bindCommonTables(with.tables(), scope));
             case ValuesSyntax values -> sortOutput(ValuesBinder.bindValues(values, scope), ordering, scope);
             case SetOperation operation -> sortOutput(bindSetOperations(operation, scope), ordering, scope);

@@ -1,5 +1,6 @@
 package dev.lockstep.sql.query;
 
+import dev.lockstep.core.DataType;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.expression.Expression;
@@ -69,12 +70,16 @@ record Scope(
                 qualifier == null ? column.name() : qualifier + "." + column.name());
     }
 
-    /** Returns whether the name of {@code output} also resolves to columns, none of which is its value. */
-    boolean hasOtherColumn(NamedValue output) {
+    /** Returns whether the name of {@code output} also resolves to exactly one column, which is another string. */
+    boolean hasOtherStringColumn(NamedValue output) {
         List<NamedValue> columns = namespace.columns().stream()
                 .filter(column -> column.name().equals(output.name()))
                 .toList();
-        return columns.isEmpty() ? parent != null && parent.hasOtherColumn(output) : !columns.contains(output);
+        if (columns.isEmpty()) {
+            return parent != null && parent.hasOtherStringColumn(output);
+        }
+        DataType type = columns.getFirst().value().type();
+        return columns.size() == 1 && !columns.contains(output) && (type.isText() || type.isPaddedText());
     }
 
     Expression bind(ExpressionSyntax syntax) {

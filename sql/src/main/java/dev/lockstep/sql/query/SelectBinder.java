@@ -31,8 +31,9 @@ final class SelectBinder {
     private final Scope scope;
     private final QueryLevel level;
     private RowSource rows;
+    private boolean hasCollatedInputKey;
 
-    SelectBinder(SelectSyntax select, Scope enclosingScope) {
+    private SelectBinder(SelectSyntax select, Scope enclosingScope) {
         Scope levelScope = enclosingScope.enterLevel();
         FromItem from = new FromBinder(levelScope).bindFrom(select.from());
         this.select = select;
@@ -42,7 +43,26 @@ final class SelectBinder {
         level.setInputOrdering(from.ordering());
     }
 
-    BoundQuery bind(List<SortItem> sortItems) {
+    /**
+     * A sort key with COLLATE means an input column. If grouping or DISTINCT rules that column out, PostgreSQL rejects the query; here the
+     * key then means the output column, as in the views that earlier releases have stored.
+     */
+    static BoundQuery bindSelect(SelectSyntax select, List<SortItem> sortItems, Scope enclosingScope) {
+        SelectBinder binder = new SelectBinder(select, enclosingScope);
+        try {
+            return binder.bind(sortItems);
+        } catch (LockstepException failure) {
+            if (!binder.hasCollatedInputKey
+                    || (failure.getCode() != ErrorCode.GROUPING_ERROR
+                            && failure.getCode() != ErrorCode.INVALID_COLUMN_REFERENCE)) {
+                throw failure;
+            }
+            enclosingScope.context().markSortedByOutputs(select);
+            return new SelectBinder(select, enclosingScope).bind(sortItems);
+        }
+    }
+
+    private BoundQuery bind(List<SortItem> sortItems) {
         ParameterUses parameterUses = scope.context().getParameterUses();
         int useCountBeforeWhere = parameterUses.getUseCount();
         level.setClause(Clause.WHERE);
@@ -69,6 +89,7 @@ final class SelectBinder {
                 .map(selectList::bindSortKey)
                 .map(StringTypes::trimSortKey)
                 .toList();
+        hasCollatedInputKey = selectList.hasCollatedInputKey();
         boolean isGrouped = select.grouping() != null
                 || !having.isEmpty()
                 || !level.getAggregates().isEmpty()

@@ -38,6 +38,8 @@ final class SelectList {
 
     private final Scope scope;
     private final List<NamedValue> columns;
+    private boolean prefersOutputs;
+    private boolean hasCollatedInputKey;
 
     SelectList(Scope scope, List<NamedValue> columns) {
         SqlLimits.checkColumnCount(columns.size());
@@ -61,7 +63,14 @@ final class SelectList {
                 columns.add(new NamedValue(getName(item), value));
             }
         }
-        return new SelectList(scope, columns);
+        SelectList selectList = new SelectList(scope, columns);
+        selectList.prefersOutputs = scope.context().isSortedByOutputs(select);
+        return selectList;
+    }
+
+    /** Returns whether COLLATE has made a key mean an input column although an output has its name. */
+    boolean hasCollatedInputKey() {
+        return hasCollatedInputKey;
     }
 
     List<String> getNames() {
@@ -125,7 +134,11 @@ final class SelectList {
                                 .distinct()
                                 .toList(),
                         column.name());
-                yield found == null || (column.isCollated() && scope.hasOtherColumn(found)) ? null : found.value();
+                if (found != null && column.isCollated() && !prefersOutputs && scope.hasOtherStringColumn(found)) {
+                    hasCollatedInputKey = true;
+                    yield null;
+                }
+                yield found == null ? null : found.value();
             }
             case StringConstant _, NullConstant _, BooleanConstant _ ->
                 throw new LockstepException(
