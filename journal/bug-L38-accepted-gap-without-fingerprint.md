@@ -12,4 +12,4 @@
 
 **Test.** `AcceptedGapTest.readsTheRecordsThatRefillAPartitionWithoutALastRecord`.
 
-[R72](bug-R72-returned-kafka-records.md) has since removed that cost.
+That cost is [R72](bug-R72-returned-kafka-records.md).

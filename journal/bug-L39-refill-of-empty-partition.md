@@ -14,4 +14,4 @@ that is trimmed exactly to the position remains unnoticed, as in L20.
 
 **Test.** `AcceptedGapTest.reportsARefillOfAPartitionThatWasEmptyAtItsPosition`.
 
-[R72](bug-R72-returned-kafka-records.md) has since removed that cost.
+That cost is [R72](bug-R72-returned-kafka-records.md).

@@ -18,6 +18,15 @@ final class KnownBugExtension implements InvocationInterceptor {
         expectFailure(method.getExecutable().getAnnotation(KnownBug.class), invocation);
     }
 
+    /** Each invocation of a parameterized test must fail. */
+    @Override
+    @SuppressWarnings("NullAway") // The type argument is JUnit's nullable Void.
+    public void interceptTestTemplateMethod(
+            Invocation<Void> invocation, ReflectiveInvocationContext<Method> method, ExtensionContext context)
+            throws Throwable {
+        interceptTestMethod(invocation, method, context);
+    }
+
     static void expectFailure(KnownBug bug, Invocation<?> invocation) throws Throwable {
         Pattern pattern = Pattern.compile(bug.failure(), Pattern.DOTALL);
         try {

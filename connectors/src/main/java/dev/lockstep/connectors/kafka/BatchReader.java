@@ -96,7 +96,6 @@ final class BatchReader {
     private static void passUnreadableBatch(PartitionCursor cursor, RecordBatch batch) {
         cursor.passUnreadableOffsets(
                 batch.nextOffset(),
-                batch.maxTimestamp(),
                 computeFingerprint(batch, batch.maxTimestamp(), Longs.toByteArray(batch.producerId())));
     }
 
@@ -158,13 +157,12 @@ final class BatchReader {
     private void applyRecord(PartitionCursor cursor, RecordBatch batch, Record record) {
         byte[] value = record.hasValue() ? Utils.toArray(record.value()) : null;
         long fingerprint = computeFingerprint(batch, record.timestamp(), requireNonNullElse(value, new byte[0]));
-        cursor.readRecord(record.offset(), record.timestamp(), fingerprint, () -> applier.addRecord(cursor, value));
+        cursor.readRecord(record.offset(), fingerprint, () -> applier.addRecord(cursor, value));
     }
 
     private void rejectRecord(PartitionCursor cursor, RecordBatch batch, long offset, String error) {
         cursor.readRecord(
                 offset,
-                batch.maxTimestamp(),
                 computeFingerprint(batch, batch.maxTimestamp(), new byte[0]),
                 () -> applier.rejectRecord(cursor, error));
     }

@@ -20,9 +20,6 @@ final class PartitionCursor {
     private final SourceWriter writer;
     private final boolean allowsCompaction;
 
-    /** The epoch of the partition's current leader, or -1. */
-    private final int leaderEpoch;
-
     /** Whether the cursor only verifies records, and leaves the position where it is. */
     private final boolean isDryRun;
 
@@ -40,11 +37,6 @@ final class PartitionCursor {
     /** The offset of a last record that retention deleted while the source was connected, or before it had a fingerprint. */
     private final String deletedOffsetName;
 
-    /** The leader epoch and the time at which a cursor without a fingerprint recorded that deletion. */
-    private final String deletionEpochName;
-
-    private final String deletionTimeName;
-
     /** The offset of the last malformed record at which the source has stopped. */
     private final String malformedOffsetName;
 
@@ -53,19 +45,13 @@ final class PartitionCursor {
 
     private boolean isVerified;
 
-    /** Whether the log has shown the last record itself. Otherwise a refilled log may be verified too. */
+    /** Whether a record has had the saved fingerprint. Without one, a refilled log may be verified too. */
     private boolean hasMatchedFingerprint;
 
     /** Whether the next fetch must check that the last record's leader epoch reaches {@link #readOffset}. */
     private boolean needsEpochCheck;
 
-    PartitionCursor(
-            TopicPartition partition,
-            SourceWriter writer,
-            boolean allowsCompaction,
-            int leaderEpoch,
-            boolean isDryRun) {
-        this.leaderEpoch = leaderEpoch;
+    PartitionCursor(TopicPartition partition, SourceWriter writer, boolean allowsCompaction, boolean isDryRun) {
         this.partition = partition;
         this.writer = writer;
         this.allowsCompaction = allowsCompaction;
@@ -75,13 +61,11 @@ final class PartitionCursor {
         skippedCountName = "skipped count of " + offsetName;
         acceptedOffsetName = "accepted offset of " + offsetName;
         deletedOffsetName = "deleted offset of " + offsetName;
-        deletionEpochName = "deletion epoch of " + offsetName;
-        deletionTimeName = "deletion time of " + offsetName;
         malformedOffsetName = "malformed offset of " + offsetName;
     }
 
     PartitionCursor createDryRun() {
-        return new PartitionCursor(partition, writer, allowsCompaction, leaderEpoch, true);
+        return new PartitionCursor(partition, writer, allowsCompaction, true);
     }
 
     static String getOffsetName(TopicPartition partition) {
@@ -110,13 +94,7 @@ final class PartitionCursor {
         if (!hasFingerprint) {
             // A log that had deleted the record before the position, and now has that offset, may have been refilled.
             if (isDeletionRecorded() && getLastRecordOffset() >= firstOffset) {
-                // Only a later leader epoch tells a refill from the deleted records.
-                if (requireNonNullElse(writer.getPosition(deletionEpochName), Long.MAX_VALUE) >= leaderEpoch) {
-                    throw createTruncationError();
-                }
-                isVerified = false;
-                readOffset = getLastRecordOffset();
-                return;
+                throw createTruncationError();
             }
             if (!isDryRun && firstOffset > 0) {
                 recordFirstOffset(firstOffset);
@@ -146,7 +124,7 @@ final class PartitionCursor {
     }
 
     /** Verifies an applied record, or commits a new one with what {@code applier} adds to the open transaction. */
-    void readRecord(long offset, long timestamp, long fingerprint, Runnable applier) {
+    void readRecord(long offset, long fingerprint, Runnable applier) {
         Long lastFingerprint = writer.getPosition(fingerprintName);
         if (offset < readOffset) {
             // A fetch returns whole batches, so it may include a last record that precedes the log's start.
@@ -162,7 +140,7 @@ final class PartitionCursor {
             }
             commitRecord(offset, fingerprint);
         } else if (lastFingerprint == null) {
-            adoptRecord(offset, timestamp, fingerprint);
+            commitRecord(offset, fingerprint);
         } else if (isVerified || fingerprint != lastFingerprint) {
             throw createTruncationError();
         } else {
@@ -176,9 +154,6 @@ final class PartitionCursor {
     void passDeletedOffsets(long endOffset) {
         if (endOffset <= readOffset) {
             return;
-        }
-        if (!isVerified && writer.getPosition(fingerprintName) == null) {
-            throw createTruncationError();
         }
         long requiredOffset = Math.max(getNextOffset(), requireNonNullElse(writer.getPosition(acceptedOffsetName), 0L));
         if (!allowsCompaction && endOffset > requiredOffset) {
@@ -195,11 +170,11 @@ final class PartitionCursor {
      * Moves to endOffset past a transaction marker or aborted records. Their batch serves as the last record of a partition that has
      * no other before its position.
      */
-    void passUnreadableOffsets(long endOffset, long timestamp, long fingerprint) {
+    void passUnreadableOffsets(long endOffset, long fingerprint) {
         if (endOffset > readOffset) {
             Long lastFingerprint = writer.getPosition(fingerprintName);
             if (lastFingerprint == null) {
-                adoptRecord(readOffset, timestamp, fingerprint);
+                commitRecord(readOffset, fingerprint);
             } else if (!isVerified) {
                 if (fingerprint != lastFingerprint) {
                     throw createTruncationError();
@@ -244,8 +219,8 @@ final class PartitionCursor {
         return isPositionVerified() && getNextOffset() >= offset;
     }
 
-    /** Throws if the log of the partition's confirmed leader lacks applied records. */
-    void checkEndOffset(long endOffset) {
+    /** Throws if the log of the partition's confirmed leader, which has leaderEpoch, lacks applied records. */
+    void checkEndOffset(long endOffset, int leaderEpoch) {
         if (endOffset < getNextOffset() || (leaderEpoch >= 0 && getLastEpoch().orElse(0) > leaderEpoch)) {
             throw createTruncationError();
         }
@@ -256,8 +231,6 @@ final class PartitionCursor {
         writer.removePosition(fingerprintName);
         writer.removePosition(skippedCountName);
         writer.removePosition(deletedOffsetName);
-        writer.removePosition(deletionEpochName);
-        writer.removePosition(deletionTimeName);
         writer.removePosition(malformedOffsetName);
         writer.removePosition(acceptedOffsetName);
         writer.putPosition(offsetName, offset);
@@ -270,20 +243,6 @@ final class PartitionCursor {
 
     GapException createTruncationError() {
         return new GapException(Reason.TRUNCATED, partition);
-    }
-
-    /** Makes a record the last one of a cursor without a fingerprint. At a deleted offset, it must be older than the deletion. */
-    private void adoptRecord(long offset, long timestamp, long fingerprint) {
-        if (!isVerified) {
-            long epoch = fingerprint >> Integer.SIZE;
-            if (epoch < 0
-                    || epoch > requireNonNull(writer.getPosition(deletionEpochName))
-                    || timestamp > requireNonNull(writer.getPosition(deletionTimeName))) {
-                throw createTruncationError();
-            }
-            hasMatchedFingerprint = true;
-        }
-        commitRecord(offset, fingerprint);
     }
 
     private void commitRecord(long offset, long fingerprint) {
@@ -299,10 +258,6 @@ final class PartitionCursor {
 
     private void recordFirstOffset(long firstOffset) {
         if (getLastRecordOffset() < firstOffset && !isDeletionRecorded()) {
-            if (writer.getPosition(fingerprintName) == null) {
-                writer.putPosition(deletionEpochName, leaderEpoch);
-                writer.putPosition(deletionTimeName, System.currentTimeMillis());
-            }
             writer.commitTransaction(deletedOffsetName, getLastRecordOffset());
         }
     }

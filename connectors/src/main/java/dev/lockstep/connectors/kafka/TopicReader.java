@@ -72,7 +72,7 @@ final class TopicReader {
         cursors = Maps.toMap(
                 topic.getPartitions(),
                 partition -> new PartitionCursor(
-                        partition, writer, allowsCompaction, requireNonNull(epochs.get(partition)), false));
+                        partition, writer, allowsCompaction, false));
     }
 
     /** Passes the losses that the saved gap has named, in one transaction with the changes of tableRevealer. */
@@ -222,7 +222,7 @@ final class TopicReader {
 
     /** Throws if the partitions end before their positions. No record may have been applied since endOffsets were fetched. */
     void checkEndOffsets(Map<TopicPartition, Long> endOffsets) {
-        endOffsets.forEach((partition, endOffset) -> getCursor(partition).checkEndOffset(endOffset));
+        endOffsets.forEach((partition, endOffset) -> getCursor(partition).checkEndOffset(endOffset, requireNonNull(epochs.get(partition))));
     }
 
     boolean hasReached(Map<TopicPartition, Long> offsets) {

@@ -4,6 +4,7 @@ import static dev.lockstep.connectors.ConnectorCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.connectors.kafka.FakeBroker.Log;
+import dev.lockstep.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -181,6 +182,7 @@ final class AcceptedGapTest extends KafkaFixture {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
+    @KnownBug(id = "R72", failure = "the status after the return.*was truncated|the ids after the return.*\"11\"")
     void continuesAfterDeletedRecordsThatHaveReturned(boolean wereReportedLost) {
         passDeletedRecord();
         if (wereReportedLost) {
@@ -195,12 +197,17 @@ final class AcceptedGapTest extends KafkaFixture {
             acceptGap();
         }
 
-        waitForIds(0, 1, 10, 12);
+        waitUntil(() -> assertThat(queryStatus("position, last_error")).containsAnyOf("1:3|", "events-1 before offset=2"));
+        assertThat(queryStatus("position, last_error"))
+                .as("the status after the return")
+                .startsWith("0:2,1:3|");
+        waitUntil(() -> assertThat(queryIds()).contains("12"));
+        assertThat(queryIds()).as("the ids after the return").containsExactly("0", "1", "10", "12");
     }
 
-    /** A refill has a later leader's epoch, or, if the controller was restored too, a later timestamp than the deletion. */
+    /** A controller that was restored too reuses leader epochs, and a producer may repeat its timestamps. */
     @ParameterizedTest
-    @CsvSource({"1, 0", "0, 99999999999999"})
+    @CsvSource({"1, 0", "0, 99999999999999", "0, 0"})
     void reportsARefillOfDeletedOffsetsUnderALaterLeader(int recordEpoch, long timestamp) {
         passDeletedRecord();
 
@@ -271,8 +278,12 @@ final class AcceptedGapTest extends KafkaFixture {
                 .getFirst();
     }
 
+    private List<String> queryIds() {
+        return CLUSTER.queryRows("SELECT id FROM %s ORDER BY id".formatted(name));
+    }
+
     private void waitForIds(int... expectedIds) {
-        waitUntil(() -> assertThat(CLUSTER.queryRows("SELECT id FROM %s ORDER BY id".formatted(name)))
+        waitUntil(() -> assertThat(queryIds())
                 .isEqualTo(
                         Arrays.stream(expectedIds).mapToObj(Integer::toString).toList()));
     }
