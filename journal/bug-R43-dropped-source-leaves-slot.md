@@ -15,4 +15,4 @@ the catalog kept the options and password of a dropped source, which needs a new
 
 **Cost.** One sleeping thread for each such source, and connection attempts until its gateway stops.
 
-**Tests.** `DroppedSourceSlotTest`, in which `dropsTheSlotOfASourceWhoseGatewayIsDown` is the expected failure. The hourly retries have no test.
+**Tests.** `DroppedSourceSlotTest`, in which `dropsTheSlotOfASourceWhoseGatewayIsDown` is the expected failure. `ReleaseBackoffTest` covers the delays, including the hourly ones.

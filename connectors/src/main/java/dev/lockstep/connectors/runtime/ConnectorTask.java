@@ -1,5 +1,6 @@
 package dev.lockstep.connectors.runtime;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -21,9 +22,6 @@ public final class ConnectorTask {
     private static final Duration TRANSIENT_RETRY_DELAY = Duration.ofMillis(500);
     private static final Duration MIN_PERMANENT_RETRY_DELAY = Duration.ofSeconds(5);
     private static final Duration MAX_PERMANENT_RETRY_DELAY = Duration.ofMinutes(5);
-    private static final Duration MAX_RELEASE_RETRY_DELAY = Duration.ofMinutes(1);
-    private static final Duration RELEASE_TIMEOUT = Duration.ofDays(1);
-    private static final Duration LATE_RELEASE_RETRY_DELAY = Duration.ofHours(1);
 
     /** Connection failures, rollbacks, lack of resources, objects in use, shutdowns and I/O errors. */
     private static final String TRANSIENT_SQL_STATES = "(08|40|53|57|58)...|55006|55P03";
@@ -114,25 +112,19 @@ public final class ConnectorTask {
         return isTransient ? TRANSIENT_RETRY_DELAY : permanentRetryDelay;
     }
 
-    /**
-     * Retries with a growing delay. The catalog no longer has the connector, so no other gateway can take over. One that has never
-     * copied anything probably has wrong options, so it gives up at a refused login, and after {@link #RELEASE_TIMEOUT}.
-     */
+    /** The catalog no longer has the connector, so no other gateway can take over. */
     private void releaseResources() {
         Thread.interrupted();
-        IntervalTimer timeout = new IntervalTimer(RELEASE_TIMEOUT);
-        boolean hasCopied = getStatus().currentAsOf() > 0;
-        boolean isLate = false;
-        Duration retryDelay = TRANSIENT_RETRY_DELAY;
+        Stopwatch stopwatch = Stopwatch.createStarted();
+        ReleaseBackoff backoff = new ReleaseBackoff(getStatus().currentAsOf() > 0);
         for (boolean isRetry = false; ; isRetry = true) {
             try {
                 connector.releaseResources(isRetry);
                 return;
             } catch (SQLException | RuntimeException failure) {
-                isLate |= timeout.restartIfElapsed();
-                boolean isFinal = hasCopied
-                        ? !isTransient(failure) && !hasSqlState(failure, LOGIN_SQL_STATES)
-                        : !isTransient(failure) || isLate;
+                Duration retryDelay = backoff.computeDelay(
+                        isTransient(failure), hasSqlState(failure, LOGIN_SQL_STATES), stopwatch.elapsed());
+                boolean isFinal = retryDelay == null;
                 if (isFinal || !isRetry) {
                     LOGGER.warn(
                             "{} with instance_id={} was dropped, but its replication slot or history hold may remain{}: {}",
@@ -141,12 +133,11 @@ public final class ConnectorTask {
                             isFinal ? "" : " until a retry succeeds",
                             context.redactSecrets(describeFailure(failure)));
                 }
-                if (isFinal) {
+                if (retryDelay == null) {
                     return;
                 }
+                Uninterruptibles.sleepUninterruptibly(retryDelay);
             }
-            Uninterruptibles.sleepUninterruptibly(isLate ? LATE_RELEASE_RETRY_DELAY : retryDelay);
-            retryDelay = Comparators.min(retryDelay.multipliedBy(2), MAX_RELEASE_RETRY_DELAY);
         }
     }
 
