@@ -14,4 +14,4 @@ keeps the tables (`--data-only`) is ordinary writing. For a physical restore whi
 
 **Test.** `UpstreamFailureTest.stopsAfterARestoreFromADumpDuringWhichTheTableWasMissing` and `stopsAfterARestoreWhileItAwaitsASnapshot`.
 
-[R73](bug-R73-recreated-table-needs-resnapshot.md) has since limited the gap to tables that a dump may have created.
+That cost is [R73](bug-R73-recreated-table-needs-resnapshot.md).

@@ -11,10 +11,10 @@ first two columns of the table, or of its topmost ancestor, have both changed.
 
 A second case leaves no visible row: the mirrored table is a partition all along, and its root is added to the publication with a filter and removed again between two reads
 of the catalog. It was first thought to be undetectable. But the deleted row of `pg_publication_rel` [keeps its index entry](deleted-catalog-rows.md), and the source takes a snapshot if
-an ancestor has one. If such an entry exists already before a snapshot, the source saves the highest OID of any membership, and then also requires an entry above it.
+an ancestor has one. [L45](bug-L45-membership-after-oid-wraparound.md) covers an entry that exists already before a snapshot, and [L42](bug-L42-brief-filter-of-partition.md) the partition's own filter.
 
 **Cost.** A statement that alters both of those columns, such as a `GRANT` on them, causes a snapshot under that option. A mirrored partition under that option costs one query, and five round trips
-for each ancestor, in each verification. While an ancestor's old entry lasts, adding any table to any publication causes a snapshot, and after a wraparound of OIDs a second brief membership may be missed.
+for each ancestor, in each verification.
 
 **Tests.** In `TransientHierarchyTest`: `copiesARowThatTheFilterOfAFormerRootHasSuppressed`, `copiesARowThatTheFilterOfABrieflyPublishedRootHasSuppressed` and
 `noticesEachBriefMembershipOfARootButNoOtherTables`.

@@ -6,9 +6,11 @@ import static dev.lockstep.connectors.postgres.PostgresDatabase.queryRows;
 import dev.lockstep.connectors.runtime.ConnectorException;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /**
  * Finds catalog rows that were inserted and deleted between two reads of the catalog. PostgreSQL keeps such a row and its index
@@ -17,11 +19,20 @@ import java.util.regex.Pattern;
  */
 record CatalogIndexes(Connection connection) {
     private static final Pattern ENTRY_COUNT = Pattern.compile("Bitmap Index Scan on .*actual rows=(\\d+)");
+    private static final Pattern ROW_COUNT = Pattern.compile("Bitmap Heap Scan on .*actual rows=(\\d+)");
     private static final long MAX_OID = 0xFFFF_FFFFL;
 
-    private static final String ANCESTORS_QUERY = """
+    /** The two boolean parameters select the table itself and its ancestors. */
+    private static final String MEMBERSHIP_KEYS_QUERY = """
             SELECT relid::oid, p.oid FROM pg_partition_ancestors(?::oid) AS relid, pg_publication p
-            WHERE relid::oid <> ?::oid AND pubname = ?""";
+            WHERE CASE relid::oid WHEN ?::oid THEN ? ELSE ? END AND pubname = ?""";
+
+    /** rowCount counts the entries whose rows are visible and pass the conditions that the index cannot evaluate. */
+    private record Scan(long entryCount, long rowCount) {
+        long countOtherEntries() {
+            return entryCount - rowCount;
+        }
+    }
 
     /** Returns false only if the table has had no child or partition since the slot's position. */
     boolean mayHaveHadDescendants(SourceTable table) throws SQLException {
@@ -36,18 +47,23 @@ record CatalogIndexes(Connection connection) {
         return hasEntries("pg_class", "relname = 'pg_temp_%d'".formatted(table.oid()));
     }
 
-    /** Returns false only if the publication has named none of the table's ancestors since the slot's position. */
-    boolean mayHaveListedAncestor(SourceTable table, String publicationName) throws SQLException {
-        if (!table.mayPublishViaAncestor()) {
+    /**
+     * Returns false only if the publication has had no further membership whose row filter would apply to the table since the slot's
+     * position. That of a partition applies even if an ancestor is published too, and an ancestor's under publish_via_partition_root.
+     */
+    boolean mayHaveBeenFiltered(SourceTable table, String publicationName) throws SQLException {
+        if (!table.isPartition() || (table.isListed() && !table.isPublishedViaRoot())) {
             return false;
         }
         // Unlike equalities, row comparisons cannot use the index on prpubid alone.
         List<String> keys = queryRows(
                 connection,
-                ANCESTORS_QUERY,
+                MEMBERSHIP_KEYS_QUERY,
                 row -> "('%d', '%d')".formatted(row.getLong(1), row.getLong(2)),
                 table.oid(),
                 table.oid(),
+                !table.isListed(),
+                table.isPublishedViaRoot(),
                 publicationName);
         for (String key : keys) {
             if (hasEntries("pg_publication_rel", "(prrelid, prpubid) BETWEEN %1$s AND %1$s".formatted(key))) {
@@ -57,27 +73,43 @@ record CatalogIndexes(Connection connection) {
         return false;
     }
 
-    /** Returns whether a row of pg_publication_rel, deleted or not, has a higher OID than oid. */
-    boolean hasMembershipAfter(long oid) throws SQLException {
-        return hasEntries("pg_publication_rel", "oid > '%d'".formatted(oid));
+    /** Returns whether pg_publication_rel has a deleted or uncommitted row whose OID is not among oids. */
+    boolean hasInvisibleMembershipExcept(List<Long> oids) throws SQLException {
+        String array = oids.stream().map(String::valueOf).collect(Collectors.joining(",", "'{", "}'::oid[]"));
+        long entryCount = scanMemberships("oid >= '0' AND oid <> ALL (%s)".formatted(array)).countOtherEntries();
+        // The entries of oids can only vanish, so counting them last never hides another entry.
+        return entryCount > (oids.isEmpty() ? 0 : scanMemberships("oid = ANY (%s)".formatted(array)).entryCount);
     }
 
-    /** Returns the highest OID of a row of pg_publication_rel, deleted or not. */
-    long findLastMembership() throws SQLException {
-        long low = 0;
-        long high = MAX_OID;
-        while (low < high) {
-            long middle = (low + high) / 2;
-            if (hasMembershipAfter(middle)) {
-                low = middle + 1;
-            } else {
-                high = middle;
-            }
+    /** Returns the OIDs of the deleted and uncommitted rows of pg_publication_rel. */
+    List<Long> listInvisibleMemberships() throws SQLException {
+        List<Long> oids = new ArrayList<>();
+        collectInvisibleMemberships(0, MAX_OID, oids);
+        return oids;
+    }
+
+    private void collectInvisibleMemberships(long minOid, long maxOid, List<Long> oids) throws SQLException {
+        if (scanMemberships("oid BETWEEN '%d' AND '%d'".formatted(minOid, maxOid)).countOtherEntries() == 0) {
+            return;
         }
-        return low;
+        if (minOid == maxOid) {
+            oids.add(minOid);
+        } else {
+            long middleOid = (minOid + maxOid) / 2;
+            collectInvisibleMemberships(minOid, middleOid, oids);
+            collectInvisibleMemberships(middleOid + 1, maxOid, oids);
+        }
     }
 
     private boolean hasEntries(String catalogName, String condition) throws SQLException {
+        return scanIndex(catalogName, condition).entryCount > 0;
+    }
+
+    private Scan scanMemberships(String condition) throws SQLException {
+        return scanIndex("pg_publication_rel", condition);
+    }
+
+    private Scan scanIndex(String catalogName, String condition) throws SQLException {
         String query = "SELECT xmin FROM pg_catalog.%s WHERE %s".formatted(catalogName, condition);
         // A plain index scan discards the entries that no slot needs any longer, which otherwise last until a VACUUM.
         executeUpdate(connection, "SET enable_seqscan = off; SET enable_bitmapscan = off; SET enable_indexscan = on");
@@ -85,11 +117,13 @@ record CatalogIndexes(Connection connection) {
         executeUpdate(connection, "SET enable_bitmapscan = on; SET enable_indexscan = off");
         List<String> plan = queryRows(connection, "EXPLAIN (ANALYZE, TIMING OFF) " + query, row -> row.getString(1));
         executeUpdate(connection, "RESET enable_seqscan; RESET enable_indexscan; RESET enable_bitmapscan");
-        Matcher matcher = ENTRY_COUNT.matcher(String.join("\n", plan));
-        if (!matcher.find()) {
+        String planText = String.join("\n", plan);
+        Matcher entryMatcher = ENTRY_COUNT.matcher(planText);
+        Matcher rowMatcher = ROW_COUNT.matcher(planText);
+        if (!entryMatcher.find() || !rowMatcher.find()) {
             throw ConnectorException.createPermanent(
                     "the upstream has not used an index of %s: plan=%s", catalogName, plan);
         }
-        return Long.parseLong(matcher.group(1)) > 0;
+        return new Scan(Long.parseLong(entryMatcher.group(1)), Long.parseLong(rowMatcher.group(1)));
     }
 }

@@ -290,11 +290,12 @@ final class CatalogVerifier {
         }
     }
 
-    /** While the publication names an ancestor, that ancestor's row filter applies to the table's changes. */
+    /** A membership that came and went may have had a row filter. */
     private void checkFormerMemberships(TableMapping mapping) throws SQLException {
-        if (indexes.mayHaveListedAncestor(mapping.source(), publication.getName())
-                && indexes.hasMembershipAfter(Positions.getValue(writer, Positions.LAST_MEMBERSHIP))) {
-            throw createFailure(mapping, "may have been written while the publication named one of its ancestors");
+        if (indexes.mayHaveBeenFiltered(mapping.source(), publication.getName())
+                && indexes.hasInvisibleMembershipExcept(Positions.listFormerMemberships(writer))) {
+            throw createFailure(
+                    mapping, "may have been written while the publication named it or an ancestor with a row filter");
         }
     }
 

@@ -55,6 +55,24 @@ final class HistoryVerifier {
         }
     }
 
+    /** Throws if the database is another than that of the snapshot. A copy from a template has the same OIDs of tables. */
+    static void checkDatabase(SourceWriter writer, long databaseOid) {
+        Long savedOid = writer.getPosition(Positions.DATABASE_OID);
+        if (savedOid != null && savedOid != databaseOid) {
+            throw DivergenceException.createGap(
+                    "the upstream's database was replaced: it has oid=%d, but the snapshot came from %d",
+                    databaseOid, savedOid);
+        }
+    }
+
+    static long fetchDatabaseOid(Connection connection) throws SQLException {
+        return PostgresDatabase.queryRows(
+                        connection,
+                        "SELECT oid FROM pg_database WHERE datname = current_database()",
+                        row -> row.getLong(1))
+                .getFirst();
+    }
+
     /** Returns the server's start time in microseconds since the epoch. */
     static long fetchStartTime(Connection connection) throws SQLException {
         return PostgresDatabase.queryRows(

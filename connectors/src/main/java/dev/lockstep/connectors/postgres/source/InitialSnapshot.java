@@ -41,19 +41,11 @@ record InitialSnapshot(
             SELECT sum(pg_relation_size(oid)), bool_and(relfilenode = pg_relation_filenode(oid)) IS NOT FALSE
             FROM pg_class WHERE oid = ?::oid OR oid = ANY (?::bigint[]::oid[])""";
 
-    /** The command that created the key is -1 unless the table's transaction created it, and another one the publication. */
-    private static final String CREATION_QUERY = """
-            SELECT age(p.xmin) > age(a.xmin), k.oid IS NOT NULL,
-                CASE WHEN k.xmin = a.xmin AND NOT p.xmin = a.xmin THEN k.cmin::text::bigint ELSE -1 END,
-                a.xmin::text::bigint, has_table_privilege(attrelid, 'SELECT')
-            FROM pg_publication p, pg_attribute a LEFT JOIN pg_constraint k ON k.oid = ?::oid
-            WHERE attrelid = ?::oid AND attname = 'ctid' AND pubname = ?""";
-
     void copyTables(ReplicationSlots slots) throws SQLException {
         // A wrong definition fails here, before it hides the tables or leaves a slot behind.
-        long lastMembership;
+        List<Long> formerMemberships;
         try {
-            lastMembership = findLastMembership(publication.mapTables(publication.fetchDescriptions()));
+            formerMemberships = listFormerMemberships(publication.mapTables(publication.fetchDescriptions()));
         } catch (DivergenceException failure) {
             throw ConnectorException.createPermanent("%s", failure.getMessage());
         }
@@ -65,7 +57,7 @@ record InitialSnapshot(
         List<TableMapping> mappings = lockTables();
         if (isAutomatic()) {
             for (TableMapping mapping : mappings) {
-                if (!HistoryVerifier.isSameTable(writer, mapping) && mayBeRestoredFromDump(mapping.source())) {
+                if (!HistoryVerifier.isSameTable(writer, mapping)) {
                     throw HistoryVerifier.createReplacementFailure(mapping);
                 }
             }
@@ -73,7 +65,7 @@ record InitialSnapshot(
         Positions.computeTableValues(mappings).forEach(writer::putPosition);
         writer.putPosition(
                 Positions.CLASS_VERSIONS, Positions.hashClassVersions(mappings, new CatalogIndexes(connection)));
-        writer.putPosition(Positions.LAST_MEMBERSHIP, lastMembership);
+        Positions.putFormerMemberships(writer, formerMemberships);
         state.hideTables(REASON, true);
         writer.commitPart();
 
@@ -102,50 +94,18 @@ record InitialSnapshot(
         return Positions.getValue(writer, Positions.LSN) != 0 && !state.isSnapshotRequested();
     }
 
-    /** Returns the {@link Positions#LAST_MEMBERSHIP}. It must precede the slot, since no snapshot applies to it. */
-    private long findLastMembership(List<TableMapping> mappings) throws SQLException {
+    /**
+     * Returns the OIDs of the deleted memberships if one of them may have filtered a table. It must precede the slot, since no
+     * snapshot applies to index entries.
+     */
+    private List<Long> listFormerMemberships(List<TableMapping> mappings) throws SQLException {
         CatalogIndexes indexes = new CatalogIndexes(connection);
         for (TableMapping mapping : mappings) {
-            if (indexes.mayHaveListedAncestor(mapping.source(), publication.getName())) {
-                return indexes.findLastMembership();
+            if (indexes.mayHaveBeenFiltered(mapping.source(), publication.getName())) {
+                return indexes.listInvisibleMemberships();
             }
         }
-        return 0;
-    }
-
-    /**
-     * Returns false only if the table was not created as pg_dump's output does it: the table, then its rows, its key and the
-     * publication, in one transaction or in one each.
-     */
-    private boolean mayBeRestoredFromDump(SourceTable table) throws SQLException {
-        record Creation(boolean isPublicationOlder, boolean hasKey, long keyCommandId, long xid, boolean canScan) {}
-        Creation creation = queryRows(
-                        connection,
-                        CREATION_QUERY,
-                        row -> new Creation(
-                                row.getBoolean(1),
-                                row.getBoolean(2),
-                                row.getLong(3),
-                                row.getLong(4),
-                                row.getBoolean(5)),
-                        table.keyOid(),
-                        table.oid(),
-                        publication.getName())
-                .getFirst();
-        String name = database.qualifyName(table.name());
-        if (!creation.hasKey) {
-            return !creation.isPublicationOlder
-                    || !queryRows(connection, "SELECT FROM %s LIMIT 1".formatted(name), _ -> true)
-                            .isEmpty();
-        }
-        // A loaded table begins with the rows of the load.
-        String earlyRowsQuery = """
-                SELECT FROM (SELECT xmin::text::bigint, cmin::text::bigint FROM %s LIMIT 1000) AS r(xid, command_id)
-                WHERE xid = ? AND command_id < ? LIMIT 1""".formatted(name);
-        return creation.keyCommandId < 0
-                || !creation.canScan
-                || !queryRows(connection, earlyRowsQuery, _ -> true, creation.xid, creation.keyCommandId)
-                        .isEmpty();
+        return List.of();
     }
 
     /** Creates a slot, starts a transaction at its snapshot, and returns its first LSN. */
@@ -153,8 +113,10 @@ record InitialSnapshot(
         try (Connection replication = database.connectForReplication()) {
             long systemIdentifier = ReplicationSlots.fetchSystemIdentifier(replication);
             long startTime = HistoryVerifier.fetchStartTime(connection);
+            long databaseOid = HistoryVerifier.fetchDatabaseOid(connection);
             if (isAutomatic()) {
                 HistoryVerifier.checkIdentity(writer, systemIdentifier);
+                HistoryVerifier.checkDatabase(writer, databaseOid);
                 HistoryVerifier.checkLogEnd(Positions.getValue(writer, Positions.LSN), Probe.fetchProbe(connection));
                 HistoryVerifier.checkNotRestored(writer, slots, startTime);
             }
@@ -169,6 +131,7 @@ record InitialSnapshot(
             long generation = writer.getSequence();
             state.hideTables(REASON, false);
             writer.putPosition(Positions.SYSTEM_IDENTIFIER, systemIdentifier);
+            writer.putPosition(Positions.DATABASE_OID, databaseOid);
             Positions.putPublication(writer, publication.getName());
             writer.commitTransaction(Positions.SLOT_GENERATION, generation);
             writer.saveCommitted();

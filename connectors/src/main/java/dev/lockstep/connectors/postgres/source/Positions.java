@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.postgresql.replication.LogSequenceNumber;
 
 /** The values that a PostgreSQL source keeps in {@code lockstep.source_positions}. */
@@ -20,6 +21,7 @@ final class Positions {
 
     static final String SLOT_GENERATION = "slot_generation";
     static final String SYSTEM_IDENTIFIER = "system_identifier";
+    static final String DATABASE_OID = "database_oid";
 
     /** The start time of the last server whose history was verified. Present from then until the end of an automatic snapshot. */
     static final String VERIFIED_START_TIME = "verified_start_time";
@@ -27,8 +29,8 @@ final class Positions {
     /** The generation of the marker slot that was created on that server. */
     static final String MARKER_GENERATION = "marker_generation";
 
-    /** The memberships in publications up to this OID precede the snapshot. It is 0 unless one of them may be an ancestor's. */
-    static final String LAST_MEMBERSHIP = "last_membership";
+    /** Followed by the OID of a row of pg_publication_rel that was deleted before the snapshot. The value is unused. */
+    private static final String FORMER_MEMBERSHIP_PREFIX = "former membership ";
 
     /** Followed by the name of the publication through which the transactions were applied. The value is unused. */
     private static final String PUBLICATION_PREFIX = "publication ";
@@ -88,16 +90,29 @@ final class Positions {
 
     /** Returns the name of the publication through which the transactions were applied. Earlier releases did not save it. */
     static Optional<String> findPublication(SourceWriter writer) {
-        return writer.getPositions().keySet().stream()
-                .filter(name -> name.startsWith(PUBLICATION_PREFIX))
-                .map(name -> name.substring(PUBLICATION_PREFIX.length()))
-                .findFirst();
+        return findSuffixes(writer, PUBLICATION_PREFIX).findFirst();
     }
 
     /** Replaces the saved name of the publication in the open transaction. */
     static void putPublication(SourceWriter writer, String publicationName) {
         findPublication(writer).ifPresent(name -> writer.removePosition(PUBLICATION_PREFIX + name));
         writer.putPosition(PUBLICATION_PREFIX + publicationName, 1);
+    }
+
+    static List<Long> listFormerMemberships(SourceWriter writer) {
+        return findSuffixes(writer, FORMER_MEMBERSHIP_PREFIX).map(Long::valueOf).toList();
+    }
+
+    /** Replaces the saved OIDs of deleted memberships in the open transaction. */
+    static void putFormerMemberships(SourceWriter writer, List<Long> oids) {
+        listFormerMemberships(writer).forEach(oid -> writer.removePosition(FORMER_MEMBERSHIP_PREFIX + oid));
+        oids.forEach(oid -> writer.putPosition(FORMER_MEMBERSHIP_PREFIX + oid, 1));
+    }
+
+    private static Stream<String> findSuffixes(SourceWriter writer, String prefix) {
+        return writer.getPositions().keySet().stream()
+                .filter(name -> name.startsWith(prefix))
+                .map(name -> name.substring(prefix.length()));
     }
 
     /** Hashes the versions of the pg_class rows of the tables that may have had descendants. Returns 0 if there is none. */

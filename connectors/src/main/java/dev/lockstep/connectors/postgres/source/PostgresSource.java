@@ -133,6 +133,11 @@ public final class PostgresSource implements Connector {
         try (Connection replication = database.connectForReplication()) {
             HistoryVerifier.checkIdentity(writer, ReplicationSlots.fetchSystemIdentifier(replication));
             long confirmedLsn = slots.fetchConfirmedLsn(generation, Positions.getValue(writer, Positions.LSN));
+            // Earlier releases did not save it.
+            if (writer.getPosition(Positions.DATABASE_OID) == null) {
+                writer.commitTransaction(Positions.DATABASE_OID, slots.fetchDatabaseOid(generation));
+                writer.saveCommitted();
+            }
             history = new HistoryVerifier(writer, confirmedLsn, Probe.fetchProbe(connection));
             slots.dropSlotsBelow(generation);
             if (lacksExpiredRows(state)) {

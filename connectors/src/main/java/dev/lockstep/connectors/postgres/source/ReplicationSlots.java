@@ -50,6 +50,16 @@ record ReplicationSlots(Connection connection, String instanceName) {
         return confirmedLsns.getFirst();
     }
 
+    /** Returns the OID of the database of a logical slot that exists. */
+    long fetchDatabaseOid(long generation) throws SQLException {
+        return queryRows(
+                        connection,
+                        "SELECT datoid FROM pg_replication_slots WHERE slot_name = ?",
+                        row -> row.getLong(1),
+                        getSlotName(generation))
+                .getFirst();
+    }
+
     /**
      * Returns the last commit between the slot's confirmed LSN and lsn, and leaves the slot where it is. PostgreSQL resolves
      * publicationName as of each transaction, so the publication may have been renamed or dropped since.

@@ -11,7 +11,7 @@ import java.util.stream.Collectors;
  *
  * @param structure changes when a copied column is dropped and added, or the table leaves the publication for any time
  * @param bindings changes when a copied name moves to another column, a composite type changes, or the table is a
- *     partition and is detached
+ *     partition and is detached, or its ancestor leaves the publication for any time
  * @param columnVersions changes with every ALTER of a copied column
  * @param rootColumnXids the transactions that last changed the first two columns of its topmost ancestor, or of itself
  * @param fileNumber changes with every rewrite, including TRUNCATE and VACUUM FULL
@@ -21,7 +21,6 @@ import java.util.stream.Collectors;
  * @param keyColumnCount the number of the key's columns, including generated ones, which {@code columns} omits
  * @param isListed whether the publication names the table itself, which prevents SET UNLOGGED
  * @param isPublishedViaRoot whether the publication has {@code publish_via_partition_root}
- * @param mayPublishViaAncestor whether it is a partition whose TRUNCATE is not reported while the publication has an ancestor
  * @param partitions the partitions at every level, in the order of their attachment
  * @param enumColumns the copied columns whose type is an enum or an array of one
  * @param labels the labels of the enums in the copied columns, in the order of their creation
@@ -34,7 +33,7 @@ record SourceTable(
         boolean isLogged,
         boolean isListed,
         boolean isPublishedViaRoot,
-        boolean mayPublishViaAncestor,
+        boolean isPartition,
         boolean hasChildren,
         boolean mayHaveHadDescendants,
         List<SourceColumn> columns,
@@ -66,6 +65,11 @@ record SourceTable(
         boolean hasFile() {
             return fileNumber != 0;
         }
+    }
+
+    /** Returns whether it is a partition whose TRUNCATE is not reported while the publication has an ancestor. */
+    boolean mayPublishViaAncestor() {
+        return isPartition && isPublishedViaRoot;
     }
 
     /** Returns the table's own storage in the form of a partition. */

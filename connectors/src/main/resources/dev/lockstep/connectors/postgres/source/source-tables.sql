@@ -53,14 +53,22 @@ LATERAL (
         SELECT concat(oid, '/', xmin), true, false FROM publication
         UNION ALL
         SELECT xmin::text, true, false FROM pg_depend
-        WHERE classid = 'pg_class'::regclass AND objid = root.oid AND refclassid = 'pg_namespace'::regclass)
+        WHERE classid = 'pg_class'::regclass AND objid = root.oid AND refclassid = 'pg_namespace'::regclass
+        UNION ALL
+        -- An ancestor that is published through another schema than the table's leaves the publication with SET SCHEMA.
+        SELECT d.xmin::text, false, false FROM ancestors a JOIN pg_depend d ON d.objid = a.oid
+        WHERE a.relnamespace <> root.relnamespace AND d.classid = 'pg_class'::regclass AND d.refclassid = 'pg_namespace'::regclass
+            AND EXISTS (
+                SELECT FROM publication p, pg_depend member JOIN pg_depend listed USING (classid, objid)
+                WHERE member.refclassid = 'pg_publication'::regclass AND member.refobjid = p.oid
+                    AND listed.refclassid = d.refclassid AND listed.refobjid = d.refobjid))
     SELECT json_build_object(
         'name', table_name,
         'oid', root.oid::bigint,
         'isLogged', root.relpersistence = 'p',
         'isListed', EXISTS (SELECT FROM memberships WHERE is_listed),
         'isPublishedViaRoot', EXISTS (SELECT FROM publication WHERE pubviaroot),
-        'mayPublishViaAncestor', root.relispartition AND EXISTS (SELECT FROM publication WHERE pubviaroot),
+        'isPartition', root.relispartition,
         'hasChildren', root.relkind <> 'p' AND EXISTS (SELECT FROM pg_inherits WHERE inhparent = root.oid OFFSET 0),
         'mayHaveHadDescendants', root.relkind = 'p' OR root.relhassubclass,
         'columns', ARRAY(

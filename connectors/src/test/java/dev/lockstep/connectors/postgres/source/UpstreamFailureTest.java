@@ -17,6 +17,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class UpstreamFailureTest extends MirrorFixture {
+    private static final String KEYLESS_TABLE = "CREATE TABLE $t (id int, amount int)";
+    private static final String RECREATION_FAILURE = "the status after the correction.*was replaced";
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void stopsAfterARestoreButNotAfterACrash(boolean hasNewTimeline) throws Exception {
@@ -69,19 +72,20 @@ final class UpstreamFailureTest extends MirrorFixture {
         waitForRows("TABLE $t", List.of("1|5"));
     }
 
-    /** The statements are in pg_dump's order, and each line is a transaction. */
+    /** Each line is a transaction. The scripts restore a dump: whole, only its data, or followed by an update. */
     @ParameterizedTest
     @ValueSource(
             strings = {
                 "CREATE TABLE $t (id int, amount int)\nINSERT INTO $t VALUES (0, 1)\nALTER TABLE $t ADD PRIMARY KEY (id)\nALTER PUBLICATION $t ADD TABLE $t",
                 "CREATE TABLE $t (id int, amount int)\nALTER TABLE $t ADD PRIMARY KEY (id)\nALTER PUBLICATION $t ADD TABLE $t",
                 "CREATE TABLE $t (id int, amount int); INSERT INTO $t VALUES (0, 1); ALTER TABLE $t ADD PRIMARY KEY (id); ALTER PUBLICATION $t ADD TABLE $t",
-                "DROP PUBLICATION $t\nCREATE TABLE $t (id int, amount int); ALTER TABLE $t ADD PRIMARY KEY (id); CREATE PUBLICATION $t FOR TABLE $t"
+                "DROP PUBLICATION $t\nCREATE TABLE $t (id int, amount int); ALTER TABLE $t ADD PRIMARY KEY (id); CREATE PUBLICATION $t FOR TABLE $t",
+                "CREATE TABLE $t (id int, amount int); ALTER TABLE $t ADD PRIMARY KEY (id)\nALTER PUBLICATION $t ADD TABLE $t",
+                "CREATE TABLE $t (id int, amount int); INSERT INTO $t VALUES (0, 1); ALTER TABLE $t ADD PRIMARY KEY (id)\nUPDATE $t SET amount = 2\nALTER PUBLICATION $t ADD TABLE $t",
+                KEYED_TABLE + "\nINSERT INTO $t VALUES (0, 1)\nALTER PUBLICATION $t ADD TABLE $t"
             })
     void stopsAfterARestoreFromADumpDuringWhichTheTableWasMissing(String dump) throws Exception {
-        startMirror();
-        executeUpstream("DROP TABLE $t");
-        waitForState("failed", "is not published");
+        dropMirroredTable(KEYED_TABLE);
 
         executeUpstream(dump.lines().toArray(String[]::new));
         executeLocally("ALTER SOURCE $t RETRY");
@@ -89,58 +93,76 @@ final class UpstreamFailureTest extends MirrorFixture {
         assertGapLastsUntilSnapshot("was replaced");
     }
 
+    /** A restore creates all tables before it loads the first. */
+    @ParameterizedTest
+    @ValueSource(strings = {"SELECT 1", "INSERT INTO $t VALUES (0, 1)"})
+    void stopsAfterARestoreOfAKeylessTable(String load) throws Exception {
+        dropMirroredTable(KEYLESS_TABLE);
+
+        executeUpstream(KEYLESS_TABLE, load, "ALTER PUBLICATION $t ADD TABLE $t");
+        executeLocally("ALTER SOURCE $t RETRY");
+
+        assertGapLastsUntilSnapshot("was replaced");
+    }
+
+    /** A copy of a database has the same OIDs of tables, and the marker slot belongs to no database. */
+    @Test
+    void stopsAfterARestoreOfTheDatabaseFromATemplate() throws Exception {
+        createTables(KEYED_TABLE, "CREATE PUBLICATION $t FOR TABLE $t");
+        executeUpstream("CREATE DATABASE $t_backup TEMPLATE $t", "INSERT INTO $t VALUES (1, 5)");
+        createSource(getOptions());
+        waitForStreaming();
+        executeUpstream("DROP TABLE $t");
+        waitForState("failed", "is not published");
+
+        try (Connection connection = server.connect("postgres")) {
+            PostgresDatabase.executeUpdate(connection, "DROP DATABASE %s WITH (FORCE)".formatted(name));
+            PostgresDatabase.executeUpdate(connection, "CREATE DATABASE %1$s TEMPLATE %1$s_backup".formatted(name));
+        }
+        executeLocally("ALTER SOURCE $t RETRY");
+
+        assertGapLastsUntilSnapshot("the upstream's database was replaced");
+    }
+
+    /** Each line is a transaction. */
     @ParameterizedTest
     @ValueSource(
             strings = {
                 KEYED_TABLE + "\nINSERT INTO $t VALUES (2, 6)\nALTER PUBLICATION $t ADD TABLE $t",
                 KEYED_TABLE + "; INSERT INTO $t VALUES (2, 6); ALTER PUBLICATION $t ADD TABLE $t",
-                KEYED_TABLE + "\nDROP PUBLICATION $t; CREATE PUBLICATION $t FOR TABLE $t"
+                KEYED_TABLE + "\nDROP PUBLICATION $t; CREATE PUBLICATION $t FOR TABLE $t",
+                "CREATE TABLE $t (id int, amount int)\nALTER TABLE $t ADD PRIMARY KEY (id); ALTER PUBLICATION $t ADD TABLE $t"
             })
+    @KnownBug(id = "R73", failure = RECREATION_FAILURE)
     void takesASnapshotOfADroppedTableThatIsCreatedAgain(String script) throws Exception {
-        startMirror();
-        executeUpstream("DROP TABLE $t");
-        waitForState("failed", "is not published");
+        dropMirroredTable(KEYED_TABLE);
 
         executeUpstream(script.lines().toArray(String[]::new));
-        executeLocally("ALTER SOURCE $t RETRY");
 
-        waitForEquality();
+        assertSnapshotFollowsCorrection();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"SELECT 1", "INSERT INTO $t VALUES (2, 6)"})
+    @KnownBug(id = "R73", failure = RECREATION_FAILURE)
+    void takesASnapshotOfAKeylessTableThatIsCreatedAgain(String load) throws Exception {
+        dropMirroredTable(KEYLESS_TABLE);
+
+        executeUpstream(KEYLESS_TABLE, load, "ALTER PUBLICATION $t ADD TABLE $t");
+
+        assertSnapshotFollowsCorrection();
     }
 
     @Test
-    void takesASnapshotOfAKeylessTableThatIsCreatedAgainButNotOfARestoredOne() throws Exception {
-        String definition = "CREATE TABLE $t (amount int)";
-        createTables(definition, "INSERT INTO $t VALUES (5)");
-        createSource();
-        waitForEquality();
-        executeUpstream("DROP TABLE $t");
-        waitForState("failed", "is not published");
+    @KnownBug(id = "R73", failure = RECREATION_FAILURE)
+    void takesASnapshotOfATableThatIsCreatedAgainWithColumnPrivileges() throws Exception {
+        dropMirroredTable(KEYED_TABLE);
+        executeUpstream("CREATE USER $t REPLICATION");
+        executeLocally("ALTER SOURCE $t SET (user = $t)");
 
-        executeUpstream(definition, "ALTER PUBLICATION $t ADD TABLE $t");
-        waitForStreaming();
-        executeUpstream("DROP TABLE $t");
-        waitForState("failed", "is not published");
-        executeUpstream(definition, "INSERT INTO $t VALUES (5)", "ALTER PUBLICATION $t ADD TABLE $t");
+        executeUpstream(KEYED_TABLE, "GRANT SELECT (id, amount) ON $t TO $t", "ALTER PUBLICATION $t ADD TABLE $t");
 
-        assertGapLastsUntilSnapshot("was replaced");
-    }
-
-    @Test
-    @KnownBug(id = "R73", failure = "the status after the correction.*was replaced")
-    void takesASnapshotOfADroppedTableThatIsCreatedAgainAndGetsItsKeyLater() throws Exception {
-        startMirror();
-        executeUpstream("DROP TABLE $t");
-        waitForState("failed", "is not published");
-
-        executeUpstream(
-                "CREATE TABLE $t (id int, amount int)",
-                "ALTER TABLE $t ADD PRIMARY KEY (id); ALTER PUBLICATION $t ADD TABLE $t");
-
-        String statusQuery = "SELECT state, last_error FROM lockstep.connectors WHERE name = '$t'";
-        waitUntil(() -> assertThat(queryLocally(statusQuery).getFirst()).containsAnyOf("running|", "was replaced"));
-        assertThat(queryLocally(statusQuery).getFirst())
-                .as("the status after the correction")
-                .startsWith("running|");
+        assertSnapshotFollowsCorrection();
     }
 
     @Test
@@ -433,6 +455,24 @@ final class UpstreamFailureTest extends MirrorFixture {
     private void startMirror() throws SQLException {
         createTables(KEYED_TABLE, "INSERT INTO $t VALUES (1, 5)");
         createSource();
+        waitForEquality();
+    }
+
+    private void dropMirroredTable(String definition) throws SQLException {
+        createTables(definition, "INSERT INTO $t VALUES (1, 5)");
+        createSource();
+        waitForEquality();
+        executeUpstream("DROP TABLE $t");
+        waitForState("failed", "is not published");
+    }
+
+    private void assertSnapshotFollowsCorrection() throws SQLException {
+        executeLocally("ALTER SOURCE $t RETRY");
+        String statusQuery = "SELECT state, last_error FROM lockstep.connectors WHERE name = '$t'";
+        waitUntil(() -> assertThat(queryLocally(statusQuery).getFirst()).containsAnyOf("running|", "was replaced"));
+        assertThat(queryLocally(statusQuery).getFirst())
+                .as("the status after the correction")
+                .startsWith("running|");
         waitForEquality();
     }
 

@@ -1,0 +1,73 @@
+package dev.lockstep.connectors.postgres.source;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The publication withholds changes of a mirrored partition only between two reads of the upstream's catalog. */
+final class TransientMembershipTest extends MirrorFixture {
+    private static final String ROOT = """
+            CREATE SCHEMA roots;
+            CREATE TABLE roots.parent (LIKE $t INCLUDING ALL) PARTITION BY RANGE (id);
+            ALTER TABLE roots.parent ATTACH PARTITION $t DEFAULT""";
+
+    @Test
+    void copiesRowsThatABriefFilterOfThePartitionHasSuppressed() throws Exception {
+        startMirror("TABLE roots.parent");
+
+        executeUpstream(formatFilteredInsert("$t", 1));
+        assertEqualityAtMarker(101);
+        executeWhileDisconnected(formatFilteredInsert("$t", 2).split(";"));
+        assertEqualityAtMarker(102);
+    }
+
+    @Test
+    void copiesARowThatWasWrittenWhileTheRootWasInAnotherSchema() throws Exception {
+        startMirror("TABLES IN SCHEMA roots");
+
+        executeUpstream("ALTER TABLE roots.parent SET SCHEMA public; INSERT INTO $t VALUES (1, 5); ALTER TABLE parent SET SCHEMA roots");
+
+        assertEqualityAtMarker(101);
+    }
+
+    /** Another slot keeps the deleted memberships. One of them has the highest OID, as after a wraparound. */
+    @Test
+    void noticesEachBriefMembershipWhateverItsOid() throws Exception {
+        useOwnServer();
+        executeUpstream("SELECT pg_create_logical_replication_slot('other_consumer', 'pgoutput')", """
+                CREATE TABLE other (); CREATE PUBLICATION other FOR TABLE other;
+                INSERT INTO pg_publication_rel (oid, prpubid, prrelid) VALUES (4294967295, 1, 1);
+                DELETE FROM pg_publication_rel WHERE oid = 4294967295""");
+        startMirror("TABLE $t WITH (publish_via_partition_root)");
+
+        for (int id = 1; id <= 2; id++) {
+            executeUpstream(formatFilteredInsert("roots.parent", id));
+            assertEqualityAtMarker(100 + id);
+        }
+
+        List<String> slots = listSlots();
+        assertEqualityAtMarker(103);
+        assertEqualityAtMarker(104);
+        assertThat(listSlots()).as("the slots without another membership").isEqualTo(slots);
+    }
+
+    private void startMirror(String publishedObjects) throws SQLException {
+        createTables(KEYED_TABLE, ROOT, "CREATE PUBLICATION $t FOR " + publishedObjects);
+        createSource(getOptions());
+        waitForStreaming();
+    }
+
+    private static String formatFilteredInsert(String tableName, int id) {
+        return "ALTER PUBLICATION $t ADD TABLE %1$s WHERE (id < 0); INSERT INTO $t VALUES (%2$d, 5); ALTER PUBLICATION $t DROP TABLE %1$s"
+                .formatted(tableName, id);
+    }
+
+    /** Inserts a row, and compares the tables once the mirror has it. */
+    private void assertEqualityAtMarker(int markerId) throws SQLException {
+        executeUpstream("INSERT INTO $t VALUES (%d, 0)".formatted(markerId));
+        waitForRows("SELECT amount FROM $t WHERE id = " + markerId, List.of("0"));
+        assertThat(queryLocally("TABLE $t")).containsExactlyInAnyOrderElementsOf(queryUpstream("TABLE $t"));
+    }
+}
