@@ -11,4 +11,4 @@ table, and a single transaction with an empty table.
 
 **Cost.** R73 is open again: every table that is created again needs `RESNAPSHOT`. Its tests are expected failures now.
 
-**Tests.** In `UpstreamFailureTest`: the last three scripts of `stopsAfterARestoreFromADumpDuringWhichTheTableWasMissing`, and `stopsAfterARestoreOfAKeylessTable`.
+**Tests.** In `UpstreamFailureTest`: the last five scripts of `stopsAfterARestoreFromADumpDuringWhichTheTableWasMissing`, and `stopsAfterARestoreOfAKeylessTable`.

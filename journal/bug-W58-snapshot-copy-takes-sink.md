@@ -13,8 +13,7 @@ An original that has not committed since the copy was taken, or is reading a sna
 timestamp advances, and an attempt ends the owner's session of another epoch only after 12 s without progress. A paused or isolated gateway of the same cluster shows none.
 On real processes, a copy took the tables of an original with a view in error before this change, and left them after it.
 
-Behind a pooler that shares sessions, the owner's advisory lock stays with a session that other clients keep active, which would block a takeover. Only another session with a connector's name
-now counts as the owner. That was tested with a plain session, not with a pooler.
+For a sink behind a pooler that shares sessions, see [R87](bug-R87-pooled-session-blocks-sink.md).
 
 **No fix is possible** for an original that is disconnected or stalled. Take two runs: in one, an operator copies the disks and starts the copy while the original is cut off; in the other, the original's
 site is cut off and the operator restores the same disks. Every process receives the same input in both, also after the original returns. The sink must take the tables in the second run, since it is promised
@@ -22,5 +21,5 @@ to continue after a restore, so it takes them in the first. Only an operator's s
 
 **Cost.** After a restore, a sink starts 8 s later. It waits 12 s for a session of an earlier epoch that a power loss or a paused gateway has left open, and for as long as that session's statement runs.
 
-**Tests.** In `ClusterCopyTest`: `leavesASessionOfItsOwnHistoryOpenWhileTheCursorIsForeign`, `waitsWhileTheSinkOfACopyMovesToAnotherGateway`, `waitsWhileAnOwnerOfAnotherEpochSendsHeartbeats`,
-`sendsHeartbeatsWithoutATransactionWhileAViewIsInError` and `ignoresALockThatAPoolerHasPassedOnToAnotherClient`. `waitsWhileACopyIsDisconnectedForAnHour` is the expected failure.
+**Tests.** In `ClusterCopyTest`: `leavesASessionOfItsOwnHistoryOpenWhileTheCursorIsForeign`, `waitsWhileTheSinkOfACopyMovesToAnotherGateway`, `waitsWhileAnOwnerOfAnotherEpochSendsHeartbeats`
+and `sendsHeartbeatsWithoutATransactionWhileAViewIsInError`. `waitsWhileACopyIsDisconnectedForAnHour` is the expected failure.

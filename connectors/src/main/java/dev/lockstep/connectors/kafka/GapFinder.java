@@ -30,7 +30,9 @@ record GapFinder(RecordFetcher fetcher, BatchReader batchReader) {
         for (PartitionCursor cursor : cursors) {
             TopicPartition partition = cursor.getPartition();
             try {
-                cursor.checkEndOffset(requireNonNull(endOffsets.get(partition)), requireNonNull(fetcher.epochs().get(partition)));
+                cursor.checkEndOffset(
+                        requireNonNull(endOffsets.get(partition)),
+                        requireNonNull(fetcher.epochs().get(partition)));
                 cursor.rewindToLastRecord(requireNonNull(firstOffsets.get(partition)));
                 pendingCursors.put(partition, cursor);
             } catch (GapException gap) {

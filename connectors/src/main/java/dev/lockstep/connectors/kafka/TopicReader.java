@@ -70,9 +70,7 @@ final class TopicReader {
         boolean allowsCompaction =
                 Boolean.parseBoolean(context.getDefinition().options().get("allow_compaction"));
         cursors = Maps.toMap(
-                topic.getPartitions(),
-                partition -> new PartitionCursor(
-                        partition, writer, allowsCompaction, false));
+                topic.getPartitions(), partition -> new PartitionCursor(partition, writer, allowsCompaction, false));
     }
 
     /** Passes the losses that the saved gap has named, in one transaction with the changes of tableRevealer. */
@@ -222,7 +220,8 @@ final class TopicReader {
 
     /** Throws if the partitions end before their positions. No record may have been applied since endOffsets were fetched. */
     void checkEndOffsets(Map<TopicPartition, Long> endOffsets) {
-        endOffsets.forEach((partition, endOffset) -> getCursor(partition).checkEndOffset(endOffset, requireNonNull(epochs.get(partition))));
+        endOffsets.forEach((partition, endOffset) ->
+                getCursor(partition).checkEndOffset(endOffset, requireNonNull(epochs.get(partition))));
     }
 
     boolean hasReached(Map<TopicPartition, Long> offsets) {

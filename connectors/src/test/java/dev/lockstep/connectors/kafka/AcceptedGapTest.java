@@ -197,7 +197,8 @@ final class AcceptedGapTest extends KafkaFixture {
             acceptGap();
         }
 
-        waitUntil(() -> assertThat(queryStatus("position, last_error")).containsAnyOf("1:3|", "events-1 before offset=2"));
+        waitUntil(() ->
+                assertThat(queryStatus("position, last_error")).containsAnyOf("1:3|", "events-1 before offset=2"));
         assertThat(queryStatus("position, last_error"))
                 .as("the status after the return")
                 .startsWith("0:2,1:3|");

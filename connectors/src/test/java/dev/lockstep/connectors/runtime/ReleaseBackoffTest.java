@@ -24,19 +24,24 @@ final class ReleaseBackoffTest {
         }
 
         assertThat(delay).hasMinutes(1);
-        assertThat(backoff.computeDelay(!isLoginRefused, isLoginRefused, elapsedTime)).isEqualTo(Duration.ofHours(1));
-        assertThat(backoff.computeDelay(!isLoginRefused, isLoginRefused, Duration.ofDays(1000))).isEqualTo(Duration.ofHours(1));
+        assertThat(backoff.computeDelay(!isLoginRefused, isLoginRefused, elapsedTime))
+                .isEqualTo(Duration.ofHours(1));
+        assertThat(backoff.computeDelay(!isLoginRefused, isLoginRefused, Duration.ofDays(1000)))
+                .isEqualTo(Duration.ofHours(1));
     }
 
     @Test
     void givesUpAtAPermanentFailure() {
-        assertThat(new ReleaseBackoff(true).computeDelay(false, false, Duration.ZERO)).isNull();
+        assertThat(new ReleaseBackoff(true).computeDelay(false, false, Duration.ZERO))
+                .isNull();
     }
 
     @Test
     void givesUpAtARefusedLoginOrAfterADayIfNothingWasCopied() {
-        assertThat(new ReleaseBackoff(false).computeDelay(false, true, Duration.ZERO)).isNull();
-        assertThat(new ReleaseBackoff(false).computeDelay(true, false, DAY.minusSeconds(1))).isNotNull();
+        assertThat(new ReleaseBackoff(false).computeDelay(false, true, Duration.ZERO))
+                .isNull();
+        assertThat(new ReleaseBackoff(false).computeDelay(true, false, DAY.minusSeconds(1)))
+                .isNotNull();
         assertThat(new ReleaseBackoff(false).computeDelay(true, false, DAY)).isNull();
     }
 }

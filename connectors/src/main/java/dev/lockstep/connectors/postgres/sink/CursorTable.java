@@ -29,12 +29,12 @@ final class CursorTable {
 
     /**
      * Finds a session that has claimed the rows. One that has been idle for longer may belong to a machine that is gone. A connection
-     * pooler passes a session on to other clients with its lock.
+     * pooler passes a session on to other clients while its owner is still running, so the session's name proves nothing.
      */
     private static final String OWNER_SESSIONS_QUERY = """
             SELECT FROM pg_locks l JOIN pg_stat_activity a USING (pid)
             WHERE locktype = 'advisory' AND classid = hashtext(?)::oid AND objid = hashtext(?)::oid AND objsubid = 2
-                AND datname = current_database() AND starts_with(application_name, 'lockstep_') AND pid <> pg_backend_pid()
+                AND datname = current_database() AND pid <> pg_backend_pid()
                 AND (state = 'active' OR state_change > now() - interval '5 minutes') IS NOT FALSE""";
 
     private static final String CLAIM_COLUMNS = "table_name, sink_name, instance_id, cursor_timestamp";

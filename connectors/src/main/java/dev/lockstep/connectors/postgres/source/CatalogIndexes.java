@@ -76,7 +76,8 @@ record CatalogIndexes(Connection connection) {
     /** Returns whether pg_publication_rel has a deleted or uncommitted row whose OID is not among oids. */
     boolean hasInvisibleMembershipExcept(List<Long> oids) throws SQLException {
         String array = oids.stream().map(String::valueOf).collect(Collectors.joining(",", "'{", "}'::oid[]"));
-        long entryCount = scanMemberships("oid >= '0' AND oid <> ALL (%s)".formatted(array)).countOtherEntries();
+        long entryCount = scanMemberships("oid >= '0' AND oid <> ALL (%s)".formatted(array))
+                .countOtherEntries();
         // The entries of oids can only vanish, so counting them last never hides another entry.
         return entryCount > (oids.isEmpty() ? 0 : scanMemberships("oid = ANY (%s)".formatted(array)).entryCount);
     }
@@ -89,7 +90,9 @@ record CatalogIndexes(Connection connection) {
     }
 
     private void collectInvisibleMemberships(long minOid, long maxOid, List<Long> oids) throws SQLException {
-        if (scanMemberships("oid BETWEEN '%d' AND '%d'".formatted(minOid, maxOid)).countOtherEntries() == 0) {
+        if (scanMemberships("oid BETWEEN '%d' AND '%d'".formatted(minOid, maxOid))
+                        .countOtherEntries()
+                == 0) {
             return;
         }
         if (minOid == maxOid) {

@@ -37,6 +37,9 @@ public final class PostgresSource implements Connector {
     /** The process id of this source's last walsender, which outlives a lost connection until wal_sender_timeout. */
     private int walsenderPid;
 
+    /** As of the end of the last attempt, since DROP SOURCE deletes the positions. */
+    private ReplicationSlots.Bounds slotBounds = new ReplicationSlots.Bounds(Long.MAX_VALUE, Long.MAX_VALUE);
+
     public PostgresSource(ConnectorContext context) {
         this.context = context;
         this.database = new PostgresDatabase(context);
@@ -79,15 +82,29 @@ public final class PostgresSource implements Connector {
                 writer.discardUnsent();
                 writer.saveCommitted();
                 throw restart;
+            } finally {
+                updateSlotBounds(writer, state);
             }
         }
     }
 
-    /** A retry leaves a slot that another session keeps using: this cluster may be a copy whose original streams from it. */
+    /** An attempt that began after DROP SOURCE has no positions. The slot of an unfinished snapshot is ahead of the saved LSN. */
+    private void updateSlotBounds(SourceWriter writer, SourceState state) {
+        Long generation = writer.getPosition(Positions.SLOT_GENERATION);
+        if (generation != null) {
+            slotBounds = new ReplicationSlots.Bounds(
+                    generation, state.isHidden() ? Long.MAX_VALUE : Positions.getValue(writer, Positions.LSN));
+        }
+    }
+
+    /** A retry leaves a slot that another cluster uses or has used: this one may be a copy whose original streams from it. */
     @Override
     public void releaseResources(boolean isRetry) throws SQLException {
         try (Connection connection = isRetry ? database.connect() : database.connectExclusively()) {
             ReplicationSlots slots = new ReplicationSlots(connection, database.getInstanceName());
+            if (isRetry && slots.hasSlotBeyond(slotBounds)) {
+                throw ConnectorException.createPermanent("another cluster has created or advanced the slot");
+            }
             if (isRetry && slots.listActivePids().stream().anyMatch(pid -> pid != walsenderPid)) {
                 // The walsender of an earlier gateway or definition of this source ends by itself.
                 long timeoutMillis = PostgresDatabase.queryRows(

@@ -75,7 +75,6 @@ final class ClusterCopyTest extends SinkFixture {
         executeInTarget("""
                 BEGIN;
                 LOCK TABLE lockstep_cursors;
-                SET application_name = lockstep_copy;
                 %s;
                 UPDATE $v SET value = 7;
                 UPDATE lockstep_cursors SET instance_id = regexp_replace(instance_id, '[^/]*$', '12345');
@@ -93,6 +92,7 @@ final class ClusterCopyTest extends SinkFixture {
     }
 
     @Test
+    @KnownBug(id = "R87", failure = "the status behind a pooler.*is connected")
     void ignoresALockThatAPoolerHasPassedOnToAnotherClient() throws SQLException {
         createViewAndSink(CLUSTER, "1");
         waitForValue("1");
@@ -105,7 +105,9 @@ final class ClusterCopyTest extends SinkFixture {
                 UPDATE lockstep_cursors SET instance_id = regexp_replace(instance_id, '[^/]*$', '12345');
                 COMMIT""".formatted(TAKE_OWNER_LOCK));
 
-        waitForValue("1");
+        waitUntil(() -> assertThat(queryLastError() + queryTarget("SELECT value FROM $v"))
+                .containsAnyOf("is connected", "[1]"));
+        assertThat(queryLastError()).as("the status behind a pooler").doesNotContain("is connected");
     }
 
     /** The cursor stays in this cluster's history, as it does while the original has a view in error or reads a snapshot. */

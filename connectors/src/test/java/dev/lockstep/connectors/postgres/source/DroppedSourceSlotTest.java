@@ -16,6 +16,8 @@ import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What becomes of the replication slot if {@code DROP SOURCE} cannot reach it at once. */
 final class DroppedSourceSlotTest extends MirrorFixture {
@@ -73,20 +75,32 @@ final class DroppedSourceSlotTest extends MirrorFixture {
 
     @Test
     void dropsTheSlotOfASourceThatCouldNotLogIn() throws Exception {
-        useOwnServer();
-        createTables(KEYED_TABLE, """
-                CREATE USER $t REPLICATION; GRANT SELECT ON $t TO $t; CREATE PUBLICATION $t FOR TABLE $t""");
-        createSource(getOptions(server.getPort(), name));
-        waitForStreaming();
-        Thread task = findTaskThread();
-        executeUpstream("ALTER USER $t NOLOGIN");
+        Thread task = dropSourceWithoutLogin();
 
-        executeLocally("DROP SOURCE $t");
-        waitUntil(() -> assertThat(!task.isAlive() || isAwaitingRetry(task)).isTrue());
         executeUpstream("ALTER USER $t LOGIN");
         task.join();
 
         assertThat(listSlots()).as("the slots after the drop").isEmpty();
+    }
+
+    /** The statements stand for the original of this cluster, which has advanced the slot or begun another snapshot. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT pg_replication_slot_advance(slot_name, pg_current_wal_flush_lsn()) FROM pg_replication_slots",
+                "SELECT pg_create_logical_replication_slot(slot_name || '000000', 'pgoutput') FROM pg_replication_slots"
+            })
+    void keepsAnInactiveSlotThatAnotherClusterHasUsed(String statement) throws Exception {
+        Thread task = dropSourceWithoutLogin();
+        executeUpstream("INSERT INTO $t VALUES (1, 5)");
+        waitUntil(() -> assertThat(listSlotSessions()).isEmpty());
+        executeUpstream(statement);
+        List<String> slots = listSlots();
+
+        executeUpstream("ALTER USER $t LOGIN");
+        task.join();
+
+        assertThat(listSlots()).isNotEmpty().isEqualTo(slots);
     }
 
     @Test
@@ -145,6 +159,21 @@ final class DroppedSourceSlotTest extends MirrorFixture {
 
         waitForRows("SELECT id FROM lockstep.connectors WHERE name = '$t'", List.of());
         assertThat(listSlots()).as("the slots after the drop").isEmpty();
+    }
+
+    /** Returns the thread of a dropped source whose first attempt to drop its slot has failed. */
+    private Thread dropSourceWithoutLogin() throws SQLException {
+        useOwnServer();
+        createTables(KEYED_TABLE, """
+                CREATE USER $t REPLICATION; GRANT SELECT ON $t TO $t; CREATE PUBLICATION $t FOR TABLE $t""");
+        createSource(getOptions(server.getPort(), name));
+        waitForStreaming();
+        Thread task = findTaskThread();
+        executeUpstream("ALTER USER $t NOLOGIN");
+
+        executeLocally("DROP SOURCE $t");
+        waitUntil(() -> assertThat(!task.isAlive() || isAwaitingRetry(task)).isTrue());
+        return task;
     }
 
     /** Returns another instance of the source, which has run no attempt. */

@@ -27,7 +27,8 @@ final class TransientMembershipTest extends MirrorFixture {
     void copiesARowThatWasWrittenWhileTheRootWasInAnotherSchema() throws Exception {
         startMirror("TABLES IN SCHEMA roots");
 
-        executeUpstream("ALTER TABLE roots.parent SET SCHEMA public; INSERT INTO $t VALUES (1, 5); ALTER TABLE parent SET SCHEMA roots");
+        executeUpstream(
+                "ALTER TABLE roots.parent SET SCHEMA public; INSERT INTO $t VALUES (1, 5); ALTER TABLE parent SET SCHEMA roots");
 
         assertEqualityAtMarker(101);
     }

@@ -72,7 +72,7 @@ final class UpstreamFailureTest extends MirrorFixture {
         waitForRows("TABLE $t", List.of("1|5"));
     }
 
-    /** Each line is a transaction. The scripts restore a dump: whole, only its data, or followed by an update. */
+    /** Each line is a transaction. The scripts restore a whole dump, only its data, or a backup table. */
     @ParameterizedTest
     @ValueSource(
             strings = {
@@ -82,7 +82,9 @@ final class UpstreamFailureTest extends MirrorFixture {
                 "DROP PUBLICATION $t\nCREATE TABLE $t (id int, amount int); ALTER TABLE $t ADD PRIMARY KEY (id); CREATE PUBLICATION $t FOR TABLE $t",
                 "CREATE TABLE $t (id int, amount int); ALTER TABLE $t ADD PRIMARY KEY (id)\nALTER PUBLICATION $t ADD TABLE $t",
                 "CREATE TABLE $t (id int, amount int); INSERT INTO $t VALUES (0, 1); ALTER TABLE $t ADD PRIMARY KEY (id)\nUPDATE $t SET amount = 2\nALTER PUBLICATION $t ADD TABLE $t",
-                KEYED_TABLE + "\nINSERT INTO $t VALUES (0, 1)\nALTER PUBLICATION $t ADD TABLE $t"
+                KEYED_TABLE + "\nINSERT INTO $t VALUES (0, 1)\nALTER PUBLICATION $t ADD TABLE $t",
+                KEYED_TABLE + "\nALTER PUBLICATION $t ADD TABLE $t",
+                "CREATE TABLE backup (id int PRIMARY KEY, amount int)\nINSERT INTO backup VALUES (0, 1)\nALTER TABLE backup RENAME TO $t\nALTER PUBLICATION $t ADD TABLE $t"
             })
     void stopsAfterARestoreFromADumpDuringWhichTheTableWasMissing(String dump) throws Exception {
         dropMirroredTable(KEYED_TABLE);
