@@ -140,12 +140,20 @@ final class BucketRewriter {
             fillLeaf(bucket, words, ends);
             return;
         }
-        long[][] childWords = {words, new long[count * width]};
+        byte[] childIndexes = new byte[count];
+        int secondCount = 0;
+        for (int index = 0; index < count; index++) {
+            childIndexes[index] = (byte) selectChild(bucket, words, index * width);
+            secondCount += childIndexes[index];
+        }
+        // The larger child keeps the array, because one group's rows stay together for 32 levels of the recursion.
+        long[][] childWords = {words, words};
+        childWords[2 * secondCount > count ? 0 : 1] = new long[Math.min(secondCount, count - secondCount) * width];
         int[] counts = new int[2];
         int[][] childEnds = new int[2][ends.length];
         for (int range = 0, index = 0; range < ends.length; range++) {
             for (; index < ends[range]; index++) {
-                int child = selectChild(bucket, words, index * width);
+                int child = childIndexes[index];
                 System.arraycopy(words, index * width, childWords[child], counts[child]++ * width, width);
             }
             childEnds[0][range] = counts[0];

@@ -2,12 +2,16 @@ package dev.lockstep.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import dev.lockstep.state.chunk.Chunk;
 import dev.lockstep.state.chunk.ChunkLog;
+import dev.lockstep.state.memory.Memory;
 import dev.lockstep.state.memory.MemoryBudget;
 import dev.lockstep.testing.KnownBug;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -96,6 +100,32 @@ final class StateHeapTest {
         }
 
         assertThat(splitCount).isBetween(100, 2_000);
+    }
+
+    @Test
+    void splitsTheBucketOfALargeGroupWithoutACopyForEachLevel() {
+        int rowCount = 6_000;
+        int width = 400;
+        openStore(Long.MAX_VALUE, Long.MAX_VALUE);
+        DeltaTable table =
+                store.openDeltaTable("t", TableLayout.of(width - 1, 1).withGroupWidth(1));
+        long[][] columns = new long[width][];
+        Arrays.fill(columns, LongStream.range(0, rowCount).toArray());
+        columns[0] = new long[rowCount];
+        ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+        long initialBytes = threads.getCurrentThreadAllocatedBytes();
+
+        table.appendRows(columns, rowCount);
+
+        assertThat(threads.getCurrentThreadAllocatedBytes() - initialBytes)
+                .isLessThan(6L * rowCount * width * Long.BYTES);
+        IntArrayList rows = new IntArrayList();
+        table.findRows(new long[] {0}, rows);
+        assertThat(rows.intStream()
+                        .mapToLong(row -> Memory.getWord(table.getAddress(row), width - 1))
+                        .sorted()
+                        .toArray())
+                .isEqualTo(columns[width - 1]);
     }
 
     @Test
