@@ -19,4 +19,4 @@ A lead: closing a `GatewayServer` during an upload halted the node, since the ac
 
 **Not shown.** No test on real processes has filled all accounts at once, before or after the fix. The sizes remain estimates.
 
-**Tests.** `ScanMemoryTest`, `MemoryLimitsTest` and `DeltaBufferTest.overflowsRetryablyWhenOtherAccountsHoldTheBudget`. `MemoryLimitsTest` used to add up the limits, which still exceed the heap; it now checks their enforced sum.
+**Tests.** `ScanMemoryTest`, `MemoryLimitsTest` and `DeltaBufferTest.overflowsRetryablyWhenOtherAccountsHoldTheBudget`. `MemoryLimitsTest` used to add up the limits, which still exceed the heap; it now checks their enforced sum. `GatewayAssemblyTest` checks that a real gateway joins the budget.

@@ -41,7 +41,7 @@ final class GatewayAssembly {
 
     private GatewayAssembly() {}
 
-    static void start(
+    static Gateway start(
             NodeEnvironment environment,
             PrometheusMeterRegistry metrics,
             NodeDescriptor descriptor,
@@ -90,6 +90,7 @@ final class GatewayAssembly {
                 components.metrics(),
                 components.tickets(),
                 components.fences());
+        return gateway;
     }
 
     private static void registerQueryMetrics(MeterRegistry metrics) {
