@@ -21,6 +21,6 @@ A sibling, from a lead: the replay of `lockstep.unavailable_tables` lacked the r
 - `lockstep.missed_updates` from before a drop on build 5d6bf181, in the minute after that drop. Its checkpoints have only the timestamps of the deletions, so the read is refused.
 - A view that was dropped before an upgrade had bound it again, since its plan and rows may be wrong.
 - A grant on a dropped relation is gone with it. The grants of the timestamp would undo a later `REVOKE`.
-- A statement is described before its parameters are known, so a prepared `AS OF $1` gets a recreated table's current columns. Only a name that no current relation has is looked up among the dropped ones.
+- A statement is described before its parameters are known, so a prepared `AS OF $1` gets a recreated table's current columns. Only a name that no current relation has is looked up among the dropped ones. An execution at which a [parameter would have another type](bug-W76-as-of-parameter-type.md) is refused.
 
 **Tests.** `ViewRewinderTest`, `MissedUpdatesTest`, `AsOfAfterRestartIT`, `RemovedViewsTest` and `DroppedRelationReadTest`, in which the grant, the parameter and the large definition are expected failures. `OldMissedUpdatesTest` is the one for the old checkpoints.

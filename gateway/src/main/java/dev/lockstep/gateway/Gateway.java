@@ -260,6 +260,21 @@ public final class Gateway implements Backend {
     }
 
     @Override
+    public CompletableFuture<Boolean> isCatalogCommitted(long version, long timestamp) {
+        return isCatalogActive(version, timestamp)
+                .thenCompose(isActive -> isActive
+                        ? CompletableFuture.completedFuture(true)
+                        : EventLoopCalls.callOnEventLoop(environment, () -> sequencer.getCatalogVersion(timestamp))
+                                .thenApply(committedVersion -> version <= committedVersion));
+    }
+
+    @Override
+    public CompletableFuture<Boolean> isViewInError(Snapshot snapshot, int viewId) {
+        return EventLoopCalls.callOnEventLoop(
+                environment, () -> new FreedViews(viewStates, scanRouter).isViewInError(snapshot, viewId));
+    }
+
+    @Override
     public CompletableFuture<Boolean> hasFreedRows(Snapshot snapshot, int viewId) {
         return FreedViews.isDroppedOrRebuilt(snapshot.catalog(), viewId)
                 ? EventLoopCalls.callOnEventLoop(

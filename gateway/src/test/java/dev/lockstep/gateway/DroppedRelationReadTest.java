@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lockstep.client.LockstepClient;
 import dev.lockstep.client.QueryOptions;
+import dev.lockstep.core.DataType;
+import dev.lockstep.expression.Expression.Literal;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.query.RowCursor;
 import dev.lockstep.query.SqlSession;
@@ -15,6 +17,7 @@ import dev.lockstep.sql.parser.SqlParser;
 import dev.lockstep.testing.KnownBug;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -238,16 +241,179 @@ class DroppedRelationReadTest {
         Gateway gateway = cluster.gateways.getFirst();
         SqlSession session =
                 new SqlSession(gateway, Gateway.SUPERUSER_NAME, QueryResources.create(64 << 20, 1 << 20, 4));
-        Catalog catalog = gateway.fetchCatalog().join();
-        gateway.changeCatalog(ViewRebuilds.upgradeViews(
-                        catalog, Set.of(catalog.getRelation(name + "_total").id())))
-                .join();
+        rebuildView(name + "_total");
 
         session.executeScript("SELECT * FROM %s_total AS OF %d".formatted(name, timestamp), result -> {
             try (RowCursor cursor = ((StatementResult.Rows) result).cursor()) {
                 assertThat(cursor.fetchBatch().getWord(0, 0)).isEqualTo(100_001);
             }
         });
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT id, payee FROM @ ORDER BY rate LIMIT 1",
+                "SELECT DISTINCT ON (rate) id, payee FROM @",
+                "SELECT id, payee FROM (SELECT *, row_number() OVER (ORDER BY rate) AS number FROM @) ranked WHERE number = 1",
+                "SELECT id, payee FROM (SELECT *, sum(rate) OVER (ORDER BY rate ROWS 1 PRECEDING) FROM @) sums WHERE sum = 1"
+            })
+    void refusesARebuiltViewThatBreaksTies(String query) {
+        long timestamp = rebuildPayeeView(query);
+
+        assertThatThrownBy(() -> readPayee(timestamp)).hasMessageContaining("may break ties differently");
+    }
+
+    @Test
+    @KnownBug(id = "R46", failure = "may break ties differently")
+    void readsARebuiltViewThatBreaksTies() {
+        assertThat(readPayee(rebuildPayeeView("SELECT id, payee FROM @ ORDER BY rate LIMIT 1")))
+                .isEqualTo("zoe");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT id, payee FROM @ ORDER BY rate, id LIMIT 1",
+                "SELECT payee, sum(rate) FROM @ GROUP BY 1 ORDER BY 2, 1 DESC LIMIT 1",
+                "SELECT id, payee FROM (SELECT *, rank() OVER (ORDER BY payee DESC) FROM @) ranked WHERE rank = 1"
+            })
+    void readsARebuiltViewWhoseTiesDoNotMatter(String query) {
+        assertThat(readPayee(rebuildPayeeView(query))).isEqualTo("zoe");
+    }
+
+    @Test
+    void readsARebuiltViewThatRejectedItsInputsError() {
+        createTable();
+        execute("CREATE MATERIALIZED VIEW @_ratios AS SELECT id, 100 / rate AS ratio FROM @");
+        execute("CREATE MATERIALIZED VIEW @_valid AS SELECT count(*) FROM @_ratios WHERE id <> 2");
+        long timestamp = execute("INSERT INTO @ VALUES (2, 0)");
+        rebuildView(name + "_valid");
+
+        assertThat(client.query("SELECT * FROM %s_valid AS OF %d".formatted(name, timestamp))
+                        .getValue(0, 0))
+                .isEqualTo(1L);
+        assertThatThrownBy(() -> client.query(
+                        "SELECT id FROM %1$s_valid, %1$s_ratios WHERE id = 1 AS OF %2$d".formatted(name, timestamp)))
+                .hasMessageContaining("is in error");
+    }
+
+    @Test
+    void refusesAParameterThatHasARecreatedColumnsType() {
+        long timestamp = execute("CREATE TABLE @ (paid_at timestamp); INSERT INTO @ VALUES ('2027-01-01 05:00')");
+        execute("DROP TABLE @; CREATE TABLE @ (paid_at date)");
+
+        assertThatThrownBy(() -> executeWithDateParameter(List.of(), timestamp))
+                .hasMessageContaining("parameter $1 was prepared as date");
+        executeWithDateParameter(List.of(DataType.DATE), timestamp);
+    }
+
+    @Test
+    @KnownBug(id = "R6", failure = "was prepared as date")
+    void infersAParameterFromAnEarlierColumnWhoseTimestampIsAParameter() {
+        long timestamp = execute("CREATE TABLE @ (paid_at timestamp); INSERT INTO @ VALUES ('2027-01-01 05:00')");
+        execute("DROP TABLE @; CREATE TABLE @ (paid_at date)");
+
+        executeWithDateParameter(List.of(), timestamp);
+    }
+
+    @Test
+    void acceptsAParameterWhoseColumnWasRecreatedWithItsType() {
+        long timestamp = execute("CREATE TABLE @ (paid_at date); INSERT INTO @ VALUES ('2027-01-01')");
+        execute("DROP TABLE @; CREATE TABLE @ (paid_at date)");
+
+        executeWithDateParameter(List.of(), timestamp);
+    }
+
+    /** The DDL is committed on the other gateway, so that the session's gateway must decode it. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"DROP TABLE @ CASCADE", "CREATE OR REPLACE VIEW @_copy AS SELECT id, rate FROM @ WHERE id < 0"})
+    void keepsABlocksAccessToADroppedViewUntilARevocation(String change) {
+        createTable();
+        execute(
+                "CREATE VIEW @_copy AS SELECT * FROM @; CREATE USER @_kept; CREATE USER @_revoked; GRANT READ ON @_copy TO @_kept, @_revoked");
+        Gateway gateway = cluster.gateways.getLast();
+        gateway.fetchCatalog().join();
+        SqlSession kept = new SqlSession(gateway, name + "_kept");
+        SqlSession revoked = new SqlSession(gateway, name + "_revoked");
+        String query = "SELECT * FROM %s_copy".formatted(name);
+        kept.executeScript("BEGIN; " + query, _ -> {});
+        revoked.executeScript("BEGIN; " + query, _ -> {});
+
+        execute("REVOKE READ ON @_copy FROM @_revoked");
+        execute(change);
+        gateway.fetchCatalog().join();
+
+        kept.executeScript(
+                query,
+                rows -> assertThat(rows.cursor().fetchBatch().getRowCount()).isEqualTo(1));
+        assertThatThrownBy(() -> revoked.executeScript(query, _ -> {}))
+                .hasMessageMatching(".*(permission denied|does not exist).*");
+    }
+
+    @Test
+    void readsAPlainViewThatWasCreatedDuringABackfill() {
+        createTable();
+        long beforeCreation = execute("INSERT INTO @ SELECT id, id % 2 FROM generate_series(2, 20000) id");
+        CompletableFuture<Void> backfill = startCreation(
+                "_pairs",
+                "CREATE MATERIALIZED VIEW @_pairs AS SELECT count(*) FROM @ a JOIN @ b USING (rate) WHERE md5((a.id + b.id)::text) < '8'");
+        CompletableFuture<Void> creation =
+                startCreation("_first", "CREATE VIEW @_first AS SELECT rate FROM @ WHERE id = 1");
+        long timestamp =
+                cluster.gateways.getFirst().fetchStrictSnapshot().join().timestamp();
+        String query = "SELECT rate FROM " + name + "_first AS OF ";
+        try {
+            assertThat(client.query(query + timestamp).getValue(0, 0)).isEqualTo(10L);
+            assertThatThrownBy(() -> client.query(query + beforeCreation)).hasMessageContaining("was created after");
+        } finally {
+            execute("DROP MATERIALIZED VIEW IF EXISTS @_pairs");
+            CompletableFuture.allOf(backfill, creation).exceptionally(_ -> null).join();
+        }
+    }
+
+    /** Returns once {@code sql}, which creates the relation with {@code nameSuffix}, is committed. */
+    private CompletableFuture<Void> startCreation(String nameSuffix, String sql) {
+        Gateway gateway = cluster.gateways.getFirst();
+        CompletableFuture<Void> creation = CompletableFuture.runAsync(
+                () -> new SqlSession(gateway, Gateway.SUPERUSER_NAME).executeScript(sql.replace("@", name), _ -> {}),
+                Thread::startVirtualThread);
+        TestCluster.waitUntil(
+                () -> creation.isDone() || gateway.getCachedCatalog().findRelation(name + nameSuffix) != null);
+        return creation;
+    }
+
+    private void executeWithDateParameter(List<DataType> declaredTypes, long timestamp) {
+        SqlSession session = new SqlSession(cluster.gateways.getFirst(), Gateway.SUPERUSER_NAME);
+        String query = "SELECT count(*) FROM %s WHERE paid_at >= $1 AS OF $2".formatted(name);
+        StatementResult result = session.execute(
+                session.prepare(SqlParser.parse(query).getFirst(), declaredTypes),
+                List.of(new Literal(null, DataType.DATE), new Literal(timestamp, DataType.BIGINT)));
+        ((StatementResult.Rows) result).cursor().close();
+    }
+
+    /** Returns a timestamp before the rebuild, at which the view's only payee was zoe. */
+    private long rebuildPayeeView(String query) {
+        execute("CREATE TABLE @ (id bigint PRIMARY KEY, rate bigint, payee text); CREATE MATERIALIZED VIEW @_first AS "
+                + query);
+        long timestamp = execute("INSERT INTO @ VALUES (1, 1, 'zoe'), (2, 1, 'adam')");
+        assertThat(readPayee(timestamp)).isEqualTo("zoe");
+        rebuildView(name + "_first");
+        return timestamp;
+    }
+
+    private Object readPayee(long timestamp) {
+        return client.query("SELECT payee FROM %s_first AS OF %d".formatted(name, timestamp))
+                .getValue(0, 0);
+    }
+
+    private void rebuildView(String viewName) {
+        Gateway gateway = cluster.gateways.getFirst();
+        Catalog catalog = gateway.fetchCatalog().join();
+        gateway.changeCatalog(ViewRebuilds.upgradeViews(
+                        catalog, Set.of(catalog.getRelation(viewName).id())))
+                .join();
     }
 
     private long createTable() {

@@ -50,6 +50,20 @@ class RevocationTest {
         JdbcTest.assertSqlState(() -> statement.execute("FETCH 1 FROM page"), "42501");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "REVOKE READ ON all_notes FROM reader; DROP MATERIALIZED VIEW all_notes",
+                "DROP TABLE notes CASCADE; REVOKE READ ON ALL TABLES FROM reader"
+            })
+    void refusesACursorOnADroppedViewAfterARevocation(String script) throws SQLException {
+        statement.execute("DECLARE page CURSOR FOR SELECT * FROM all_notes ORDER BY 1; FETCH 1 FROM page");
+
+        server.executeScript(script);
+
+        JdbcTest.assertSqlState(() -> statement.execute("FETCH 1 FROM page"), "42501");
+    }
+
     /** One row leaves the first event's closing row in the cursor's batch, and two leave only the second event in the queue. */
     @ParameterizedTest
     @ValueSource(ints = {1, 2})

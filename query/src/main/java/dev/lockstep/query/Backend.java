@@ -56,11 +56,21 @@ public interface Backend {
     /** Returns whether a catalog version, or a later one, is active at a snapshot's timestamp. */
     CompletableFuture<Boolean> isCatalogActive(long version, long timestamp);
 
+    /** Like {@link #isCatalogActive}, but also true for a version that was committed and was waiting for a backfill. */
+    default CompletableFuture<Boolean> isCatalogCommitted(long version, long timestamp) {
+        return isCatalogActive(version, timestamp);
+    }
+
     /**
      * Returns whether a materialized view had rows at an AS OF snapshot that are no longer stored, because it has been rebuilt or
      * dropped since. Its query must then be evaluated instead.
      */
     default CompletableFuture<Boolean> hasFreedRows(Snapshot snapshot, int viewId) {
+        return CompletableFuture.completedFuture(false);
+    }
+
+    /** Returns whether a materialized view was in error at an AS OF snapshot. It is asked only about a freed view's inputs. */
+    default CompletableFuture<Boolean> isViewInError(Snapshot snapshot, int viewId) {
         return CompletableFuture.completedFuture(false);
     }
 

@@ -3,13 +3,47 @@ package dev.lockstep.query;
 import com.google.common.collect.Streams;
 import dev.lockstep.core.Column;
 import dev.lockstep.core.DataType;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.sql.binder.Binder;
 import dev.lockstep.sql.parser.ParsedStatement;
 import java.util.List;
 
-/** A statement with its parameter types and result columns. It is bound again for each execution. */
-public record PreparedStatement(ParsedStatement parsed, List<DataType> parameterTypes, List<Column> columns) {
+/**
+ * A statement with its parameter types and result columns. It is bound again for each execution.
+ *
+ * @param declaredTypes the types that the client gave; a missing or UNKNOWN one was inferred
+ */
+public record PreparedStatement(
+        ParsedStatement parsed, List<DataType> declaredTypes, List<DataType> parameterTypes, List<Column> columns) {
     /** PostgreSQL's error message for a statement whose result columns DDL has changed. */
     public static final String CHANGED_RESULT_MESSAGE = "cached plan must not change result type";
+
+    public PreparedStatement(ParsedStatement parsed, List<DataType> parameterTypes, List<Column> columns) {
+        this(parsed, parameterTypes, parameterTypes, columns);
+    }
+
+    /** Throws FEATURE_NOT_SUPPORTED if {@code catalog} gives a parameter another type, since its value has been converted already. */
+    void checkParameterTypes(Catalog catalog) {
+        if (declaredTypes.equals(parameterTypes)) {
+            return;
+        }
+        List<DataType> actualTypes =
+                Binder.describe(catalog, parsed, declaredTypes).parameterTypes();
+        for (int index = 0; index < parameterTypes.size(); index++) {
+            DataType described = parameterTypes.get(index);
+            DataType actual = actualTypes.get(index);
+            if (described.kind() != actual.kind() || described.isPaddedText() != actual.isPaddedText()) {
+                throw LockstepException.format(
+                        ErrorCode.FEATURE_NOT_SUPPORTED,
+                        "parameter $%d was prepared as %s, but is %s at the AS OF timestamp; cast it, or give the timestamp as a literal",
+                        index + 1,
+                        described,
+                        actual);
+            }
+        }
+    }
 
     /** Returns whether a client that has this statement's description reads {@code actual} under the right names and types. */
     public boolean describesColumns(List<Column> actual) {

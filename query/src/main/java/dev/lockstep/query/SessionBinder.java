@@ -204,14 +204,24 @@ final class SessionBinder {
         lastStatementNamesRelations = !lastGrants.isEmpty() || bound.readsSystemView();
         lastAccessCheck = () -> {
             Catalog newest = backend.getCachedCatalog();
-            getUser(newest);
+            CatalogUser user = getUser(newest);
             for (Grant grant : grants) {
                 boolean isDropped =
                         grant.relationId() != Grant.ALL_RELATIONS && newest.findRelation(grant.relationId()) == null;
-                Catalog authority = isDropped ? catalog : newest;
-                authority.checkGrant(getUserIgnoringPassword(authority), grant);
+                if (isDropped) {
+                    checkDroppedGrant(catalog, user, grant);
+                } else {
+                    newest.checkGrant(user, grant);
+                }
             }
         };
+    }
+
+    /** A dropped relation has no grants. Those of {@code catalog}, which has it, apply until any of the user's is revoked. */
+    private void checkDroppedGrant(Catalog catalog, CatalogUser newestUser, Grant grant) {
+        CatalogUser earlierUser = getUserIgnoringPassword(catalog);
+        catalog.checkGrant(
+                earlierUser.revocationCount() == newestUser.revocationCount() ? earlierUser : newestUser, grant);
     }
 
     private <T> T resolve(@Nullable PendingCatalog pendingCatalog, Function<Catalog, T> resolver) {

@@ -17,4 +17,9 @@ public record Snapshot(long timestamp, Catalog catalog, boolean isAsOf, long min
     public Snapshot(long timestamp, Catalog catalog) {
         this(timestamp, catalog, false);
     }
+
+    /** Returns whether the catalog has relations that were dropped after the timestamp. */
+    boolean hasRestoredRelations() {
+        return catalog.withoutRestoredTables() != catalog;
+    }
 }

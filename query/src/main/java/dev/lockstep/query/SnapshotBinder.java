@@ -136,7 +136,7 @@ record SnapshotBinder(
         for (Grant grant : binder.getLastGrants()) {
             if (snapshot.catalog().findRelation(grant.relationId()) instanceof CatalogView view
                     && !view.materialized()
-                    && !waiter.await(backend.isCatalogActive(
+                    && !waiter.await(backend.isCatalogCommitted(
                             snapshot.catalog().getCreationVersion(view.id()), snapshot.timestamp()))) {
                 throw LockstepException.format(
                         ErrorCode.UNDEFINED_TABLE,

@@ -162,7 +162,8 @@ public final class SqlSession {
         Supplier<PreparedStatement> describer = () -> {
             openTransaction().refreshCatalog(parsed);
             StatementDescription description = describeStatement(parsed, declaredTypes);
-            return new PreparedStatement(parsed, description.parameterTypes(), description.resultColumns());
+            return new PreparedStatement(
+                    parsed, declaredTypes, description.parameterTypes(), description.resultColumns());
         };
         return isPlainRollback(parsed) ? runWithoutTimeout(describer) : runPreparation(describer);
     }
@@ -183,7 +184,7 @@ public final class SqlSession {
     }
 
     public StatementResult execute(PreparedStatement prepared, List<Literal> values) {
-        StatementResult result = execute(prepared.parsed(), values);
+        StatementResult result = execute(prepared.parsed(), values, prepared::checkParameterTypes);
         if (result instanceof Rows rows && !prepared.describesColumns(rows.columns())) {
             rows.cursor().close();
             abort();
@@ -193,7 +194,11 @@ public final class SqlSession {
     }
 
     public StatementResult execute(ParsedStatement parsed, List<Literal> values) {
-        Supplier<StatementResult> action = () -> dispatch(parsed, values);
+        return execute(parsed, values, _ -> {});
+    }
+
+    private StatementResult execute(ParsedStatement parsed, List<Literal> values, Consumer<Catalog> parameterCheck) {
+        Supplier<StatementResult> action = () -> dispatch(parsed, values, parameterCheck);
         return isPlainRollback(parsed) ? runWithoutTimeout(action) : runStatement(action);
     }
 
@@ -251,7 +256,7 @@ public final class SqlSession {
             for (ParsedStatement parsed : parsedScript.statements()) {
                 runStatement(() -> {
                     reservation.resize(parsedScript.sizeBytes());
-                    switch (dispatch(parsed, List.of())) {
+                    switch (dispatch(parsed, List.of(), _ -> {})) {
                         case Command _ -> {}
                         case Write write -> scriptWrites.add(write.statement());
                         case Rows rows -> readResult(rows, handler);
@@ -368,7 +373,8 @@ public final class SqlSession {
         }
     }
 
-    private StatementResult dispatch(ParsedStatement parsed, List<Literal> values) {
+    /** {@code parameterCheck} gets the catalog of a query whose names may refer to dropped relations. */
+    private StatementResult dispatch(ParsedStatement parsed, List<Literal> values, Consumer<Catalog> parameterCheck) {
         if (status == TransactionStatus.FAILED) {
             return endFailedBlock(parsed);
         }
@@ -385,6 +391,10 @@ public final class SqlSession {
         if (SnapshotBinder.findQuery(statement) != null) {
             statement = snapshotBinder.rebindQuery(
                     statement, settings.getReadOptions(seenTimestamp), current.findSnapshot() == null);
+            Snapshot snapshot = current.findSnapshot();
+            if (snapshot != null && snapshot.hasRestoredRelations() && current.findPendingCatalog() == null) {
+                parameterCheck.accept(snapshot.catalog());
+            }
         } else if (!parsed.isWrite() && !(statement instanceof Statement.ChangeCatalog)) {
             statement = snapshotBinder.rebindWithoutSnapshot(statement);
         }

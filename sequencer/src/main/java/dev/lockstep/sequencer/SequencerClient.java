@@ -210,6 +210,12 @@ public final class SequencerClient {
                 SequencerProtocol.GET_REMOVED_TABLES, new SequencerProtocol.RemovedTablesRequest(afterTimestamp));
     }
 
+    /** Returns the newest catalog version that was committed at or before {@code timestamp}, or 0 if that is no longer known. */
+    public CompletableFuture<Long> getCatalogVersion(long timestamp) {
+        return readFromLeader(
+                SequencerProtocol.GET_CATALOG_VERSION, new SequencerProtocol.CatalogVersionRequest(timestamp));
+    }
+
     /** Completes once the leader admits no input, which it resumes when the result is canceled, or soon by itself. */
     public CompletableFuture<Cancellable> pauseInput() {
         SequencerProtocol.InputPause pause =

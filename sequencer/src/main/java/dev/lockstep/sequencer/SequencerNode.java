@@ -250,6 +250,10 @@ public final class SequencerNode {
                 (leader, request) ->
                         leader.readLinearizably(() -> state.getCatalogs().getUpdate(request.knownVersion())));
         serve(
+                SequencerProtocol.GET_CATALOG_VERSION,
+                (leader, request) ->
+                        leader.readLinearizably(() -> state.getCatalogs().getVersionAt(request.timestamp())));
+        serve(
                 SequencerProtocol.GET_REMOVED_TABLES,
                 (leader, request) -> leader.readLinearizably(() -> state.getRemovedTables(request.afterTimestamp())));
         serve(

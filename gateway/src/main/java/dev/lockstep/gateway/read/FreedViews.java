@@ -28,6 +28,12 @@ public record FreedViews(ViewStates viewStates, ScanRouter router) {
                         : completedFuture(false));
     }
 
+    public CompletableFuture<Boolean> isViewInError(Snapshot snapshot, int viewId) {
+        return viewStates
+                .getViewState(snapshot.catalog(), viewId, snapshot.timestamp())
+                .thenApply(state -> state.error() != null);
+    }
+
     private CompletableFuture<Boolean> hasFreedRows(Snapshot snapshot, int viewId, ViewState state) {
         if (state.error() != null) {
             return completedFuture(false);

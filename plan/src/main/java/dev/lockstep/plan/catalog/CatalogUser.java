@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  *     cluster's first user and for those that were stored before catalog format 4
  * @param passwordNonce a random value that is drawn whenever the password is set, or {@link #NO_NONCE}. Tokens depend on
  *     it, so that setting an earlier verifier again does not make them valid.
+ * @param revocationCount the number of REVOKEs and losses of superuser status. It distinguishes these from a DROP, which also
+ *     removes grants.
  */
 public record CatalogUser(
         String name,
@@ -23,7 +25,8 @@ public record CatalogUser(
         List<Grant> grants,
         List<RevokedToken> revokedTokens,
         long nonce,
-        long passwordNonce) {
+        long passwordNonce,
+        long revocationCount) {
     public static final long NO_NONCE = 0;
 
     private static final SecureRandom RANDOM = new SecureRandom();
@@ -32,12 +35,12 @@ public record CatalogUser(
     public record RevokedToken(long signaturePrefix, long expiryMillis) {}
 
     public CatalogUser(String name, @Nullable ScramVerifier verifier, boolean superuser, List<Grant> grants) {
-        this(name, verifier, superuser, grants, List.of(), NO_NONCE, NO_NONCE);
+        this(name, verifier, superuser, grants, List.of(), NO_NONCE, NO_NONCE, 0);
     }
 
     /** Returns a user with a new nonce, and without a password or grants. */
     public static CatalogUser createWithNonce(String name) {
-        return new CatalogUser(name, null, false, List.of(), List.of(), drawNonce(), NO_NONCE);
+        return new CatalogUser(name, null, false, List.of(), List.of(), drawNonce(), NO_NONCE, 0);
     }
 
     private static long drawNonce() {
@@ -46,15 +49,16 @@ public record CatalogUser(
 
     /** Returns this user with a password, which revokes all its tokens. */
     public CatalogUser withVerifier(ScramVerifier newVerifier) {
-        return new CatalogUser(name, newVerifier, superuser, grants, List.of(), nonce, drawNonce());
+        return new CatalogUser(name, newVerifier, superuser, grants, List.of(), nonce, drawNonce(), revocationCount);
     }
 
     public CatalogUser withSuperuser(boolean isSuperuser) {
-        return new CatalogUser(name, verifier, isSuperuser, grants, revokedTokens, nonce, passwordNonce);
+        long newCount = revocationCount + (superuser && !isSuperuser ? 1 : 0);
+        return new CatalogUser(name, verifier, isSuperuser, grants, revokedTokens, nonce, passwordNonce, newCount);
     }
 
     public CatalogUser withRevokedTokens(List<RevokedToken> tokens) {
-        return new CatalogUser(name, verifier, superuser, grants, tokens, nonce, passwordNonce);
+        return new CatalogUser(name, verifier, superuser, grants, tokens, nonce, passwordNonce, revocationCount);
     }
 
     public boolean hasGrant(Grant required) {
@@ -62,9 +66,17 @@ public record CatalogUser(
     }
 
     public CatalogUser withGrants(List<Grant> newGrants) {
-        return new CatalogUser(name, verifier, superuser, newGrants, revokedTokens, nonce, passwordNonce);
+        return new CatalogUser(
+                name, verifier, superuser, newGrants, revokedTokens, nonce, passwordNonce, revocationCount);
     }
 
+    /** Returns this user with the grants that a REVOKE leaves. */
+    public CatalogUser withGrantsAfterRevocation(List<Grant> remainingGrants) {
+        return new CatalogUser(
+                name, verifier, superuser, remainingGrants, revokedTokens, nonce, passwordNonce, revocationCount + 1);
+    }
+
+    /** Nothing may follow the user in {@code writer}, because a {@code revocationCount} of 0 is omitted. */
     void writeTo(ByteWriter writer) {
         writer.writeString(name)
                 .writeNullable(verifier, ScramVerifier::writeTo)
@@ -75,6 +87,9 @@ public record CatalogUser(
                         (token, _) -> writer.writeLong(token.signaturePrefix).writeVarint(token.expiryMillis))
                 .writeLong(nonce)
                 .writeLong(passwordNonce);
+        if (revocationCount != 0) {
+            writer.writeVarint(revocationCount);
+        }
     }
 
     static CatalogUser readFrom(ByteReader reader, int formatVersion) {
@@ -87,6 +102,7 @@ public record CatalogUser(
                         ? List.of()
                         : reader.readList(_ -> new RevokedToken(reader.readLong(), reader.readVarint())),
                 formatVersion < 4 ? NO_NONCE : reader.readLong(),
-                formatVersion < 4 ? NO_NONCE : reader.readLong());
+                formatVersion < 4 ? NO_NONCE : reader.readLong(),
+                formatVersion < 4 || !reader.hasRemaining() ? 0 : reader.readVarint());
     }
 }

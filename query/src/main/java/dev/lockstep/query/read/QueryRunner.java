@@ -10,7 +10,6 @@ import dev.lockstep.expression.Expressions;
 import dev.lockstep.optimizer.Optimizer;
 import dev.lockstep.optimizer.QueryPlan;
 import dev.lockstep.optimizer.ScanRequest;
-import dev.lockstep.plan.catalog.CatalogView;
 import dev.lockstep.plan.logical.LogicalPlan;
 import dev.lockstep.plan.logical.LogicalPlans;
 import dev.lockstep.query.Backend;
@@ -18,9 +17,7 @@ import dev.lockstep.query.RowCursor;
 import dev.lockstep.query.Snapshot;
 import dev.lockstep.query.Waiter;
 import dev.lockstep.sql.statement.Statement.Select;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -59,7 +56,7 @@ public final class QueryRunner {
     public RowCursor run(Select query) {
         Select select = snapshot.isAsOf()
                 ? new Select(
-                        inlineFreedViews(query.plan(), new HashMap<>()),
+                        new FreedViewInliner(backend, waiter, snapshot).inlineViews(query.plan()),
                         query.columns(),
                         query.ordering(),
                         query.asOfTimestamp())
@@ -71,26 +68,6 @@ public final class QueryRunner {
         ExpandingCursor cursor = meter.runComputation(() -> openCursor(select));
         meter.addHeapGauge(cursor::getSizeBytes);
         return new MeteredCursor(cursor, meter);
-    }
-
-    /** Replaces the scans of views whose rows are no longer stored by their queries. {@code plansByViewId} keeps each view's plan shared. */
-    private LogicalPlan inlineFreedViews(LogicalPlan plan, Map<Integer, LogicalPlan> plansByViewId) {
-        return LogicalPlans.transform(plan, node -> {
-            if (!(node instanceof LogicalPlan.ViewScan scan)) {
-                return node;
-            }
-            LogicalPlan replacement = plansByViewId.get(scan.viewId());
-            if (replacement == null) {
-                replacement = snapshot.catalog().getRelation(scan.viewId()) instanceof CatalogView view
-                                && waiter.await(backend.hasFreedRows(snapshot, view.id()))
-                        ? inlineFreedViews(view.plan(), plansByViewId)
-                        : node;
-                plansByViewId.put(scan.viewId(), replacement);
-            }
-            return replacement instanceof LogicalPlan.ViewScan other && other.viewId() == scan.viewId()
-                    ? node
-                    : replacement;
-        });
     }
 
     private ExpandingCursor openCursor(Select select) {

@@ -75,6 +75,9 @@ public final class SequencerProtocol {
     /** Asks for the catalog changes after {@code knownVersion}. */
     public record CatalogRequest(long knownVersion) {}
 
+    /** Asks for the newest catalog version that was committed at or before {@code timestamp}. */
+    public record CatalogVersionRequest(long timestamp) {}
+
     /** Asks for the tables that were dropped after {@code afterTimestamp}. */
     public record RemovedTablesRequest(long afterTimestamp) {}
 
@@ -141,6 +144,8 @@ public final class SequencerProtocol {
             RpcType.of(203, Lane.LIVE, CatalogChange.class, CatalogChangeResponse.class);
     public static final RpcType<CatalogRequest, CatalogUpdate> GET_CATALOG =
             RpcType.of(204, Lane.LIVE, CatalogRequest.class, CatalogUpdate.class);
+    public static final RpcType<CatalogVersionRequest, Long> GET_CATALOG_VERSION =
+            RpcType.of(244, Lane.LIVE, CatalogVersionRequest.class, Long.class);
     public static final RpcType<Empty, Long> GET_RETAINED_CATALOG_BYTES =
             RpcType.of(243, Lane.LIVE, Empty.class, Long.class);
     public static final RpcType<RemovedTablesRequest, RemovedTables> GET_REMOVED_TABLES =

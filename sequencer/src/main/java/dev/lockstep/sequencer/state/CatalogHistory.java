@@ -88,6 +88,16 @@ public final class CatalogHistory {
         return stored == null ? StoredCatalog.INITIAL : stored.readCatalog();
     }
 
+    /** Returns the newest retained version that took effect at or before {@code timestamp}, or 0. */
+    public long getVersionAt(long timestamp) {
+        for (Map.Entry<Long, Retained> entry : versions.reversed().entrySet()) {
+            if (entry.getValue().getTimestamp() <= timestamp) {
+                return entry.getKey();
+            }
+        }
+        return 0;
+    }
+
     /** Returns the differences after {@code knownVersion}, or the whole catalog if they are large or no longer retained. */
     public CatalogUpdate getUpdate(long knownVersion) {
         StoredCatalog newest = getNewest();

@@ -91,12 +91,13 @@ final class UserBinder {
             if (change.isGrant()) {
                 relationIds.forEach(
                         id -> change.privileges().forEach(privilege -> grants.add(new Grant(privilege, id))));
+                next.putUser(user.withGrants(List.copyOf(grants)));
             } else {
                 grants.removeIf(grant -> change.privileges().contains(grant.privilege())
                         && (coversAll || relationIds.contains(grant.relationId())));
                 checkRevoked(user.name(), grants, change.privileges(), relationIds);
+                next.putUser(user.withGrantsAfterRevocation(List.copyOf(grants)));
             }
-            next.putUser(user.withGrants(List.copyOf(grants)));
         }
         return change.isGrant() ? "GRANT" : "REVOKE";
     }

@@ -1,0 +1,67 @@
+package dev.lockstep.query.read;
+
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.plan.catalog.CatalogView;
+import dev.lockstep.plan.logical.LogicalPlan;
+import dev.lockstep.plan.logical.LogicalPlans;
+import dev.lockstep.query.Backend;
+import dev.lockstep.query.Snapshot;
+import dev.lockstep.query.Waiter;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.IntPredicate;
+
+/** Replaces the scans of views whose rows at an AS OF snapshot are no longer stored by their queries. */
+final class FreedViewInliner {
+    private final Backend backend;
+    private final Waiter waiter;
+    private final Snapshot snapshot;
+    private final Map<Integer, Boolean> isFreedByViewId = new HashMap<>();
+
+    /** Keeps each view's plan shared. */
+    private final Map<Integer, LogicalPlan> plansByViewId = new HashMap<>();
+
+    FreedViewInliner(Backend backend, Waiter waiter, Snapshot snapshot) {
+        this.backend = backend;
+        this.waiter = waiter;
+        this.snapshot = snapshot;
+    }
+
+    /** Throws TIMESTAMP_COMPACTED if such a view's query might give other rows than the view had. */
+    LogicalPlan inlineViews(LogicalPlan query) {
+        return replaceScans(query, this::hasFreedRows);
+    }
+
+    private LogicalPlan replaceScans(LogicalPlan plan, IntPredicate isInlined) {
+        return LogicalPlans.transform(
+                plan,
+                node -> node instanceof LogicalPlan.ViewScan scan && isInlined.test(scan.viewId())
+                        ? expandView(scan.viewId())
+                        : node);
+    }
+
+    private boolean hasFreedRows(int viewId) {
+        return isFreedByViewId.computeIfAbsent(viewId, _ -> waiter.await(backend.hasFreedRows(snapshot, viewId)));
+    }
+
+    private LogicalPlan expandView(int viewId) {
+        LogicalPlan plan = plansByViewId.get(viewId);
+        if (plan == null) {
+            CatalogView view = (CatalogView) snapshot.catalog().getRelation(viewId);
+            if (new TieAnalysis(snapshot.catalog()).dependsOnTieOrder(view.plan())) {
+                throw LockstepException.format(
+                        ErrorCode.TIMESTAMP_COMPACTED,
+                        "the rows of view \"%s\" at timestamp=%d are no longer stored, and its query may break ties differently",
+                        view.name(),
+                        snapshot.timestamp());
+            }
+            // The scan of an input in error fails, whereas the view may have rejected the offending rows.
+            plan = replaceScans(
+                    view.plan(),
+                    inputId -> hasFreedRows(inputId) || waiter.await(backend.isViewInError(snapshot, inputId)));
+            plansByViewId.put(viewId, plan);
+        }
+        return plan;
+    }
+}
