@@ -1,6 +1,6 @@
 package dev.lockstep.core;
 
-/** The timestamps with which the sequencers cross the interval of an outage. Each skips about 40 s, and takes 20 ms of real time. */
+/** The timestamps with which the sequencers cross the interval of an outage. Each skips about 40 s, and takes at least 2 ms of real time. */
 public final class CatchUpSteps {
     /** The multiples of this number are reserved for the steps. */
     public static final long STEP_MODULUS = 16;
@@ -8,8 +8,8 @@ public final class CatchUpSteps {
     public static final long MEAN_STEP_MILLIS = 40_000;
     public static final long STEP_JITTER_MILLIS = 20_000;
 
-    /** The usual real time between two steps. */
-    public static final long REAL_STEP_MILLIS = 20;
+    /** The minimum real time between two steps. */
+    public static final long REAL_STEP_MILLIS = 2;
 
     private CatchUpSteps() {}
 

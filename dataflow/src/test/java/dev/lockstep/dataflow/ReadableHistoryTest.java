@@ -7,6 +7,7 @@ import dev.lockstep.change.ChangeSegmentBuilder;
 import dev.lockstep.change.ChangeShape;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.core.Words;
+import dev.lockstep.core.CatchUpSteps;
 import dev.lockstep.dataflow.read.ReadPage;
 import dev.lockstep.dataflow.read.ReadRequest;
 import dev.lockstep.expression.Expressions;
@@ -63,7 +64,7 @@ final class ReadableHistoryTest {
     }
 
     private void catchUpForSeconds(int seconds) {
-        for (int count = 0; count < 50 * seconds; count++) {
+        for (int count = 0; count < 1_000 * seconds / CatchUpSteps.REAL_STEP_MILLIS; count++) {
             engine.step(timestamp += 40_000, List.of(), null);
         }
     }

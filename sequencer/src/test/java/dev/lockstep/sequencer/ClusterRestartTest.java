@@ -11,7 +11,7 @@ import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** The open cases in which a restarted cluster needs an operator, or commits at a past timestamp. */
+/** The open cases in which a restarted cluster needs an operator, and the timestamp of its first commit. */
 class ClusterRestartTest {
     private final TestCluster cluster = new TestCluster(1, 3);
 
@@ -48,7 +48,6 @@ class ClusterRestartTest {
     }
 
     @Test
-    @KnownBug(id = "R16", failure = "the timestamp of a commit after the outage")
     void commitsAtACurrentTimestampAfterADayOfOutage() {
         Duration outage = Duration.ofDays(1);
         cluster.sequencerMachines.forEach(SimulatedNode::losePower);

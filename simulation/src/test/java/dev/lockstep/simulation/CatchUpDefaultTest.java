@@ -19,7 +19,6 @@ import dev.lockstep.simulation.cluster.SimulatedCluster;
 import dev.lockstep.simulation.engine.EngineCluster;
 import dev.lockstep.simulation.engine.EngineShape;
 import dev.lockstep.simulation.engine.SchemaChanger;
-import dev.lockstep.testing.KnownBug;
 import dev.lockstep.transport.simulation.SimulatedNode;
 import dev.lockstep.transport.simulation.Simulation;
 import java.time.Duration;
@@ -35,7 +34,6 @@ class CatchUpDefaultTest {
             simulation, EnvironmentDecorator.NONE, EngineShape.createSingleGroup(simulation.getRandom()));
 
     @Test
-    @KnownBug(id = "R16", failure = "the rows that remain after the catch-up")
     void keepsARowThatTookItsDefaultWhileTimestampsCaughtUp() {
         try (SimulatedCluster cluster = engine.getCluster()) {
             simulation.runFor(Duration.ofSeconds(1));
@@ -61,8 +59,7 @@ class CatchUpDefaultTest {
                     simulation.runUntilComplete(gateway.beginTransaction().commit(builder.buildChunk()), TIMEOUT);
             simulation.runUntil(() -> gateway.getPublishedTimestamp() > restartMillis, TIMEOUT);
 
-            assertThat(commitTimestamp)
-                    .isLessThan(restartMillis - Duration.ofHours(1).toMillis());
+            assertThat(commitTimestamp).isGreaterThan(restartMillis - 2_000);
             Snapshot snapshot = simulation.runUntilComplete(gateway.acquireSnapshot(ReadOptions.STRICT), TIMEOUT);
             ReadRequest request = new ReadRequest(
                     table.id(), snapshot.timestamp(), Expressions.TRUE, List.of(0), ReadRequest.START, null, false);

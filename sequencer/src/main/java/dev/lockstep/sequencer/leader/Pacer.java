@@ -1,5 +1,6 @@
 package dev.lockstep.sequencer.leader;
 
+import dev.lockstep.core.CatchUpSteps;
 import dev.lockstep.transport.Clock;
 import java.time.Duration;
 import java.util.Map;
@@ -17,6 +18,9 @@ import java.util.function.IntSupplier;
  *
  * <p>The interval lets streams of input collect. Clients that wait for each commit send nothing in the meantime, so if
  * only such input waits, a fraction of the interval suffices.
+ *
+ * <p>The catch-up steps after an outage have no input and no catalog change, so they follow each other as fast as the workers
+ * apply them, and do not count as backlog.
  */
 final class Pacer {
     /** No timestamp is due until work arrives or the workers advance. */
@@ -44,6 +48,7 @@ final class Pacer {
     private long stepStartMillis;
     private long stepMillis;
     private long replayStepMillis;
+    private long lastCatchUpTimestamp;
 
     Pacer(Clock clock, Duration interval, IntSupplier nodeCount) {
         this.nodeCount = nodeCount;
@@ -70,6 +75,11 @@ final class Pacer {
         return wallMillis - latestTimestamp > MIN_CATCH_UP_STEP_MILLIS;
     }
 
+    /** Returns whether {@code timestamp} only crosses an outage: it trails {@code wallMillis}, or another epoch may issue it too. */
+    static boolean isCatchUpStep(long timestamp, long wallMillis) {
+        return isCatchingUp(timestamp, wallMillis) || timestamp % CatchUpSteps.STEP_MODULUS == 0;
+    }
+
     long getLastIssueMillis() {
         return lastIssueMillis;
     }
@@ -88,8 +98,10 @@ final class Pacer {
         lastIssueMillis = clock.getMonotonicMillis();
     }
 
-    void recordCommit(long timestamp, long inputBytes) {
+    void recordCommit(long timestamp, long inputBytes, boolean isCatchUpStep) {
         stepStartMillis = backlogBytesByTimestamp.isEmpty() ? lastIssueMillis : stepStartMillis;
+        backlogBytesByTimestamp.remove(lastCatchUpTimestamp);
+        lastCatchUpTimestamp = isCatchUpStep ? timestamp : 0;
         backlogBytesByTimestamp.put(timestamp, inputBytes);
     }
 
@@ -111,7 +123,8 @@ final class Pacer {
     }
 
     boolean isBacklogFull() {
-        return backlogBytesByTimestamp.size() >= MAX_BACKLOG_COUNT
+        int catchUpStepCount = backlogBytesByTimestamp.containsKey(lastCatchUpTimestamp) ? 1 : 0;
+        return backlogBytesByTimestamp.size() - catchUpStepCount >= MAX_BACKLOG_COUNT
                 || backlogBytesByTimestamp.values().stream()
                                 .mapToLong(Long::longValue)
                                 .sum()
@@ -130,6 +143,18 @@ final class Pacer {
             return dueMillis;
         }
         return hasWork ? Math.max(dueMillis + STALLED_DELAY_MILLIS, stepStartMillis + STALL_MILLIS) : NEVER;
+    }
+
+    /**
+     * Returns the monotonic time at which the next catch-up step is due, or {@link #NEVER}. Work waits for the last step, so
+     * stalled workers do not delay the steps then. Slow ones do not delay a catalog change, which may drop the slow view.
+     */
+    long getCatchUpDueMillis(boolean hasWork, boolean hasCatalogChange) {
+        long dueMillis = lastIssueMillis + CatchUpSteps.REAL_STEP_MILLIS;
+        if (backlogBytesByTimestamp.isEmpty() || hasCatalogChange) {
+            return dueMillis;
+        }
+        return hasWork ? Math.max(dueMillis, stepStartMillis + STALL_MILLIS) : NEVER;
     }
 
     private long getSlackIntervalMillis(long inputIntervalMillis) {

@@ -22,7 +22,10 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Groups the waiting submissions and catalog changes into timestamps during one term, and commits one at a time. */
+/**
+ * Groups the waiting submissions and catalog changes into timestamps during one term, and commits one at a time. They wait
+ * for the end of a catch-up, so that no transaction gets a timestamp from the past.
+ */
 public final class TimestampIssuer {
     private static final byte[] NO_CONTROL = new byte[0];
 
@@ -140,20 +143,30 @@ public final class TimestampIssuer {
             setTimer(nowMillis + configuration.timestampInterval().toMillis());
             return;
         }
-        long dueMillis = isPaused && !hasWork
-                ? Pacer.NEVER
-                : pacer.getDueMillis(
-                        hasWork,
-                        isAdmitting && submissions.hasOnlySynchronousInput(),
-                        Pacer.isCatchingUp(state.getLatestTimestamp(), wallMillis));
+        long timestamp = chooseTimestamp(wallMillis, nowMillis);
+        boolean isCatchUpStep = Pacer.isCatchUpStep(timestamp, wallMillis);
+        long dueMillis;
+        if (isPaused && !hasWork) {
+            dueMillis = Pacer.NEVER;
+        } else if (isCatchUpStep) {
+            dueMillis = pacer.getCatchUpDueMillis(hasWork, hasCatalogChange);
+        } else {
+            dueMillis = pacer.getDueMillis(
+                    hasWork,
+                    isAdmitting && submissions.hasOnlySynchronousInput(),
+                    Pacer.isCatchingUp(state.getLatestTimestamp(), wallMillis));
+        }
         long wakeMillis = Longs.min(
                 dueMillis,
                 pauses.getWakeMillis(),
                 isWithinBudget ? Pacer.NEVER : budget.getAdmissionMillis(),
                 catalogBudget.getAdmissionMillis() <= nowMillis ? Pacer.NEVER : catalogBudget.getAdmissionMillis());
 
-        if (dueMillis <= nowMillis) {
+        if (dueMillis <= nowMillis && isCatchUpStep) {
+            issueTimestamp(timestamp, wallMillis, List.of(), null);
+        } else if (dueMillis <= nowMillis) {
             selectWork(
+                    timestamp,
                     wallMillis,
                     isAdmitting && submissions.hasReadySubmission(),
                     hasCatalogChange ? catalogChanges.values().iterator().next().change() : null);
@@ -162,12 +175,19 @@ public final class TimestampIssuer {
         }
     }
 
+    private long chooseTimestamp(long wallMillis, long nowMillis) {
+        long latestTimestamp = state.getLatestTimestamp();
+        long pacedTimestamp = Pacer.chooseTimestamp(latestTimestamp, wallMillis, nowMillis - pacer.getLastIssueMillis());
+        return state.getHistory().chooseTimestamp(latestTimestamp, pacedTimestamp, wallMillis);
+    }
+
     /** A change that excludes input yields one timestamp to the input that waits, so that neither starves the other. */
-    private void selectWork(long wallMillis, boolean hasInput, @Nullable CatalogChange change) {
+    private void selectWork(long timestamp, long wallMillis, boolean hasInput, @Nullable CatalogChange change) {
         boolean isExclusive = change != null && change.excludesInput();
         hasDeferredChange = isExclusive && hasInput && !hasDeferredChange;
         boolean selectsInput = hasInput && (!isExclusive || hasDeferredChange);
         issueTimestamp(
+                timestamp,
                 wallMillis,
                 selectsInput ? submissions.selectSubmissions(pacer.getMaxTimestampBytes()) : List.of(),
                 hasDeferredChange ? null : change);
@@ -182,11 +202,9 @@ public final class TimestampIssuer {
         });
     }
 
-    private void issueTimestamp(long wallMillis, List<Submission> selected, @Nullable CatalogChange change) {
+    private void issueTimestamp(long timestamp, long wallMillis, List<Submission> selected, @Nullable CatalogChange change) {
         long previousTimestamp = state.getLatestTimestamp();
         long elapsedMillis = getNowMillis() - pacer.getLastIssueMillis();
-        long pacedTimestamp = Pacer.chooseTimestamp(previousTimestamp, wallMillis, elapsedMillis);
-        long timestamp = state.getHistory().chooseTimestamp(previousTimestamp, pacedTimestamp, wallMillis);
         CommitTimestamp command = new CommitTimestamp(
                 timestamp,
                 selected,
@@ -202,7 +220,7 @@ public final class TimestampIssuer {
         pacer.recordIssue();
         environment.whenComplete(
                 replica.replicateCommand(Command.CODEC.encode(command)),
-                _ -> finishTimestamp(previousTimestamp, change),
+                _ -> finishTimestamp(previousTimestamp, change, Pacer.isCatchUpStep(timestamp, wallMillis)),
                 _ -> {
                     isCommitting = false;
                     isCheckpointRequested |= command.checkpoint();
@@ -210,13 +228,14 @@ public final class TimestampIssuer {
                 });
     }
 
-    private void finishTimestamp(long previousTimestamp, @Nullable CatalogChange change) {
+    private void finishTimestamp(long previousTimestamp, @Nullable CatalogChange change, boolean isCatchUpStep) {
         isCommitting = false;
         TimestampRecord record = state.readRecords(previousTimestamp, 1).getFirst();
         followers.publishRecord(record);
         pacer.recordCommit(
                 record.timestamp(),
-                record.entries().stream().mapToLong(InputEntry::getSizeBytes).sum());
+                record.entries().stream().mapToLong(InputEntry::getSizeBytes).sum(),
+                isCatchUpStep);
         budget.chargeRecord(state.getNewestRecordBytes(), getNowMillis());
         if (change != null) {
             catalogBudget.chargeRecord(Math.min(change.bytes().length, MAX_CATALOG_CHARGE_BYTES), getNowMillis());
