@@ -71,8 +71,8 @@ public final class ShardControl {
         this.shard = shard;
         this.plans = plans;
         this.failures = new FailureTracker(shard, plans, state.loggedFailureId());
-        this.proposer = new FailureProposer(shard, plans, failures);
         this.backfills = new BackfillScheduler(shard.shardIndex(), backfillRowsPerStep, plans);
+        this.proposer = new FailureProposer(shard, plans, failures, backfills::isBeforeActivation);
         this.activationCheck = new ActivationCheck(shard, plans, proposer);
         this.semantics = state.semantics();
         this.startTimestamp = shard.store().getTimestamp();

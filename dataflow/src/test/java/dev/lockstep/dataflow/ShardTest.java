@@ -114,6 +114,52 @@ final class ShardTest {
         }
     }
 
+    /** The second plan moves the sum onto an aggregate by key and value, which a new view shares and which exceeds the limit. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void suspendsAnExistingViewOnlyIfTheNewViewOfTheirFailedBackfillRemains(boolean isDropped) {
+        int newViewId = SUM_VIEW + 1;
+        ShardConfiguration configuration = ShardConfiguration.of(0, 2)
+                .withLimits(new ResourceLimits(1_000, Long.MAX_VALUE, Long.MAX_VALUE))
+                .withBackfillRowsPerStep(128);
+        try (ReplicatedEngine engine = new ReplicatedEngine(configuration, random, new TestSupervisor())) {
+            step(engine, createPlan(ShardTest::addSum));
+            insertRows(FACTS, 0, 20_000, id -> id % 2);
+            step(engine, null);
+            List<Integer> failedViewIds = listFailedViews(step(engine, createPlan(builder -> {
+                Measure sum = new Measure(Expressions.TRUE, new Measure.Value(number(1)));
+                Operator.Combine combine = new Operator.Combine(List.of(number(0), number(1)), List.of(sum), true);
+                PhysicalNode groups = builder.add(new Operator.Aggregate(), builder.add(combine, scanByKey(builder, FACTS)));
+                for (int viewId : List.of(SUM_VIEW, newViewId)) {
+                    builder.add(createSink(viewId, List.of(number(0), number(1)), List.of(), false), groups);
+                }
+            })));
+            while (failedViewIds.isEmpty() && engine.getShards().getFirst().isBackfilling()) {
+                failedViewIds = listFailedViews(step(engine, null));
+            }
+            assertThat(failedViewIds).containsExactly(newViewId);
+
+            engine.restoreFromCheckpoint(2);
+            for (int count = 0; count < 200; count++) {
+                assertThat(listFailedViews(step(engine, null))).containsExactly(newViewId);
+            }
+            timestamp += 5_000;
+            insertRows(FACTS, 20_000, 20_001, _ -> 0);
+            failedViewIds = listFailedViews(step(engine, isDropped ? createPlan(ShardTest::addSum) : null));
+            while (engine.getShards().getFirst().isBackfilling()) {
+                failedViewIds = listFailedViews(step(engine, null));
+            }
+
+            if (isDropped) {
+                assertThat(failedViewIds).isEmpty();
+                assertThat(engine.readView(SUM_VIEW, timestamp, pool))
+                        .containsExactlyInAnyOrder(List.of(0L, 100_010_000L), List.of(1L, 100_000_000L));
+            } else {
+                assertThat(failedViewIds).containsExactly(SUM_VIEW, newViewId);
+            }
+        }
+    }
+
     /** A pair takes about 4 microseconds on the supervisor's clock. */
     @ParameterizedTest
     @CsvSource({

@@ -16,6 +16,7 @@ import dev.lockstep.transport.Address;
 import dev.lockstep.transport.rpc.Messenger;
 import dev.lockstep.transport.runtime.NodeEnvironment;
 import dev.lockstep.transport.runtime.NodeOptions;
+import dev.lockstep.worker.DataflowOptions;
 import dev.lockstep.worker.WorkerConfiguration;
 import dev.lockstep.worker.WorkerNode;
 import dev.lockstep.worker.client.WorkerClient;
@@ -65,7 +66,7 @@ final class TestCluster {
 
     private final List<Address> sequencers;
 
-    private TestCluster() throws IOException {
+    TestCluster(DataflowOptions dataflow) throws IOException {
         directory = Files.createTempDirectory("lockstep-gateway-test");
         Runtime.getRuntime().addShutdownHook(new Thread(this::deleteDirectory));
         NodeEnvironment sequencer = startEnvironment("sequencer");
@@ -88,7 +89,7 @@ final class TestCluster {
                         messenger,
                         sequencers,
                         describeNode("worker", NodeRole.WORKER),
-                        WorkerConfiguration.createDefault(2, MemoryBudget.createUnlimited())));
+                        WorkerConfiguration.createDefault(2, MemoryBudget.createUnlimited()).withDataflow(dataflow)));
         for (int index = 0; index < 2; index++) {
             gateways.add(startGateway("gateway-" + index));
             servers.add(startServer(gateways.getLast(), null, 1000));
@@ -100,7 +101,7 @@ final class TestCluster {
     /** Returns the cluster that all tests share; each test uses names of its own. */
     static synchronized TestCluster getShared() {
         try {
-            shared = shared == null ? new TestCluster() : shared;
+            shared = shared == null ? new TestCluster(DataflowOptions.DEFAULT) : shared;
             return shared;
         } catch (IOException failure) {
             throw new UncheckedIOException(failure);

@@ -93,7 +93,11 @@ final class PendingCatalog {
     void commit() {
         Catalog committed = commitWithRetries(next -> {
             awaitLongBackfill(next);
-            waiter.awaitCommit(backend.changeCatalog(next));
+            CompletableFuture<Void> activation = backend.changeCatalog(next);
+            if (statements.size() == 1) {
+                ViewRebuilds.watchBackfill(backend, waiter, base, next, activation);
+            }
+            waiter.awaitCommit(activation);
             return next;
         });
         if (statements.size() == 1) {

@@ -25,10 +25,12 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 
 /** The catalog changes that rebuild materialized views. A view with a new creation version is backfilled again. */
 public final class ViewRebuilds {
     private static final long REBUILD_POLL_MILLIS = 20;
+    private static final long BACKFILL_POLL_MILLIS = 100;
     private static final int MAX_REBUILD_POLL_COUNT = 1500;
 
     private ViewRebuilds() {}
@@ -92,7 +94,22 @@ public final class ViewRebuilds {
         return change;
     }
 
-    /** Throws if the one statement that led from {@code base} to the active {@code next} has built a view that failed. A new one is dropped. */
+    /** Waits for {@code activation}, or drops the one statement's new view and throws as soon as its backfill has failed. */
+    static void watchBackfill(Backend backend, Waiter waiter, Catalog base, Catalog next, CompletableFuture<Void> activation) {
+        List<CatalogView> newViews = next.listChangedViews(base).stream()
+                .filter(view -> view.materialized() && base.findRelation(view.id()) == null)
+                .toList();
+        while (!newViews.isEmpty() && !activation.isDone()) {
+            waiter.awaitCommit(activation.thenApply(_ -> true).completeOnTimeout(false, BACKFILL_POLL_MILLIS, TimeUnit.MILLISECONDS));
+            if (newViews.stream().anyMatch(view -> backend.getFailedViews().containsKey(view.id())
+                    && view.equals(backend.getCachedCatalog().findRelation(view.id())))) {
+                checkBuiltView(backend, waiter, base, next);
+                return;
+            }
+        }
+    }
+
+    /** Throws if the one statement that led from {@code base} to the committed {@code next} has built a view that failed. A new one is dropped. */
     static void checkBuiltView(Backend backend, Waiter waiter, Catalog base, Catalog next) {
         for (CatalogView view : next.listChangedViews(base)) {
             FailureCause failure = backend.getFailedViews().get(view.id());
@@ -126,8 +143,9 @@ public final class ViewRebuilds {
             drop.apply(catalog -> catalog.findRelation(view.id()) == null
                     ? new ChangeCatalog("DROP", null, List.of())
                     : bindChange(catalog, "DROP MATERIALIZED VIEW " + quoteName(view.name())));
-            drop.apply(catalog -> rebuildSuspendedViews(backend, catalog, cause));
+            drop.apply(catalog -> rebuildSuspendedViews(backend, catalog, cause::equals));
             drop.commit();
+            rebuildAfterRestart(backend, waiter, cause, drop.getCatalog().getVersion());
             return true;
         } catch (LockstepException failure) {
             if (failure.getCode() == ErrorCode.OUTCOME_UNKNOWN) {
@@ -137,11 +155,25 @@ public final class ViewRebuilds {
         }
     }
 
-    /** Rebuilds the views that {@code cause} has suspended along with a dropped one, whose operators they would have shared. */
-    private static ChangeCatalog rebuildSuspendedViews(Backend backend, Catalog catalog, FailureCause cause) {
+    /** The backfill that {@code cause} restarted may have met the limit again before the drop, which has at most {@code dropVersion}. */
+    private static void rebuildAfterRestart(Backend backend, Waiter waiter, FailureCause cause, long dropVersion) {
+        Predicate<FailureCause> isRepeated = later -> later.id() > cause.id() && later.catalogVersion() < dropVersion;
+        if (backend.getFailedViews().values().stream().anyMatch(isRepeated)) {
+            try {
+                PendingCatalog rebuild = new PendingCatalog(backend, waiter);
+                rebuild.apply(catalog -> rebuildSuspendedViews(backend, catalog, isRepeated));
+                rebuild.commit();
+            } catch (LockstepException _) {
+                // The statement must report the failure of its own view, which is dropped. The others report theirs when read.
+            }
+        }
+    }
+
+    /** Rebuilds the views that have been suspended along with a dropped one, whose operators they would have shared. */
+    private static ChangeCatalog rebuildSuspendedViews(Backend backend, Catalog catalog, Predicate<FailureCause> causeFilter) {
         Catalog.Builder next = catalog.buildNextVersion();
         backend.getFailedViews().forEach((viewId, viewCause) -> {
-            if (viewCause.equals(cause) && catalog.findRelation(viewId) != null) {
+            if (causeFilter.test(viewCause) && catalog.findRelation(viewId) != null) {
                 next.resetCreationVersion(viewId);
             }
         });

@@ -24,6 +24,9 @@ public final class BackfillScheduler {
     private static final int COORDINATOR_INDEX = 0;
     private static final int IMMEDIATE_DIVISOR = 32;
 
+    /** After the failure of a new view, the time in which its gateway can drop it before the backfill meets the limit again. */
+    private static final long FAILURE_PAUSE_MILLIS = 5_000;
+
     private final int shardIndex;
     private final int maxRowCount;
     private final PlanManager plans;
@@ -32,6 +35,8 @@ public final class BackfillScheduler {
     private @Nullable BackfillStep step;
     private @Nullable BackfillStep proposal;
     private boolean isLogged;
+    private boolean isFirstTimestamp;
+    private boolean isPaused;
     private int pacedPhase = BackfillStep.SCANNING;
     private long startNanos;
 
@@ -59,7 +64,10 @@ public final class BackfillScheduler {
             return;
         }
         long startTimestamp = plans.getBackfillTimestamp();
-        if (pacer == null || startTimestamp == timestamp) {
+        isFirstTimestamp = startTimestamp == timestamp;
+        isPaused = plans.getFailedViews().entrySet().stream()
+                .anyMatch(view -> timestamp - view.getValue().timestamp() < FAILURE_PAUSE_MILLIS && plans.isPendingView(view.getKey()));
+        if (pacer == null || isFirstTimestamp) {
             pacer = backfill.createPacer(maxRowCount);
         }
         immediateRowCount =
@@ -120,6 +128,11 @@ public final class BackfillScheduler {
         return step != null && step.phase() == BackfillStep.ACTIVATION && plans.isBackfilling();
     }
 
+    /** Returns whether a backfill runs that this timestamp does not activate. Unlike {@link #isActivating}, it is known in every stage. */
+    public boolean isBeforeActivation() {
+        return isLogged && plans.isBackfilling() && !isFirstTimestamp && !isActivating();
+    }
+
     /** Activates the views if that is this timestamp's step, and otherwise measures the step. */
     public void finishStep() {
         Backfill backfill = plans.findBackfill();
@@ -139,6 +152,9 @@ public final class BackfillScheduler {
 
     /** Returns, on shard 0, the step that all shards are ready for. A new phase has another cost per row, so it starts small. */
     public @Nullable BackfillStep getProposal() {
+        if (isPaused) {
+            return null;
+        }
         if (proposal == null || proposal.phase() == pacedPhase) {
             return proposal;
         }

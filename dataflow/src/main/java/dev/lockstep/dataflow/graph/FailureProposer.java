@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,12 +38,15 @@ public final class FailureProposer {
     private final ShardContext shard;
     private final PlanManager plans;
     private final FailureTracker failures;
+    private final BooleanSupplier canRestartBackfill;
     private final Deque<Report> reports = new ArrayDeque<>();
     private @Nullable OpenProposal open;
     private long knownId;
     private long rejectedTimestamp;
 
-    public FailureProposer(ShardContext shard, PlanManager plans, FailureTracker failures) {
+    /** @param canRestartBackfill whether the current timestamp is certain not to activate the pending plan */
+    public FailureProposer(ShardContext shard, PlanManager plans, FailureTracker failures, BooleanSupplier canRestartBackfill) {
+        this.canRestartBackfill = canRestartBackfill;
         this.shard = shard;
         this.plans = plans;
         this.failures = failures;
@@ -147,6 +151,21 @@ public final class FailureProposer {
                 neededFingerprints.add(node.fingerprint());
             }
         }
-        return new ViewFailure(createCause(report), List.copyOf(viewIds), stateNames);
+        return new ViewFailure(createCause(report), selectFailingViews(report, viewIds), stateNames);
+    }
+
+    /**
+     * A backfill's operator serves no view yet, so only its new views fail at first. The gateway can then drop them, which restores the
+     * old plan. Otherwise the restarted backfill meets the limit without a new view, and all {@code viewIds} fail.
+     */
+    private List<Integer> selectFailingViews(Report report, Set<Integer> viewIds) {
+        List<Integer> newViewIds = viewIds.stream()
+                .filter(viewId -> plans.isPendingView(viewId) && !plans.getFailedViews().containsKey(viewId))
+                .toList();
+        boolean sparesActiveViews = !newViewIds.isEmpty()
+                && !report.isOutdated
+                && canRestartBackfill.getAsBoolean()
+                && Set.copyOf(plans.getGraphs().getLast().getOperators().values()).containsAll(report.operators);
+        return sparesActiveViews ? newViewIds : List.copyOf(viewIds);
     }
 }

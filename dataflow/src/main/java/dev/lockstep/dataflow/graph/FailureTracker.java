@@ -8,6 +8,7 @@ import dev.lockstep.dataflow.control.ViewFailure;
 import dev.lockstep.dataflow.exchange.Section;
 import dev.lockstep.dataflow.runtime.ShardContext;
 import dev.lockstep.dataflow.runtime.StreamOperator;
+import dev.lockstep.dataflow.sink.SinkOperator;
 import dev.lockstep.plan.catalog.Catalog;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -64,12 +65,20 @@ public final class FailureTracker {
                 if (failure.stateNames().contains(operator.getContext().getStateName())) {
                     operator.fail(failure.cause());
                 }
-                if (failure.cause().equals(operator.getFailure())) {
+                if (failure.cause().equals(operator.getFailure()) && !isSparedSink(failure, operator)) {
                     ViewErrors.listViewIds(operator.getContext().getNode())
                             .forEach(viewId -> addView(viewId, failure.getCause(viewId)));
                 }
             }
         }
+    }
+
+    /** Returns whether {@code failure} has stopped {@code operator} in a backfill, and so named all of its views that fail. */
+    private boolean isSparedSink(ViewFailure failure, StreamOperator operator) {
+        return !failure.viewIds().isEmpty()
+                && operator instanceof SinkOperator sink
+                && !sink.isPublishing()
+                && failure.stateNames().contains(sink.getContext().getStateName());
     }
 
     /** Applies the failures of a control record, at the start of its timestamp. */
@@ -106,12 +115,13 @@ public final class FailureTracker {
         }
     }
 
-    /** Returns the active views that have failed, by id. */
+    /** Returns the active views that have failed, and the pending ones whose failure is logged, by id. */
     public Map<Integer, FailureCause> listFailedViews() {
         Map<Integer, FailureCause> views =
                 new TreeMap<>(Maps.transformValues(plans.getFailedViews(), cause -> cause.withRetroactive(false)));
         views.putAll(unloggedViews);
-        views.keySet().removeIf(viewId -> plans.getActiveGraph().getPlan().findSink(viewId) == null);
+        views.keySet().removeIf(viewId -> plans.getActiveGraph().getPlan().findSink(viewId) == null
+                && !(plans.isPendingView(viewId) && plans.getFailedViews().containsKey(viewId)));
         return views;
     }
 

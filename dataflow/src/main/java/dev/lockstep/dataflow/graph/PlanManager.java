@@ -121,6 +121,12 @@ public final class PlanManager {
         return pending != null && !pending.rebuiltViewIds().isEmpty();
     }
 
+    /** Returns whether the pending plan has the view and the active one does not. */
+    boolean isPendingView(int viewId) {
+        return active.getPlan().findSink(viewId) == null
+                && getLatestCatalog().getPhysicalPlan().findSink(viewId) != null;
+    }
+
     @Nullable
     Backfill findBackfill() {
         return pending == null ? null : pending.backfill();
@@ -311,7 +317,9 @@ public final class PlanManager {
         for (StreamOperator operator : listOperators()) {
             if (operator.hasFailed() && !operator.getContext().isDropped()) {
                 operator.getContext().dropState();
-                ViewErrors.listViewIds(operator.getContext().getNode()).forEach(this::registerEmptyView);
+                if (operator instanceof SinkOperator sink && sink.isPublishing()) {
+                    sink.getViewIds().forEach(this::registerEmptyView);
+                }
             }
         }
     }
