@@ -6,15 +6,25 @@
 
 **Cause.** The workers compute such a default, and knew only the commit timestamp.
 
-**Open.** No option keeps both the row and the promise that a change stream's `DEFAULT now()` is its commit timestamp, without stalling writes.
+**Fix.** A timestamp that is over 2 s behind the sequencers' clock, or is a step of an epoch, has no input and no catalog change. So the default is still the commit timestamp, and that is current.
+Three more changes keep the wait short, and keep the promise that a commit needs no worker:
 
-| Option | Verdict |
+- The steps are 2 ms apart instead of 20 ms, if the workers keep up. `HistoryClock` counts them as that, so that no scan's lease ends early.
+- They do not wait for the workers if those have stalled for 1 s while work waits, or if DDL waits, which may drop a slow view.
+- They do not count as backlog.
+
+**Cost.** Writes wait for the catch-up, with `overloaded` after 10 s and `outcome_unknown` after 30 s, as in the outage. A local cluster with 3 sequencers, a time view and 100,000 expiring rows
+ran on 4 cores of a machine at a load average of 60. After a day's outage under libfaketime, `cluster start` took 13 s, the first write committed 8.8 s later at a current timestamp, and all 23 reads meanwhile succeeded.
+An outage of a month should therefore stop writes for several minutes; that was not run. Heavy time views add their own time. If the steps have run ahead of the workers, strict reads wait for those.
+Expired rows stay in the undo logs for up to ten times as many steps.
+
+| Other option | Verdict |
 |---|---|
 | Give the default the sequencers' clock while a timestamp is over 2 s behind it | Built and undone. It broke that promise after every short outage, and an independent history checker reported 862 wrong results of two views in a run with a pause of all sequencers. |
 | The same, only for a retention's column, and only if the row would expire during the catch-up | Not tried. It still breaks the promise, in fewer cases. |
-| Admit no input until the timestamps are current | Writes would wait 45 s for each day of the outage. |
+| Jump to the clock in one step | Applies all of the outage's expiries at once, and steps of at most 60 s are promised. |
 | Compute the default on the gateway | It cannot know when its submission commits, and a retry would have other content. |
 
 The first option's tagged field in the sequencers' commands and records remains, because R48's fix reads it.
 
-**Test.** `CatchUpDefaultTest`, which is expected to fail.
+**Tests.** `CatchUpDefaultTest`, `CatchUpAdmissionTest` and `ClusterRestartTest.commitsAtACurrentTimestampAfterADayOfOutage`.

@@ -21,7 +21,7 @@
 | D11 foreign cursors, D12 final output | Fixed for cursors with a fingerprint, open for bare ones (W24). |
 | D13 `AS OF` | Partly fixed. Open: R6 and T2. "Over 20 s" is the right figure; see [verification.md](verification.md). |
 | D14 freshness bounds | Understated lag is fixed (W16), except under clock skew between a standby and its primary. That was added; for the waits, see [their own entry](bug-R16-public-health-and-waiting-bounded-reads.md). |
-| D15 an event every 250 ms, D16 timestamps from the past | Open, and added; a fix of [defaults](bug-R16-default-now-in-catch-up.md) was undone. A majority of fast clocks is outside the failure model. |
+| D15 an event every 250 ms, D16 timestamps from the past | D15 is open, and was added. D16 is [fixed](bug-R16-default-now-in-catch-up.md). A majority of fast clocks is outside the failure model. |
 | D17 exact money | Consistent: a column's scale asks for the rounding, as in PostgreSQL, and an `add` is refused instead of rounded. |
 | D18 change streams | Consistent: an update of a key is malformed, and a missed update appears at its timestamp and stays for at least a minute. |
 | D19 PostgreSQL's answer | Row locks (W10) and `COPY` (L9) are fixed. Open: T3, and the late duplicate key of a large transaction, which was added. |

@@ -18,10 +18,20 @@ while other connections create and drop views. With 500 µs for all rows it stil
 A `CREATE` that failed at a work limit also suspended the views whose aggregate it would have shared; see
 [the planner's bounds on merging](bug-H2-exception-in-plan-change.md).
 
-A new view can still exceed a state limit in an operator that it would share, as a member of a family does. The gateway that drops it
-now rebuilds the other suspended views in the same change (`FailedCreateTest`), but their cursors expire, which is an expected failure
-there. Failing only the new view would restart the backfill without end, because the logged plan needs that operator for the others too.
-After a transaction with several statements nothing drops the new view, so the existing ones stay suspended, which is a second expected failure there.
+## A state limit in a shared operator
 
-An untried fix: fail only the new view at first, and pause the restarted backfill for a few seconds, in which the gateway drops that view and so restores the old plan. It needs
-failures of views that are not active yet to reach the gateways, and does not cover a failure in the activating timestamp or a transaction.
+A new view can still exceed a state limit in an operator that it would share, as a member of a family does. The failure named all views of that operator, although the existing ones
+still ran on their old operators.
+
+**Fix, in part.** A failure of a backfill's operator names only the new views, and the output reports them before they are active. The backfill restarts, because the logged plan needs that operator
+for the others too, but shard 0 proposes no step for 5 s. In that time the statement drops its view, which restores the old plan. If it does not, the second failure has no new view and names all, so the
+restarts end. The gateway that drops a view rebuilds those that were suspended with it. No stored format changes.
+
+**Cost.** A transaction with several statements whose view fails takes up to 5 s and a second backfill longer.
+
+**Tests.** `FailedBackfillTest`, `ShardTest.suspendsAnExistingViewOnlyIfTheNewViewOfTheirFailedBackfillRemains` and `FailedCreateTest`.
+
+**Not fixed,** with two expected failures in `FailedCreateTest`:
+
+- A failure in a timestamp that may activate the plan, which is the first or the last. The activation is a function of the log, and replicas hear of a failure at different times, so it cannot be canceled.
+- After a transaction with several statements nothing drops the new view. Planning it apart from its family needs a mark in the stored catalog, and was not tried.

@@ -29,7 +29,7 @@ A second review took the other triggers one by one.
 | A restore after at most 40 s, or a cursor from normal operation, with right clocks | Already exact: the new history skips those numbers. |
 | A restore that sets the clocks back too | No. The cluster starts from the same disks at the same time as before, so this is the case of two running clusters. |
 | A cursor that is a catch-up step of the discarded history | Not by the choice of numbers. Every start from one copy has a step within its first 60 s, and any number of starts can follow, none knowing the others. Deriving the steps from the start time separates starts within 1,250 units of time, and makes some later pairs share every step. A week's outage shares about a dozen of 15,000 steps. |
-| The same, by making equal steps harmless | Possible, and rejected: if nothing is committed before the last step, both histories have the same rows there. But writes and DDL would wait 45 s for each day of every outage, also without a restore. Jumping to the clock instead makes all of the outage's expiries one step. |
+| The same, by making equal steps harmless | Built: [nothing commits before the last step](bug-R16-default-now-in-catch-up.md), so two starts from one copy have the same rows at each step (`CatchUpAdmissionTest`). That covers a backup of a stopped cluster. It does not cover a discarded history that had writes and then an outage: its steps have other rows, and the restored sequencers know nothing of it. Only a catch-up without steps would, and steps of at most 60 s are promised. |
 | A differing replay after all gateways and workers are lost | Possible, and not built: seal each timestamp's checksum before delivering it. That puts a quorum write, and a broadcast that is now made once a second, into each event's latency. A file on each gateway would not do, since another gateway can accept the cursor before that one starts. New timestamps cannot help, because a replay must keep the old ones. The trigger also needs a second bug: no input is known that replays differently, so there is no test of it. |
 | `min_timestamp` of a running cluster | Only by refusing numbers that were not issued, which breaks programs that pass the time of day or `T + 1`, and still accepts the shared ones. |
 
