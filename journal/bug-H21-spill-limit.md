@@ -17,4 +17,15 @@ accumulators hold handles without references.
 Freeing them sooner needs a reference from every accumulator and buffer that may hold one. The excess of the cost above is the expected failure
 `ShardTest.freesTheMemoryOfDeletedRowsForOtherTables`.
 
+**An attempt that failed.** A `Project` or an unhashed `Combine` freed its long results after each chunk if no operator downstream keeps a text. With a budget of 16 MB and one transaction that computes 89 MB of text:
+
+| The text is computed | Before | With the attempt |
+|---|---|---|
+| In a subquery below an aggregate, which the planner inlines | Right | Right |
+| In a branch of `UNION ALL` | Suspended | Right |
+| Below an inner or a left join | Suspended | Suspended |
+
+Below a join, the text is a key of a hashed `Combine` and then passes an exchange, which both buffer it. The attempt was not kept: it helps one shape, and is safe only if every lookup in the pool
+also protects the value that it finds, since an operator downstream can compute the same text and hold its handle. A mistake there is a wrong answer in place of a suspension. Returning the memory of deleted rows has had no attempt in code.
+
 **Tests.** `RemovedRowsTest`, `TemporaryValuesTest`, `SpillLimitIT`.

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lockstep.change.ChangeSegmentBuilder;
 import dev.lockstep.change.ChangeShape;
+import dev.lockstep.core.CatchUpSteps;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.core.Words;
-import dev.lockstep.core.CatchUpSteps;
 import dev.lockstep.dataflow.read.ReadPage;
 import dev.lockstep.dataflow.read.ReadRequest;
 import dev.lockstep.expression.Expressions;

@@ -129,7 +129,8 @@ final class ShardTest {
             List<Integer> failedViewIds = listFailedViews(step(engine, createPlan(builder -> {
                 Measure sum = new Measure(Expressions.TRUE, new Measure.Value(number(1)));
                 Operator.Combine combine = new Operator.Combine(List.of(number(0), number(1)), List.of(sum), true);
-                PhysicalNode groups = builder.add(new Operator.Aggregate(), builder.add(combine, scanByKey(builder, FACTS)));
+                PhysicalNode groups =
+                        builder.add(new Operator.Aggregate(), builder.add(combine, scanByKey(builder, FACTS)));
                 for (int viewId : List.of(SUM_VIEW, newViewId)) {
                     builder.add(createSink(viewId, List.of(number(0), number(1)), List.of(), false), groups);
                 }

@@ -23,7 +23,8 @@ class FailedBackfillTest {
     @Test
     void keepsTheFeedOfTheExistingView() throws IOException {
         ResourceLimits limits = new ResourceLimits(1_000, Long.MAX_VALUE, Long.MAX_VALUE);
-        LockstepClient client = new TestCluster(new DataflowOptions(limits, 256, SemanticsVersion.CURRENT)).administrator;
+        LockstepClient client =
+                new TestCluster(new DataflowOptions(limits, 256, SemanticsVersion.CURRENT)).administrator;
         client.execute("CREATE TABLE t (id int, kind text NOT NULL)");
         client.execute("INSERT INTO t VALUES (0, 'rare')");
         client.execute(CREATE.formatted("rare"));
@@ -32,7 +33,8 @@ class FailedBackfillTest {
         try (Subscription feed = client.subscribe(SubscriptionRequest.of("rare"), events::add)) {
             TestCluster.waitUntil(() -> !events.isEmpty());
 
-            assertThatThrownBy(() -> client.execute(CREATE.formatted("common"))).hasMessageContaining("cannot be built");
+            assertThatThrownBy(() -> client.execute(CREATE.formatted("common")))
+                    .hasMessageContaining("cannot be built");
 
             client.execute("INSERT INTO t VALUES (0, 'rare')");
             assertThat(client.query("SELECT * FROM rare").getValue(0, 1)).isEqualTo(2L);

@@ -89,7 +89,8 @@ final class TestCluster {
                         messenger,
                         sequencers,
                         describeNode("worker", NodeRole.WORKER),
-                        WorkerConfiguration.createDefault(2, MemoryBudget.createUnlimited()).withDataflow(dataflow)));
+                        WorkerConfiguration.createDefault(2, MemoryBudget.createUnlimited())
+                                .withDataflow(dataflow)));
         for (int index = 0; index < 2; index++) {
             gateways.add(startGateway("gateway-" + index));
             servers.add(startServer(gateways.getLast(), null, 1000));

@@ -95,14 +95,18 @@ public final class ViewRebuilds {
     }
 
     /** Waits for {@code activation}, or drops the one statement's new view and throws as soon as its backfill has failed. */
-    static void watchBackfill(Backend backend, Waiter waiter, Catalog base, Catalog next, CompletableFuture<Void> activation) {
+    static void watchBackfill(
+            Backend backend, Waiter waiter, Catalog base, Catalog next, CompletableFuture<Void> activation) {
         List<CatalogView> newViews = next.listChangedViews(base).stream()
                 .filter(view -> view.materialized() && base.findRelation(view.id()) == null)
                 .toList();
         while (!newViews.isEmpty() && !activation.isDone()) {
-            waiter.awaitCommit(activation.thenApply(_ -> true).completeOnTimeout(false, BACKFILL_POLL_MILLIS, TimeUnit.MILLISECONDS));
-            if (newViews.stream().anyMatch(view -> backend.getFailedViews().containsKey(view.id())
-                    && view.equals(backend.getCachedCatalog().findRelation(view.id())))) {
+            waiter.awaitCommit(activation
+                    .thenApply(_ -> true)
+                    .completeOnTimeout(false, BACKFILL_POLL_MILLIS, TimeUnit.MILLISECONDS));
+            if (newViews.stream()
+                    .anyMatch(view -> backend.getFailedViews().containsKey(view.id())
+                            && view.equals(backend.getCachedCatalog().findRelation(view.id())))) {
                 checkBuiltView(backend, waiter, base, next);
                 return;
             }
@@ -164,13 +168,15 @@ public final class ViewRebuilds {
                 rebuild.apply(catalog -> rebuildSuspendedViews(backend, catalog, isRepeated));
                 rebuild.commit();
             } catch (LockstepException _) {
-                // The statement must report the failure of its own view, which is dropped. The others report theirs when read.
+                // The statement must report the failure of its own view, which is dropped. The others report theirs
+                // when read.
             }
         }
     }
 
     /** Rebuilds the views that have been suspended along with a dropped one, whose operators they would have shared. */
-    private static ChangeCatalog rebuildSuspendedViews(Backend backend, Catalog catalog, Predicate<FailureCause> causeFilter) {
+    private static ChangeCatalog rebuildSuspendedViews(
+            Backend backend, Catalog catalog, Predicate<FailureCause> causeFilter) {
         Catalog.Builder next = catalog.buildNextVersion();
         backend.getFailedViews().forEach((viewId, viewCause) -> {
             if (causeFilter.test(viewCause) && catalog.findRelation(viewId) != null) {

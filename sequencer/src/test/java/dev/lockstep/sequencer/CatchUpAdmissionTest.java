@@ -52,6 +52,7 @@ class CatchUpAdmissionTest {
 
     private long commitCatalogChange() {
         byte[] difference = new CatalogDifference(new TreeMap<>(Map.of("key", new byte[1]))).encode();
-        return cluster.waitFor(cluster.client.compareAndSetCatalog(0, difference, false)).orElseThrow();
+        return cluster.waitFor(cluster.client.compareAndSetCatalog(0, difference, false))
+                .orElseThrow();
     }
 }

@@ -66,7 +66,8 @@ public final class BackfillScheduler {
         long startTimestamp = plans.getBackfillTimestamp();
         isFirstTimestamp = startTimestamp == timestamp;
         isPaused = plans.getFailedViews().entrySet().stream()
-                .anyMatch(view -> timestamp - view.getValue().timestamp() < FAILURE_PAUSE_MILLIS && plans.isPendingView(view.getKey()));
+                .anyMatch(view -> timestamp - view.getValue().timestamp() < FAILURE_PAUSE_MILLIS
+                        && plans.isPendingView(view.getKey()));
         if (pacer == null || isFirstTimestamp) {
             pacer = backfill.createPacer(maxRowCount);
         }

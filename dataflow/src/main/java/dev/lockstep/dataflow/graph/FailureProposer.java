@@ -45,7 +45,8 @@ public final class FailureProposer {
     private long rejectedTimestamp;
 
     /** @param canRestartBackfill whether the current timestamp is certain not to activate the pending plan */
-    public FailureProposer(ShardContext shard, PlanManager plans, FailureTracker failures, BooleanSupplier canRestartBackfill) {
+    public FailureProposer(
+            ShardContext shard, PlanManager plans, FailureTracker failures, BooleanSupplier canRestartBackfill) {
         this.canRestartBackfill = canRestartBackfill;
         this.shard = shard;
         this.plans = plans;
@@ -160,12 +161,14 @@ public final class FailureProposer {
      */
     private List<Integer> selectFailingViews(Report report, Set<Integer> viewIds) {
         List<Integer> newViewIds = viewIds.stream()
-                .filter(viewId -> plans.isPendingView(viewId) && !plans.getFailedViews().containsKey(viewId))
+                .filter(viewId ->
+                        plans.isPendingView(viewId) && !plans.getFailedViews().containsKey(viewId))
                 .toList();
         boolean sparesActiveViews = !newViewIds.isEmpty()
                 && !report.isOutdated
                 && canRestartBackfill.getAsBoolean()
-                && Set.copyOf(plans.getGraphs().getLast().getOperators().values()).containsAll(report.operators);
+                && Set.copyOf(plans.getGraphs().getLast().getOperators().values())
+                        .containsAll(report.operators);
         return sparesActiveViews ? newViewIds : List.copyOf(viewIds);
     }
 }

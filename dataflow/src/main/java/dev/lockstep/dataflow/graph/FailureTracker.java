@@ -120,8 +120,10 @@ public final class FailureTracker {
         Map<Integer, FailureCause> views =
                 new TreeMap<>(Maps.transformValues(plans.getFailedViews(), cause -> cause.withRetroactive(false)));
         views.putAll(unloggedViews);
-        views.keySet().removeIf(viewId -> plans.getActiveGraph().getPlan().findSink(viewId) == null
-                && !(plans.isPendingView(viewId) && plans.getFailedViews().containsKey(viewId)));
+        views.keySet()
+                .removeIf(viewId -> plans.getActiveGraph().getPlan().findSink(viewId) == null
+                        && !(plans.isPendingView(viewId)
+                                && plans.getFailedViews().containsKey(viewId)));
         return views;
     }
 

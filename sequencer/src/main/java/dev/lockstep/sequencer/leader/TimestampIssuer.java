@@ -177,7 +177,8 @@ public final class TimestampIssuer {
 
     private long chooseTimestamp(long wallMillis, long nowMillis) {
         long latestTimestamp = state.getLatestTimestamp();
-        long pacedTimestamp = Pacer.chooseTimestamp(latestTimestamp, wallMillis, nowMillis - pacer.getLastIssueMillis());
+        long pacedTimestamp =
+                Pacer.chooseTimestamp(latestTimestamp, wallMillis, nowMillis - pacer.getLastIssueMillis());
         return state.getHistory().chooseTimestamp(latestTimestamp, pacedTimestamp, wallMillis);
     }
 
@@ -202,7 +203,8 @@ public final class TimestampIssuer {
         });
     }
 
-    private void issueTimestamp(long timestamp, long wallMillis, List<Submission> selected, @Nullable CatalogChange change) {
+    private void issueTimestamp(
+            long timestamp, long wallMillis, List<Submission> selected, @Nullable CatalogChange change) {
         long previousTimestamp = state.getLatestTimestamp();
         long elapsedMillis = getNowMillis() - pacer.getLastIssueMillis();
         CommitTimestamp command = new CommitTimestamp(
