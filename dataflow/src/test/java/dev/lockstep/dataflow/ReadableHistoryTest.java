@@ -64,7 +64,7 @@ final class ReadableHistoryTest {
     }
 
     private void catchUpForSeconds(int seconds) {
-        for (int count = 0; count < 1_000 * seconds / CatchUpSteps.REAL_STEP_MILLIS; count++) {
+        for (int count = 0; count < 1_000L * seconds / CatchUpSteps.REAL_STEP_MILLIS; count++) {
             engine.step(timestamp += 40_000, List.of(), null);
         }
     }
