@@ -15,6 +15,8 @@ Three more changes keep the wait short, and keep the promise that a commit needs
 
 **Cost.** Writes wait for the catch-up, with `overloaded` after 10 s and `outcome_unknown` after 30 s, as in the outage. A local cluster with 3 sequencers, a time view and 100,000 expiring rows
 ran on 4 cores of a machine at a load average of 60. After a day's outage under libfaketime, `cluster start` took 13 s, the first write committed 8.8 s later at a current timestamp, and all 23 reads meanwhile succeeded.
+After 3 days, on a busier machine and with a source and a sink, the first SQL block got `outcome_unknown` after 30 s, with a message that no leader had answered; all later writes succeeded, and the sink saw every update.
+(That was R41's script, which now fails its set-up, because it expects the catch-up to outlast its measurement.)
 An outage of a month should therefore stop writes for several minutes; that was not run. Heavy time views add their own time. If the steps have run ahead of the workers, strict reads wait for those.
 Expired rows stay in the undo logs for up to ten times as many steps.
 
