@@ -20,3 +20,16 @@ INSERT INTO facts VALUES (1, 'a', 'b'), (2, 'a', 'b') ON CONFLICT (id) DO UPDATE
 DELETE FROM notes WHERE kind = 'num' AND value::integer > 5;
 
 DELETE FROM facts WHERE id IN (1, 2) AND kind = 'num' AND value::integer > 5;
+
+-- A negated disjunction is a conjunction.
+INSERT INTO facts VALUES (5, 'num', '7');
+
+SELECT * FROM facts WHERE NOT (kind <> 'num' OR value::integer <= 5);
+SELECT * FROM facts WHERE id > 0 AND NOT (id > 9 OR NOT (kind = 'num' AND value::integer > 5));
+SELECT * FROM facts WHERE NOT (kind <> 'num' OR now() - interval '1 day' < date '2000-01-01' + id OR value::integer <= 5);
+SELECT * FROM facts a JOIN facts b ON a.id = b.id AND NOT (a.kind <> 'num' OR b.value::integer <= 5);
+SELECT * FROM facts a LEFT JOIN facts b ON a.id = b.id AND NOT (b.kind <> 'num' OR b.value::integer <= 5);
+
+UPDATE facts SET value = '8' WHERE NOT (kind <> 'num' OR value::integer <= 5);
+
+DELETE FROM facts WHERE NOT (kind <> 'num' OR value::integer <= 5);

@@ -35,7 +35,7 @@ final class TestServer implements AutoCloseable {
 
     private final EmbeddedBackend backend = new EmbeddedBackend(2);
     private final BlockingQueue<ManualFeed> openedFeeds = new LinkedBlockingQueue<>();
-    private final Queue<String> scriptsBeforeCommit = new ConcurrentLinkedQueue<>();
+    private final Queue<Runnable> actionsBeforeCommit = new ConcurrentLinkedQueue<>();
     private final PgwireServer server;
 
     TestServer() {
@@ -60,13 +60,17 @@ final class TestServer implements AutoCloseable {
 
     /** Runs a script when a client's next transaction begins its upload, which for a small one is at its commit. */
     void runBeforeCommit(String script) {
-        scriptsBeforeCommit.add(script);
+        runBeforeCommit(() -> executeScript(script));
+    }
+
+    void runBeforeCommit(Runnable action) {
+        actionsBeforeCommit.add(action);
     }
 
     private Backend interceptCommits() {
         return Reflection.newProxy(Backend.class, (_, method, arguments) -> {
-            if (method.getName().equals("beginTransaction") && !scriptsBeforeCommit.isEmpty()) {
-                executeScript(scriptsBeforeCommit.remove());
+            if (method.getName().equals("beginTransaction") && !actionsBeforeCommit.isEmpty()) {
+                actionsBeforeCommit.remove().run();
             }
             return method.invoke(backend, arguments);
         });

@@ -21,4 +21,9 @@ public final class SqlErrors {
         int column = offset - text.lastIndexOf('\n', offset - 1);
         return LockstepException.format(ErrorCode.SYNTAX_ERROR, "%s (line %d, column %d)", message, line, column);
     }
+
+    /** Returns the refusal of a statement that has overflowed its session's stack. */
+    public static LockstepException createTooDeep(Throwable overflow) {
+        return new LockstepException(ErrorCode.LIMIT_EXCEEDED, "statement is nested too deeply", overflow);
+    }
 }

@@ -31,7 +31,7 @@ final class DateTimeParser {
     private static final Pattern DATE_TIME = Pattern.compile("(?:(?:mon|tue|wed|thu|fri|sat|sun)[a-z]*,? +)?(?:" + DATE
             + ")(?: (?<dateEra>bc))?(?:(?:t|,? +)" + TIME + ")? *(?:" + ZONE + ")? *(?<era>bc|ad)?");
     private static final Pattern ISO_DATE = Pattern.compile("\\d{4}-\\d");
-    private static final Pattern TIME_AFTER_NAMED_MONTH = Pattern.compile("\\d-[a-z]{3,9}-\\d+t\\d");
+    private static final Pattern TIME_AFTER_NAMED_MONTH = Pattern.compile("[a-z]{3}[-/.]\\d+(?:[-/.]\\d+)?t\\d");
     private static final int MAX_TEXT_LENGTH = 128;
 
     private final String text;
@@ -73,7 +73,7 @@ final class DateTimeParser {
         };
     }
 
-    /** Throws if a numeric date begins with its day, or if a {@code T} follows a date with a named month and hyphens. */
+    /** Throws if a numeric date begins with its day, or if a {@code T} follows a date with a named month and punctuation. */
     static void checkSpelling(String text) {
         if (text.length() > MAX_TEXT_LENGTH || ISO_DATE.matcher(text).lookingAt()) {
             return;

@@ -13,6 +13,7 @@ import dev.lockstep.query.SqlSession;
 import dev.lockstep.query.TransactionStatus;
 import dev.lockstep.query.budget.QueryMemory;
 import dev.lockstep.query.feed.FeedService;
+import dev.lockstep.sql.SqlErrors;
 import dev.lockstep.sql.parser.ParsedStatement;
 import java.util.List;
 import java.util.Optional;
@@ -185,7 +186,10 @@ final class QueryLoop {
             if (!(failure instanceof LockstepException || failure instanceof AbortedException)) {
                 LOGGER.error("internal error in a statement of user={}", session.getUserName(), failure);
             }
-            RuntimeException reported = session.abort(LockstepException.from(failure));
+            RuntimeException reported = session.abort(
+                    failure instanceof StackOverflowError
+                            ? SqlErrors.createTooDeep(failure)
+                            : LockstepException.from(failure));
             objects.closePortals();
             undoLog.undoSkippedChanges();
             output.discardIncompleteMessage();

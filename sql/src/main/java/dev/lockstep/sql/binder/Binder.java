@@ -1,8 +1,6 @@
 package dev.lockstep.sql.binder;
 
 import dev.lockstep.core.DataType;
-import dev.lockstep.core.ErrorCode;
-import dev.lockstep.core.LockstepException;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.Literal;
 import dev.lockstep.expression.Expression.Parameter;
@@ -142,7 +140,7 @@ public final class Binder {
             statement = bindStatement(parsed.syntax());
         } catch (StackOverflowError error) {
             // Views, common tables and subqueries multiply each other's depth, which no single limit sees in advance.
-            throw new LockstepException(ErrorCode.LIMIT_EXCEEDED, "statement is nested too deeply", error);
+            throw SqlErrors.createTooDeep(error);
         }
         if (context.readsSystemView() && parsed.syntax() instanceof SchemaChange) {
             throw SqlErrors.createUnsupported("a system catalog in a definition");

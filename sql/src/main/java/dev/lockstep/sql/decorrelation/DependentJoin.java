@@ -52,9 +52,9 @@ public final class DependentJoin {
                 correlation, new Aggregate(hasAllBindings ? domainSource : outer, bindings, List.of()));
     }
 
-    private DependentJoin(DependentJoin original, Expression guard) {
+    private DependentJoin(DependentJoin original, Expression guard, LogicalPlan guardedRows) {
         this.outer = original.outer;
-        this.domainSource = new LogicalPlan.Filter(outer, guard);
+        this.domainSource = guardedRows;
         this.positions = original.positions;
         this.subplan = original.subplan;
         this.correlation = original.correlation;
@@ -67,9 +67,11 @@ public final class DependentJoin {
     /**
      * Returns a join whose {@link #joinValue} and {@link #markExistence} evaluate the subplan only for the outer rows that satisfy
      * {@code guard}. The result for the other rows is arbitrary.
+     *
+     * @param guardedRows exactly those rows, with at least the leading columns that hold the bindings
      */
-    public DependentJoin restrictTo(Expression guard) {
-        return new DependentJoin(this, guard);
+    public DependentJoin restrictTo(Expression guard, LogicalPlan guardedRows) {
+        return new DependentJoin(this, guard, guardedRows);
     }
 
     /** Returns the outer rows with the column of a subplan that has at most one row. */

@@ -215,7 +215,14 @@ final class ExpressionParser {
                     "ANY or ALL over anything but a subquery, ARRAY[...], a string or a parameter");
         }
         List<ExpressionSyntax> elements = parseExpressions();
-        tokens.expect("]", ")");
+        tokens.expect("]");
+        if (tokens.accept("::")) {
+            TypeName elementType = TypeNameParser.parseArrayElementType(tokens);
+            elements = elements.stream()
+                    .<ExpressionSyntax>map(element -> new TypeCast(element, elementType))
+                    .toList();
+        }
+        tokens.expect(")");
         return new QuantifiedList(symbol, isAll, left, elements, true);
     }
 

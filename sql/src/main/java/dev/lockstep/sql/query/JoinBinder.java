@@ -157,6 +157,7 @@ final class JoinBinder {
     private static RowSource joinDirectly(JoinKind kind, RowSource first, RowSource second, Expression condition) {
         Expression lowered = first.combine(second, new Join(kind, first.getPlan(), second.getPlan(), Expressions.TRUE))
                 .lower(condition);
-        return first.combine(second, new Join(kind, first.getPlan(), second.getPlan(), lowered));
+        return first.combine(
+                second, new Join(kind, first.getPlan(), second.getPlan(), Negations.exposeConjuncts(lowered)));
     }
 }

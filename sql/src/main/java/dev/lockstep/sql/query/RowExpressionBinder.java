@@ -45,7 +45,9 @@ public final class RowExpressionBinder {
     /** Binds a WHERE clause; an absent one is TRUE. */
     public Expression bindPredicate(@Nullable ExpressionSyntax syntax) {
         scope.context().getParameterUses().startList();
-        return syntax == null ? Expressions.TRUE : scope.context().finish(scope.bindCondition(syntax));
+        return syntax == null
+                ? Expressions.TRUE
+                : Negations.exposeConjuncts(scope.context().finish(scope.bindCondition(syntax)));
     }
 
     /** Binds a value that is stored in {@code column}. */

@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The plan of one SELECT under construction, with the column that holds each available variable and group key. Lowering
@@ -38,10 +39,13 @@ final class RowSource {
     private final BindingContext context;
     private final QueryLevel level;
     private final Map<Expression, Integer> positions;
+    private final Map<Expression, Expression> guardColumns = new HashMap<>();
     private final boolean isGrouped;
     private LogicalPlan plan;
     /** The plan before the subqueries joined it. */
     private LogicalPlan domainSource;
+    /** An earlier plan with exactly the rows of {@link #plan}. Guarded subqueries take their bindings from it, so their depths do not add up. */
+    private LogicalPlan guardSource;
 
     private RowSource(
             BindingContext context,
@@ -53,6 +57,7 @@ final class RowSource {
         this.level = level;
         this.plan = plan;
         this.domainSource = plan;
+        this.guardSource = plan;
         this.positions = positions;
         this.isGrouped = isGrouped;
     }
@@ -87,6 +92,12 @@ final class RowSource {
 
     /** Replaces the plan by one with the same leading columns, followed by columns that hold {@code variables}. */
     void extend(LogicalPlan extendedPlan, Collection<ColumnReference> variables) {
+        appendVariables(extendedPlan, variables);
+        guardSource = plan;
+    }
+
+    /** Like {@link #extend}, for a plan that has the same rows. */
+    private void appendVariables(LogicalPlan extendedPlan, Collection<ColumnReference> variables) {
         int position = plan.getColumnCount();
         for (ColumnReference variable : variables) {
             positions.put(variable, position++);
@@ -166,7 +177,13 @@ final class RowSource {
 
     private void filterRows(List<Expression> conjuncts) {
         List<Expression> lowered = lowerAll(conjuncts);
-        plan = Plans.filter(plan, lowered);
+        removeRows(Plans.filter(
+                plan, lowered.stream().map(Negations::exposeConjuncts).toList()));
+    }
+
+    private void removeRows(LogicalPlan filteredPlan) {
+        plan = filteredPlan;
+        guardSource = filteredPlan;
     }
 
     private boolean tryJoinExistence(Expression conjunct) {
@@ -175,7 +192,7 @@ final class RowSource {
         if (operand instanceof ColumnReference variable
                 && isPendingSubquery(variable)
                 && context.getDefinition(variable) instanceof Existence existence) {
-            plan = prepareJoin(existence.plan()).join(negated ? JoinKind.ANTI : JoinKind.SEMI);
+            removeRows(prepareJoin(existence.plan()).join(negated ? JoinKind.ANTI : JoinKind.SEMI));
             return true;
         }
         return false;
@@ -203,7 +220,8 @@ final class RowSource {
         if (!needsRow || readsComputedGroupKey || Expressions.containsNow(conjunct)) {
             return false;
         }
-        plan = prepareJoin(new Filter(subquery.plan(), substitute.apply(value))).join(JoinKind.SEMI);
+        removeRows(prepareJoin(new Filter(subquery.plan(), substitute.apply(value)))
+                .join(JoinKind.SEMI));
         return true;
     }
 
@@ -213,14 +231,30 @@ final class RowSource {
         Expression fails = new Call(ScalarFunction.IS_ERROR, List.of(guard), DataType.BOOLEAN);
         Expression isReached =
                 new Expression.Case(List.of(new Expression.When(fails, Expressions.FALSE)), guard, DataType.BOOLEAN);
-        plan = Plans.appendColumns(plan, List.of(isReached));
-        Expression guardColumn = Plans.getColumns(plan).getLast();
         VariableDefinition definition = context.getDefinition(guarded.subquery());
-        return definition instanceof SubqueryValue subquery
-                ? prepareJoin(subquery.plan()).restrictTo(guardColumn).joinValue()
-                : prepareJoin(((Existence) definition).plan())
-                        .restrictTo(guardColumn)
-                        .markExistence();
+        LogicalPlan subplan =
+                definition instanceof SubqueryValue subquery ? subquery.plan() : ((Existence) definition).plan();
+        List<Expression> bindings = lowerAll(List.copyOf(Variables.collect(subplan)));
+        if (!Stream.concat(Stream.of(guard), bindings.stream()).allMatch(this::isComputableFromGuardSource)) {
+            guardSource = plan;
+        }
+        LogicalPlan markedSource = Plans.appendColumns(guardSource, List.of(isReached));
+        if (!guardColumns.containsKey(guard)) {
+            plan = plan == guardSource ? markedSource : Plans.appendColumns(plan, List.of(isReached));
+            guardColumns.put(guard, Plans.getColumns(plan).getLast());
+        }
+        DependentJoin join = prepareJoin(subplan)
+                .restrictTo(
+                        guardColumns.get(guard),
+                        new Filter(markedSource, Plans.getColumns(markedSource).getLast()));
+        return definition instanceof SubqueryValue ? join.joinValue() : join.markExistence();
+    }
+
+    private boolean isComputableFromGuardSource(Expression lowered) {
+        return !Expressions.containsNode(
+                lowered,
+                node -> Variables.isInputColumn(node)
+                        && ((ColumnReference) node).index() >= guardSource.getColumnCount());
     }
 
     private void provideVariable(ColumnReference variable) {
@@ -231,12 +265,13 @@ final class RowSource {
         switch (definition) {
             case Alias alias -> {
                 Expression value = lower(alias.value());
-                extend(Plans.appendColumns(plan, List.of(value)), List.of(variable));
+                appendVariables(Plans.appendColumns(plan, List.of(value)), List.of(variable));
             }
             case SubqueryValue subquery ->
-                extend(prepareJoin(subquery.plan()).join(subquery.joinKind()), List.of(variable));
-            case Existence existence -> extend(prepareJoin(existence.plan()).markExistence(), List.of(variable));
-            case Guarded guarded -> extend(joinGuarded(guarded), List.of(variable));
+                appendVariables(prepareJoin(subquery.plan()).join(subquery.joinKind()), List.of(variable));
+            case Existence existence ->
+                appendVariables(prepareJoin(existence.plan()).markExistence(), List.of(variable));
+            case Guarded guarded -> appendVariables(joinGuarded(guarded), List.of(variable));
             case InputColumn column -> {
                 if (isGrouped) {
                     throw LockstepException.format(

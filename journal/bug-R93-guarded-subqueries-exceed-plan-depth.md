@@ -1,0 +1,14 @@
+# R93: a few guarded subqueries exceeded the depth of a plan
+
+**Found by** a lead of an independent model-run test of upgrades. It was a regression of [R27](bug-R27-guard-of-subquery-fails.md)'s fix.
+
+**How it showed.** A `SELECT` with 24 columns of the form `CASE WHEN ... THEN id IN (correlated subquery with a cast) END` got `54000`, so the upgrade would have failed such a stored view. Build 5d6bf181 accepts 40.
+
+**Cause.** A guarded subquery took its bindings from the plan with all earlier subqueries joined, so their depths added up, and an `IN` is three subqueries.
+
+**Fix.** It takes them from the earliest plan that has the same rows and the columns that it needs, and subqueries with one guard share its column. The plan before the semi joins, which unguarded subqueries use,
+was rejected: it has rows that the query removes, and their errors would show. Both builds now accept 40 such columns and refuse 60.
+
+**Cost.** A guard is computed twice. A guard or operand that needs an earlier subquery's or alias's column still adds that subquery's whole depth.
+
+**Test.** `GuardedSubqueryDepthTest`.

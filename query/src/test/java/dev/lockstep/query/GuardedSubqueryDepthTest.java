@@ -1,0 +1,53 @@
+package dev.lockstep.query;
+
+import static dev.lockstep.query.Scripts.runScript;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The rows from which the guarded subqueries of one SELECT take their bindings. */
+final class GuardedSubqueryDepthTest {
+    private static final int SUBQUERY_COUNT = 24;
+    private static final String REFERENCES =
+            "(SELECT reference::integer FROM tags WHERE tags.branch = orders.branch AND id < 100 + %1$d)";
+
+    @AutoClose
+    private final EmbeddedBackend backend = new EmbeddedBackend(2);
+
+    private final SqlSession session = backend.openSession();
+
+    @BeforeEach
+    void createTables() {
+        runScript(session, """
+                CREATE TABLE orders (id integer PRIMARY KEY, branch integer);
+                CREATE TABLE tags (id integer PRIMARY KEY, branch integer, reference text);
+                INSERT INTO orders VALUES (1, 0), (2, 2);
+                INSERT INTO tags VALUES (1, 0, '1'), (2, 2, '2')""");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"id", "id * 1"})
+    void plansManySubqueriesWithinTheDepthLimit(String operand) {
+        String flags = IntStream.range(0, SUBQUERY_COUNT)
+                .mapToObj(index -> ("CASE WHEN branch > %1$d THEN %2$s IN " + REFERENCES + " END::integer")
+                        .formatted(index, operand))
+                .collect(joining(", "));
+        String query = "SELECT concat(id, ':', %s) FROM orders".formatted(flags);
+        runScript(session, "CREATE MATERIALIZED VIEW flags AS " + query);
+
+        assertThat(runScript(session, "TABLE flags; " + query)).containsExactlyInAnyOrder("1:", "2:11", "1:", "2:11");
+    }
+
+    @Test
+    void evaluatesNoSubqueryForARowThatAnEarlierOneHasRemoved() {
+        assertThat(runScript(session, """
+                SELECT CASE WHEN id > 0 THEN (SELECT count(*) FROM tags WHERE tags.id / orders.branch > 0) END FROM orders
+                WHERE CASE WHEN id > 0 THEN EXISTS (SELECT FROM tags WHERE tags.id = orders.branch * 1) END""")).containsExactly("1");
+    }
+}

@@ -1,0 +1,36 @@
+package dev.lockstep.sql.query;
+
+import dev.lockstep.expression.Expression;
+import dev.lockstep.expression.Expression.Call;
+import dev.lockstep.expression.Expression.Or;
+import dev.lockstep.expression.Expressions;
+import dev.lockstep.expression.ScalarFunction;
+import dev.lockstep.sql.decorrelation.Variables;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Rewrites {@code NOT (a OR b)} in a filter to {@code NOT a AND NOT b}, as PostgreSQL does, so that a NULL {@code a} hides an error of {@code b}. */
+final class Negations {
+    private Negations() {}
+
+    /** Changes only the conjuncts of a lowered {@code predicate} that can fail and read no enclosing query. */
+    static Expression exposeConjuncts(Expression predicate) {
+        List<Expression> conjuncts = Expressions.splitConjuncts(predicate);
+        List<Expression> exposed =
+                conjuncts.stream().flatMap(Negations::splitNegation).toList();
+        return exposed.size() == conjuncts.size() ? predicate : Expressions.and(exposed);
+    }
+
+    private static Stream<Expression> splitNegation(Expression conjunct) {
+        if (conjunct instanceof Call call
+                && call.function() == ScalarFunction.NOT
+                && call.arguments().getFirst() instanceof Or disjunction
+                && Expressions.isFallible(disjunction)
+                && Variables.collect(List.of(conjunct)).isEmpty()) {
+            return disjunction.operands().stream()
+                    .flatMap(operand -> Expressions.splitConjuncts(Expressions.not(operand)).stream())
+                    .flatMap(Negations::splitNegation);
+        }
+        return Stream.of(conjunct);
+    }
+}
