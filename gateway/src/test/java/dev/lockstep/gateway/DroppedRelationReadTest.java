@@ -349,7 +349,7 @@ class DroppedRelationReadTest {
                 query,
                 rows -> assertThat(rows.cursor().fetchBatch().getRowCount()).isEqualTo(1));
         assertThatThrownBy(() -> revoked.executeScript(query, _ -> {}))
-                .hasMessageMatching(".*(permission denied|does not exist).*");
+                .hasMessageContaining("permission denied");
     }
 
     @Test

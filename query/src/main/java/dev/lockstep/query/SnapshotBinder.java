@@ -46,7 +46,7 @@ record SnapshotBinder(
             return binder.bind(transaction.findPendingCatalog(), parsed, values);
         } catch (LockstepException failure) {
             Snapshot snapshot = transaction.findPendingCatalog() == null ? findSnapshot(asOfTimestamp) : null;
-            Statement earlier = snapshot == null ? null : tryBindAt(snapshot);
+            Statement earlier = snapshot == null ? null : tryBindAt(snapshot, parsed.isQuery() && !snapshot.isAsOf());
             if (earlier == null || findQuery(earlier) == null) {
                 throw failure;
             }
@@ -79,7 +79,7 @@ record SnapshotBinder(
                 // Its catalog also has the tables that were dropped since.
                 rebound = binder.bindAtSnapshot(snapshot, parsed, values);
             } else if (version < boundVersion) {
-                rebound = tryBindAt(snapshot);
+                rebound = tryBindAt(snapshot, false);
             } else if (version != binder.getLastCatalogVersion() || version != boundVersion) {
                 rebound = binder.bindAtSnapshot(snapshot, parsed, values);
             }
@@ -166,12 +166,16 @@ record SnapshotBinder(
                 : transaction.acquireSnapshot(new ReadOptions(timestamp, null, 0));
     }
 
-    private @Nullable Statement tryBindAt(Snapshot snapshot) {
+    /** Returns null on a failure, except that it throws PERMISSION_DENIED if {@code reportsDenial}. */
+    private @Nullable Statement tryBindAt(Snapshot snapshot, boolean reportsDenial) {
         try {
             Statement statement = binder.bindAtSnapshot(snapshot, parsed, values);
             backend.checkUpgraded(snapshot.catalog(), binder.getLastGrants());
             return statement;
-        } catch (LockstepException _) {
+        } catch (LockstepException failure) {
+            if (reportsDenial && failure.getCode() == ErrorCode.PERMISSION_DENIED) {
+                throw failure;
+            }
             return null;
         }
     }
