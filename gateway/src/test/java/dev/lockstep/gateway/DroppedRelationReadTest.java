@@ -348,8 +348,7 @@ class DroppedRelationReadTest {
         kept.executeScript(
                 query,
                 rows -> assertThat(rows.cursor().fetchBatch().getRowCount()).isEqualTo(1));
-        assertThatThrownBy(() -> revoked.executeScript(query, _ -> {}))
-                .hasMessageContaining("permission denied");
+        assertThatThrownBy(() -> revoked.executeScript(query, _ -> {})).hasMessageContaining("permission denied");
     }
 
     @Test

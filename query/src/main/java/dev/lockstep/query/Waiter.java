@@ -28,6 +28,9 @@ public final class Waiter {
 
     private static final int STATEMENTS_PER_YIELD = 32;
 
+    /** Bounds the consecutive time slices for which a deep stack may keep its carrier thread. */
+    private static final int MAX_FAILED_YIELD_COUNT = 250;
+
     private final QueryResources resources;
     private final String userName;
     private final Runnable accessCheck;
@@ -35,6 +38,7 @@ public final class Waiter {
     private long lastCheckNanos;
     private long sliceNanos;
     private int statementCount;
+    private int failedYieldCount;
     private volatile boolean isCanceled;
     private volatile @Nullable CompletableFuture<?> awaited;
     private long startNanos;
@@ -191,10 +195,20 @@ public final class Waiter {
         sliceNanos = 0;
         accessCheck.run();
         HeapReserve.checkHeap();
-        if (sleepNanos > 0) {
-            await(new CompletableFuture<Boolean>().completeOnTimeout(true, sleepNanos, TimeUnit.NANOSECONDS));
-        } else {
-            Thread.yield();
+        try {
+            if (sleepNanos > 0) {
+                await(new CompletableFuture<Boolean>().completeOnTimeout(true, sleepNanos, TimeUnit.NANOSECONDS));
+            } else {
+                Thread.yield();
+            }
+            failedYieldCount = 0;
+        } catch (StackOverflowError error) {
+            // G1 cannot unmount a virtual thread whose stack exceeds half a region. The user's next sleep pays for this
+            // slice.
+            if (++failedYieldCount > MAX_FAILED_YIELD_COUNT) {
+                failedYieldCount = 0;
+                throw error;
+            }
         }
         lastCheckNanos = System.nanoTime();
     }
