@@ -13,4 +13,4 @@ Tests: `LongBackfillTest`, `TimelineTest`.
 **Not fixed.** A transaction with writes does not wait, because its snapshot and its prepared writes would expire, and neither does one that replaces a backfilling view. `ShardTest.finishesABackfillWhileOtherViewsAreCreatedAndDropped` is its expected failure.
 A wait before the writes are prepared was rejected too: their row counts and the ids of their new tables would often be outdated by then, so transactions that commit today would get `40001`
 (`LongBackfillTest.commitsANewViewWithWritesOnlyAfterTheBackfill` is an expected failure).
-Concurrent `CREATE`s also plan again after each conflict, so their total work is quadratic in their number.
+Concurrent `CREATE`s also plan again after each conflict, so their total work is quadratic in their number (`ConcurrentCreateTest` is an expected failure).

@@ -9,6 +9,9 @@
 **Fix.** It takes them from the earliest plan that has the same rows and the columns that it needs, and subqueries with one guard share its column. The plan before the semi joins, which unguarded subqueries use,
 was rejected: it has rows that the query removes, and their errors would show. Both builds now accept 40 such columns and refuse 60.
 
-**Cost.** A guard is computed twice. A guard or operand that needs an earlier subquery's or alias's column still adds that subquery's whole depth.
+**Cost.** A guard is computed twice.
+
+**Not fixed.** The guard of a later `WHEN` reads the earlier conditions, so a chain of such subqueries still adds up: 24 fit, and 52 did in 5d6bf181.
+A higher limit was not tried, because every later DDL statement plans all views on a session's small stack. `plansManyBranchesWhoseConditionsAreSubqueries` is expected to fail.
 
 **Test.** `GuardedSubqueryDepthTest`.

@@ -105,13 +105,15 @@ final class ViewRebinder {
     }
 
     private static CatalogView bindText(Catalog catalog, CatalogView view, SqlTimeZone zone, boolean isMaterialized) {
-        String sql = "CREATE %s %s (%s) AS %s"
+        String sql = "CREATE %s %s %s AS %s"
                 .formatted(
                         isMaterialized ? "MATERIALIZED VIEW" : "VIEW",
                         ViewRebuilds.quoteName(TEMPORARY_NAME),
-                        view.columns().stream()
-                                .map(column -> ViewRebuilds.quoteName(column.name()))
-                                .collect(Collectors.joining(", ")),
+                        view.columns().isEmpty()
+                                ? ""
+                                : view.columns().stream()
+                                        .map(column -> ViewRebuilds.quoteName(column.name()))
+                                        .collect(Collectors.joining(", ", "(", ")")),
                         view.queryText());
         ChangeCatalog change = (ChangeCatalog) LenientBinding.callLeniently(
                         () -> Binder.bind(catalog, SqlParser.parse(sql).getFirst(), List.of(), zone))

@@ -4,6 +4,7 @@ import static dev.lockstep.query.Scripts.runScript;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lockstep.testing.KnownBug;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -42,6 +43,17 @@ final class GuardedSubqueryDepthTest {
         runScript(session, "CREATE MATERIALIZED VIEW flags AS " + query);
 
         assertThat(runScript(session, "TABLE flags; " + query)).containsExactlyInAnyOrder("1:", "2:11", "1:", "2:11");
+    }
+
+    @Test
+    @KnownBug(id = "R93", failure = "plan depth 501 exceeds")
+    void plansManyBranchesWhoseConditionsAreSubqueries() {
+        String branches = IntStream.range(0, 2 * SUBQUERY_COUNT)
+                .mapToObj(index -> ("WHEN id IN " + REFERENCES + " THEN %1$d").formatted(index))
+                .collect(joining(" "));
+
+        assertThat(runScript(session, "SELECT CASE %s END FROM orders".formatted(branches)))
+                .containsExactly("0", "0");
     }
 
     @Test

@@ -151,6 +151,15 @@ final class ViewUpgradeTest {
     }
 
     @Test
+    void keepsAViewWithoutColumns() {
+        runScript(session, "CREATE MATERIALIZED VIEW v AS SELECT FROM t");
+        storeOldView("v", "SELECT FROM t");
+        upgradeViews();
+
+        assertThat(runScript(session, "SELECT count(*) FROM v")).containsExactly("2");
+    }
+
+    @Test
     void bindsTheReadersOfAnInputWhoseEncodingChanges() {
         runScript(session, """
                 CREATE MATERIALIZED VIEW amounts AS SELECT coalesce(amount, 0.00) AS amount FROM t;
