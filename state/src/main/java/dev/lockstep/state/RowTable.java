@@ -414,7 +414,7 @@ public final class RowTable {
         if (groups != null) {
             groups.getHeads().getSlots().free();
         }
-        index.getSlots().free();
+        index.free();
         tracker.freeRowBits();
         storage.free();
     }

@@ -65,6 +65,25 @@ final class StateHeapTest {
     }
 
     @Test
+    void boundsTheLookupCachesOfManyTablesWithSmallKeys() {
+        openStore(Long.MAX_VALUE, Long.MAX_VALUE);
+        long[][] keys = {{3, 60_000}};
+        int[] rows = new int[2];
+        long initialBytes = measureLiveBytes();
+
+        for (int index = 0; index < 400; index++) {
+            RowTable table = store.openTable("t" + index, TableLayout.of(1, 0));
+            table.findOrInsertAll(keys, 2, rows);
+            table.findAll(keys, 2, rows);
+            table.remove(rows[0]);
+            table.findAll(keys, 2, rows);
+            assertThat(rows).containsExactly(RowTable.ABSENT, table.find(new long[] {60_000}));
+        }
+
+        assertThat(measureLiveBytes() - initialBytes).isLessThan(24 << 20);
+    }
+
+    @Test
     void cachesOnlyAsManyRowsAsTheHeapCanIndex() {
         openStore(24 << 20, HEAP_LIMIT_BYTES);
         RowTable table = store.openTable("t", TableLayout.of(1, 3));

@@ -50,7 +50,15 @@ public final class KeyIndex {
 
     /** Turns the {@link SmallKeyCache} on. Entries must then be added and removed through this class, not its slots. */
     public void cacheSmallKeys() {
-        smallKeys = width == 1 ? new SmallKeyCache() : null;
+        smallKeys = width == 1 ? new SmallKeyCache(buffers.smallKeyBudget) : null;
+    }
+
+    /** Frees the slots and the {@link SmallKeyCache}. */
+    public void free() {
+        slots.free();
+        if (smallKeys != null) {
+            smallKeys.clear();
+        }
     }
 
     public HashIndex getSlots() {

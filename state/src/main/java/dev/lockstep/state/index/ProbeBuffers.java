@@ -21,6 +21,7 @@ public final class ProbeBuffers {
 
     final int[] selection = new int[KeyIndex.BLOCK_SIZE];
 
+    final SmallKeyCache.Budget smallKeyBudget = new SmallKeyCache.Budget();
     private long[] bucketWords = new long[0];
 
     /** Returns an array of at least {@code wordCount} words for a {@link DeltaTable} to rewrite a bucket in. */

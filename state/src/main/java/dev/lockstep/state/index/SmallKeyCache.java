@@ -14,7 +14,19 @@ final class SmallKeyCache {
     /** Makes the entries of absent keys and of all rows positive. */
     private static final int ROW_BIAS = 2;
 
+    private final Budget budget;
     private int[] entries = new int[0];
+
+    /** The entries that the caches of one store may still allocate. A cache that cannot grow leaves its larger keys out. */
+    static final class Budget {
+        private static final int MAX_ENTRY_COUNT = 1 << 21;
+
+        private int remainingEntryCount = MAX_ENTRY_COUNT;
+    }
+
+    SmallKeyCache(Budget budget) {
+        this.budget = budget;
+    }
 
     /** Returns false unless all of {@code keys[from..to)} are cached, and then sets their {@code rows}, -1 if absent. */
     boolean tryFindAll(long[] keys, int from, int to, int[] rows) {
@@ -39,7 +51,12 @@ final class SmallKeyCache {
         for (int index = from; index < to; index++) {
             int key = (int) keys[index];
             if (key >= entries.length) {
-                entries = Arrays.copyOf(entries, IntMath.ceilingPowerOfTwo(key + 1));
+                int addedCount = IntMath.ceilingPowerOfTwo(key + 1) - entries.length;
+                if (addedCount > budget.remainingEntryCount) {
+                    return;
+                }
+                budget.remainingEntryCount -= addedCount;
+                entries = Arrays.copyOf(entries, entries.length + addedCount);
             }
             entries[key] = rows[index] + ROW_BIAS;
         }
@@ -53,6 +70,7 @@ final class SmallKeyCache {
     }
 
     void clear() {
+        budget.remainingEntryCount += entries.length;
         entries = new int[0];
     }
 
