@@ -6,6 +6,7 @@ import static dev.lockstep.dataflow.PlanFixtures.literal;
 import static dev.lockstep.dataflow.PlanFixtures.number;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import dev.lockstep.change.ChangeSegment;
 import dev.lockstep.change.ChangeSegmentBuilder;
 import dev.lockstep.change.ChangeShape;
@@ -21,10 +22,14 @@ import dev.lockstep.expression.Expressions;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.plan.catalog.ViewGroups;
+import dev.lockstep.plan.logical.AggregateCall;
+import dev.lockstep.plan.logical.AggregateFunction;
 import dev.lockstep.plan.logical.SortKey;
 import dev.lockstep.plan.physical.Operator;
 import dev.lockstep.plan.physical.PhysicalNode;
 import dev.lockstep.plan.physical.PhysicalPlanBuilder;
+import dev.lockstep.testing.KnownBug;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -177,6 +182,30 @@ final class RetainedHeapTest {
         finishSegment();
         step();
         checkHeap();
+    }
+
+    /** Nothing counts this memory against {@code max_operator_heap}, so it must not grow with the group. */
+    @Test
+    @KnownBug(id = "H55", failure = "the heap that retracting a minimum allocates")
+    void findsTheNextMinimumOfALargeGroupInBoundedHeap() {
+        TableDefinition table = addTable(1, 1, true);
+        AggregateCall minimum =
+                new AggregateCall(AggregateFunction.MIN, List.of(number(0)), false, List.of(), DataType.BIGINT);
+        PhysicalNode rows = plan.add(new Operator.Exchange(List.of()), plan.addScan(table, List.of(0)));
+        addView(0, plan.add(new Operator.OrderedAggregate(0, List.of(minimum)), rows));
+        start();
+        insertRows(table, 900_000, row -> row);
+        step();
+        changes.addChange(ChangeShape.forDelete(table), 0);
+        finishSegment();
+        ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+        long allocatedBytes = threads.getCurrentThreadAllocatedBytes();
+
+        assertThat(step().deltas()).extracting(ViewDelta::rowCount).containsExactly(2);
+
+        assertThat(threads.getCurrentThreadAllocatedBytes() - allocatedBytes)
+                .as("the heap that retracting a minimum allocates")
+                .isLessThan(16 << 20);
     }
 
     private TableDefinition addTable(int id, int columnCount, boolean isKeyed) {
