@@ -55,6 +55,7 @@ public final class StateStore implements AutoCloseable {
     private final List<DeferredFree> deferredFrees = new ArrayList<>();
     private final List<Pin> pins = new ArrayList<>();
     private final HistoryClock clock = new HistoryClock();
+    private final RewriteBackoff rewriteBackoff = new RewriteBackoff();
     private long timestamp;
     private long horizon;
     private long dropHorizon;
@@ -269,6 +270,10 @@ public final class StateStore implements AutoCloseable {
                         .mapToLong(DeltaTable::getSizeBytes)
                         .sum()
                 + logs.values().stream().mapToLong(ChunkLog::getSizeBytes).sum();
+    }
+
+    public RewriteBackoff getRewriteBackoff() {
+        return rewriteBackoff;
     }
 
     /** Returns whether the last mark is at {@code checkpointTimestamp}. */

@@ -7,6 +7,7 @@ import dev.lockstep.state.checkpoint.CheckpointManifest;
 import dev.lockstep.state.checkpoint.CheckpointWriter;
 import dev.lockstep.state.checkpoint.ShardRange;
 import dev.lockstep.state.memory.MemoryBudget;
+import dev.lockstep.testing.KnownBug;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -80,6 +81,45 @@ final class ChainGarbageTest {
 
         assertThat(listLocators(increment)).containsAll(listLocators(base));
         assertThat(listLocators(writeCheckpoint(increment))).doesNotContainAnyElementsOf(listLocators(base));
+    }
+
+    @Test
+    void retriesARewriteThatNeverFitsLessAndLessOften() {
+        RowTable table = loadTable("rows", 100, TOTAL_BYTES / 100);
+        CheckpointManifest manifest = writeCheckpoint(null);
+        removeRows(table, 0, 70);
+        int abandonedCount = 0;
+
+        for (int attempt = 0; attempt < 100; attempt++) {
+            CheckpointManifest next = writeCheckpoint(manifest);
+            if (listLocators(next).containsAll(listLocators(manifest))) {
+                manifest = next;
+            } else {
+                abandonedCount++;
+            }
+        }
+
+        assertThat(abandonedCount).isBetween(3, 6);
+        removeRows(table, 70, 80);
+        assertThat(sumPartBytes(writeCheckpoint(manifest)))
+                .as("a smaller rewrite is not delayed")
+                .isLessThan(TOTAL_BYTES / 4);
+    }
+
+    @Test
+    @KnownBug(id = "R89", failure = "the parts after the large rows are deleted")
+    void releasesThePartsOfAFewLargeRowsAmongManySmallOnes() {
+        RowTable table = loadTable("rows", 100, TOTAL_BYTES / 100);
+        for (int id = 100; id < 10_000; id++) {
+            table.set(table.findOrInsert(new long[] {id}), 1, 0);
+        }
+        CheckpointManifest base = writeCheckpoint(null);
+
+        removeRows(table, 0, 100);
+
+        assertThat(sumPartBytes(writeCheckpoint(base)))
+                .as("the parts after the large rows are deleted")
+                .isLessThan(TOTAL_BYTES / 2);
     }
 
     private RowTable loadTable(String name, int rowCount, int valueBytes) {

@@ -25,16 +25,16 @@ final class ChainPolicy {
     private static final long MIN_REWRITTEN_GARBAGE_BYTES = 1 << 20;
 
     private final Map<String, Table> baseTables = new HashMap<>();
-    private final boolean isRetry;
+    private final long rewriteLimitBytes;
     private final List<Part> sharedParts;
+    private long rewrittenBytes;
 
     /**
      * @param base null if nothing can be extended
-     * @param isRetry whether an attempt has been abandoned since {@code base}. All chains are then extended, since an increment
-     *     may fit on disks that a rewrite does not.
+     * @param rewriteLimitBytes an exclusive bound on the live bytes of the chains that are written again although they could be extended
      */
-    ChainPolicy(@Nullable CheckpointManifest base, List<TableSummary> tables, boolean isRetry) {
-        this.isRetry = isRetry;
+    ChainPolicy(@Nullable CheckpointManifest base, List<TableSummary> tables, long rewriteLimitBytes) {
+        this.rewriteLimitBytes = rewriteLimitBytes;
         if (base != null) {
             base.tables().forEach(table -> baseTables.put(table.name(), table));
         }
@@ -45,7 +45,12 @@ final class ChainPolicy {
                 liveBytes += baseTable.estimateLiveBytes(table.rowCount());
             }
         }
-        sharedParts = base != null && (isRetry || canExtend(base.rowParts(), liveBytes)) ? base.rowParts() : List.of();
+        sharedParts = base != null && (canExtend(base.rowParts(), liveBytes) || !reserveRewrite(liveBytes)) ? base.rowParts() : List.of();
+    }
+
+    /** Returns the estimated size of the rewrites that this policy has chosen. */
+    long getRewrittenBytes() {
+        return rewrittenBytes;
     }
 
     /** Returns the parts of the small tables that the new checkpoint keeps. */
@@ -64,6 +69,7 @@ final class ChainPolicy {
         return wordCount * (base == null || base.parts().isEmpty() ? 1 : SHRINK_FACTOR) >= MIN_LARGE_WORD_COUNT;
     }
 
+    /** Call it once for each table. */
     boolean needsFullCapture(TableSummary table) {
         Table base = baseTables.get(table.name());
         if (base == null || hasOwnChain(table) == base.parts().isEmpty()) {
@@ -72,13 +78,18 @@ final class ChainPolicy {
         if (base.parts().isEmpty()) {
             return sharedParts.isEmpty();
         }
-        if (isRetry) {
-            return false;
-        }
+        long liveBytes = base.estimateLiveBytes(table.rowCount());
         // Appended rows supersede none, so a rewrite gains only what consolidation has removed in memory.
-        return table.isDeltaTable()
+        boolean isRewriteDue = table.isDeltaTable()
                 ? base.storedRowCount() > MAX_DELTA_ROW_RATIO * table.rowCount() || isTooLong(base.parts())
-                : !canExtend(base.parts(), base.estimateLiveBytes(table.rowCount()));
+                : !canExtend(base.parts(), liveBytes);
+        return isRewriteDue && reserveRewrite(liveBytes);
+    }
+
+    private boolean reserveRewrite(long liveBytes) {
+        boolean isWithinLimit = liveBytes < rewriteLimitBytes - rewrittenBytes;
+        rewrittenBytes += isWithinLimit ? liveBytes : 0;
+        return isWithinLimit;
     }
 
     /** Bounds a restore to about twice the bytes of a full checkpoint, and the chain to about twice {@code liveBytes}. */
