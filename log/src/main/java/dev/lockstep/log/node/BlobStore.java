@@ -264,10 +264,11 @@ final class BlobStore {
             }
             long reservedBytes =
                     (canMoveAllBlobs(source) ? SMALL_BULK_RESERVED_BYTES : BULK_RESERVED_BYTES) + getPendingBytes();
-            // History that no checkpoint may list yet keeps its kind, so that listWorkerBlobs finds it.
-            boolean isRecentHistory =
-                    source.getKind() == BlobKind.HISTORY && blob.createdUptimeMillis() >= fence.uptimeMillis();
-            return getWriter(blob, isRecentHistory ? BlobKind.HISTORY : BlobKind.COPY)
+            // A worker's blob that no checkpoint may list yet keeps its kind, so that listWorkerBlobs finds it.
+            boolean keepsKind = blob.createdUptimeMillis() >= fence.uptimeMillis()
+                    && (source.getKind() == BlobKind.HISTORY
+                            || (source.getKind() == BlobKind.CHECKPOINT && !source.mayHoldPasswords()));
+            return getWriter(blob, keepsKind ? source.getKind() : BlobKind.COPY)
                     .appendBlob(blob, data.get(), reservedBytes, (segment, location) -> {
                         if (containsBlob(blob)) {
                             indexBlob(segment, location);

@@ -316,9 +316,10 @@ class LogNodeTest {
     }
 
     /** A writer that restarts after the compaction would otherwise leave blobs that nothing finds. */
-    @Test
-    void listsHistoryThatCompactionHasMoved() {
-        List<BlobId> blobs = Stream.generate(() -> waitFor(client.write(createData(1 << 20), BlobKind.HISTORY)))
+    @ParameterizedTest
+    @EnumSource(names = {"HISTORY", "CHECKPOINT"})
+    void listsWorkerBlobsThatCompactionHasMoved(BlobKind kind) {
+        List<BlobId> blobs = Stream.generate(() -> waitFor(client.write(createData(1 << 20), kind)))
                 .limit(8)
                 .toList();
         waitFor(client.write(new byte[1], BlobKind.INPUT));
