@@ -1,6 +1,7 @@
 package dev.lockstep.gateway.feed;
 
 import com.google.common.base.Suppliers;
+import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.worker.output.CompletedTimestamp;
 import dev.lockstep.worker.output.ViewSelection;
@@ -215,11 +216,26 @@ final class Dispatcher {
                     context.whenComplete(
                             Admission.checkHistory(context.source(), subscriber, _ -> true),
                             _ -> addSubscriber(subscriber),
-                            subscriber::fail);
+                            cause -> failSubscriber(subscriber, cause));
                 }
             }
             fanOut.releaseMemory();
             finishHandler.run();
+        }
+
+        /** The history of a dropped view may end before this gateway has the catalog without it, and the drop is the cause then. */
+        private void failSubscriber(Subscriber subscriber, LockstepException cause) {
+            if (cause.getCode() != ErrorCode.CURSOR_EXPIRED) {
+                subscriber.fail(cause);
+                return;
+            }
+            context.whenComplete(
+                    context.source().acquireStrictSnapshot(),
+                    strict -> {
+                        FeedHub.checkAccess(subscriber, strict.catalog());
+                        subscriber.fail(cause);
+                    },
+                    _ -> subscriber.fail(cause));
         }
     }
 }

@@ -143,7 +143,7 @@ public final class FeedHub implements FeedService {
                 discardedTimestamp));
     }
 
-    private static void checkAccess(Subscriber subscriber, Catalog catalog) {
+    static void checkAccess(Subscriber subscriber, Catalog catalog) {
         try {
             Admission.checkAccess(subscriber, catalog);
         } catch (LockstepException refusal) {

@@ -242,6 +242,23 @@ class FeedHubTest {
         assertThat(subscribers).allMatch(subscriber -> subscriber.cursor > source.getLatestTimestamp() - 100);
     }
 
+    /** Workers on full disks discard a view's history as soon as they see its drop. */
+    @Test
+    void reportsADropWhoseHistoryEndsBeforeItsCatalogArrives() {
+        startHealthyHub();
+        CheckingSubscriber subscriber = subscribe(0, bindView(2, null));
+        simulation.runFor(Duration.ofSeconds(1));
+        subscriber.setWritable(false);
+        simulation.runFor(Duration.ofSeconds(60));
+
+        source.dropView(2);
+        source.oldestTimestampsByViewId.put(2, Long.MAX_VALUE);
+        subscriber.setWritable(true);
+        simulation.runFor(Duration.ofSeconds(2));
+
+        assertThat(subscriber.failure.getCode()).isEqualTo(ErrorCode.VIEW_DROPPED);
+    }
+
     @Test
     void endsOnlyTheFeedsOfADroppedViewOrAFailingFilter() {
         startHealthyHub();
