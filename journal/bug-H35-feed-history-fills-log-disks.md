@@ -24,7 +24,7 @@ and checkpoint blobs, and then the workers for those that they need.
 |---|---|
 | Expired history that a checkpoint lists | The coordinator deletes it, and keeps its ids in the topology while a checkpoint lists them. So a replica that restores that checkpoint treats them as expired, and no later one pins them. |
 | Older checkpoints, kept for `AS OF` | Dropped once the window has passed the newest. The coordinator reads that one's manifests, since a new leader does not know which blobs they list. |
-| Blobs of a restarted writer | Released if no worker, report or checkpoint has them. Input is never listed. If a worker was wrongly taken for dead, its checkpoint is refused and the workers roll back. |
+| Blobs of a restarted writer | Released if no worker, report or checkpoint has them. Input is never listed. For paused workers see [R82](bug-R82-paused-workers-lose-history.md). |
 | Blobs in flight at an abandoned checkpoint; a new copy for each retry on a node with space | A write's id is recorded before it is sent, and its retries keep it. |
 | History in a full buffer, whose replica computes no timestamp | The time of that stall counts against the retention. Feeds can read the history meanwhile. |
 | A quarter of each file, after a log node is added | Near the reserve, the file with the most garbage is compacted, from a sixteenth. A compaction that can finish may use the space down to 8 MB. |
@@ -34,6 +34,6 @@ and checkpoint blobs, and then the workers for those that they need.
 **Cost.** A cluster with full disks has 64 MB less for history. Up to a sixteenth of the history is copied once before it expires. A nearly full node may copy 15 bytes for each
 that it frees. The stored topology has a new optional field.
 
-**Limits.** Compaction keeps recent history in history files. A blob that is only in files of copies is not listed, because a copy may be input; it goes with the garbage fence. Data that is still needed and does not fit needs more space.
+**Limits.** Compaction keeps recent history and checkpoint blobs in files of their kind. A blob that is only in files of copies is not listed, because a copy may be input; it goes with the garbage fence. Data that is still needed and does not fit needs more space.
 
-**Tests.** `FullLogDisksTest`, all but its first test, `LogNodeTest.compactsAFileWithLittleGarbageOnlyOnAFullDisk` and `listsHistoryThatCompactionHasMoved`.
+**Tests.** `FullLogDisksTest`, all but its first test, `LogNodeTest.compactsAFileWithLittleGarbageOnlyOnAFullDisk` and `listsWorkerBlobsThatCompactionHasMoved`.

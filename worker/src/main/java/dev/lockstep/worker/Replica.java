@@ -3,6 +3,7 @@ package dev.lockstep.worker;
 import com.google.common.collect.Maps;
 import dev.lockstep.dataflow.output.OutputChecksum;
 import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.sequencer.StoredCatalog;
 import dev.lockstep.sequencer.TimestampRecord;
 import dev.lockstep.state.StateStore;
 import dev.lockstep.state.checkpoint.ShardRange;
@@ -16,6 +17,7 @@ import dev.lockstep.worker.checkpoint.UploadSchedule;
 import dev.lockstep.worker.coordinator.BlobUsage;
 import dev.lockstep.worker.exchange.Exchange;
 import dev.lockstep.worker.history.FeedHistory;
+import dev.lockstep.worker.history.PendingRetentions;
 import dev.lockstep.worker.history.RetentionPolicy;
 import dev.lockstep.worker.input.InputPrefetcher;
 import dev.lockstep.worker.input.RecordStream;
@@ -66,6 +68,7 @@ final class Replica implements ReplicaSupervisor.Listener {
     private final ProgressReporter progress;
     private final StepDriver driver;
     private final FeedHistory history;
+    private final PendingRetentions pendingRetentions = new PendingRetentions();
     private final OutputPublisher publisher;
     private final ReadService reads;
     private final ViewMonitor viewMonitor;
@@ -113,7 +116,7 @@ final class Replica implements ReplicaSupervisor.Listener {
         exchange = new Exchange(
                 messenger, context.exchangeSpool(), layout, groupIndex, start, configuration.exchangeRetentionBytes());
         records = new RecordStream(messenger, context.sequencers(), layout, groupIndex, start, this::startNextStep);
-        records.setCatalogListener(supervisor::addCatalogChange);
+        records.setCatalogListener(this::addCatalogChange);
         viewMonitor = new ViewMonitor(environment, threads);
         inputs = new InputPrefetcher(blobs, records, layout, groupIndex, this::startNextStep);
         progress = new ProgressReporter(environment, this::reportProgress);
@@ -125,7 +128,7 @@ final class Replica implements ReplicaSupervisor.Listener {
                 context.historyFilter(),
                 configuration.historyBufferBytes(),
                 new FeedHistory.Callbacks(
-                        this::startNextStep, supervisor::isDropped, context.coordinator()::releaseBlobs));
+                        this::startNextStep, pendingRetentions::isDropped, context.coordinator()::releaseBlobs));
         publisher = new OutputPublisher(
                 messenger, groupIndex, () -> context.coordinator().reportDivergence(layout.generation()));
         reads = new ReadService(environment.getClock(), threads, start);
@@ -174,8 +177,13 @@ final class Replica implements ReplicaSupervisor.Listener {
         return history;
     }
 
+    /** Another replica's full history may keep this one from a drop or a shorter retention, so the next search knows of those. */
     BlobUsage getBlobUsage() {
-        return phase == Phase.RUNNING ? checkpointer.getBlobUsage() : new BlobUsage(List.of(), List.of());
+        if (phase != Phase.RUNNING) {
+            return new BlobUsage(List.of(), List.of());
+        }
+        records.scanCatalogChanges();
+        return checkpointer.getBlobUsage();
     }
 
     ReplicaStatus getStatus() {
@@ -199,9 +207,10 @@ final class Replica implements ReplicaSupervisor.Listener {
                                 || timestamp == topology.getSeal().timestamp())));
     }
 
-    /** Returns whether this replica is stale and a new one could start from a later timestamp. */
+    /** Returns whether this replica is evicted, or is stale and a new one could start from a later timestamp. */
     boolean isReplaceable(Topology current) {
-        return phase == Phase.STALE && current.getCheckpoint(layout).timestamp() > completedTimestamp;
+        return current.isEvicted(context.messenger().getLocalAddress(), restoreVersion)
+                || (phase == Phase.STALE && current.getCheckpoint(layout).timestamp() > completedTimestamp);
     }
 
     void updateTopology(Topology newTopology, Layout newLayout) {
@@ -307,8 +316,19 @@ final class Replica implements ReplicaSupervisor.Listener {
         exchange.setAcknowledgmentListener(layout.equals(topology.pending()) ? this::startNextStep : null);
     }
 
+    private void addCatalogChange(StoredCatalog change) {
+        supervisor.addCatalogChange(change);
+        pendingRetentions.addCatalogChange(change);
+        updateRetentionPolicy();
+    }
+
+    private void updateRetentionPolicy() {
+        history.setPolicy(RetentionPolicy.of(catalog, topology.holds().values(), pendingRetentions));
+    }
+
     private void configureHistory() {
-        history.setPolicy(RetentionPolicy.of(catalog, topology.holds().values()));
+        pendingRetentions.setActiveVersion(catalog.getVersion());
+        updateRetentionPolicy();
         history.setDeletedBlobs(topology.deletedHistoryBlobs());
         history.setWriter(isWriter());
     }

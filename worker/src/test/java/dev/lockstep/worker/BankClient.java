@@ -107,17 +107,28 @@ final class BankClient {
     }
 
     CompletableFuture<OptionalLong> changeCatalog(String sql) {
-        for (ParsedStatement parsed : SqlParser.parse(sql)) {
-            Catalog changed = ((Statement.ChangeCatalog)
-                            Binder.bind(catalog, parsed, List.of()).statement())
-                    .catalog();
-            long expectedVersion = catalog.getVersion();
-            Catalog base = catalog;
-            catalog = Optimizer.attachPlan(changed);
-            byte[] bytes = CatalogCodec.encodeDifference(base, catalog);
-            lastChange = lastChange.thenCompose(_ -> sequencers.compareAndSetCatalog(expectedVersion, bytes, false));
-        }
+        SqlParser.parse(sql).forEach(parsed -> commitStatements(List.of(parsed)));
         return lastChange;
+    }
+
+    /** Commits all statements of {@code sql} as one catalog version. */
+    CompletableFuture<OptionalLong> commitCatalogTransaction(String sql) {
+        commitStatements(SqlParser.parse(sql));
+        return lastChange;
+    }
+
+    private void commitStatements(List<ParsedStatement> statements) {
+        Catalog base = catalog;
+        for (ParsedStatement parsed : statements) {
+            catalog = Optimizer.attachPlan(((Statement.ChangeCatalog)
+                            Binder.bind(catalog, parsed, List.of()).statement())
+                    .catalog());
+        }
+        if (statements.size() > 1) {
+            catalog = catalog.withVersion(base.getVersion() + 1);
+        }
+        byte[] bytes = CatalogCodec.encodeDifference(base, catalog);
+        lastChange = lastChange.thenCompose(_ -> sequencers.compareAndSetCatalog(base.getVersion(), bytes, false));
     }
 
     boolean isCatalogActive() {

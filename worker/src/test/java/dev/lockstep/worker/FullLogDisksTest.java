@@ -261,17 +261,125 @@ class FullLogDisksTest {
     void expiresHistoryWhileItsFullBufferStopsTheInput() {
         try (TestCluster cluster = createCluster(4)) {
             loadDocuments(cluster, "100 seconds");
-            cluster.getWorkers().forEach(SimulatedNode::kill);
-            truncateDocuments(cluster);
-            truncateDocuments(cluster);
-            limitFreeBytes(cluster, HISTORY_FREE_BYTES);
-            cluster.getWorkers().forEach(SimulatedNode::start);
+            stallOnFullHistoryBuffer(cluster);
             long timestamp = cluster.getClient().getPublishedTimestamp();
             cluster.runForSeconds(90);
             assertThat(cluster.getStatus().checkpointTimestamp()).isLessThanOrEqualTo(timestamp);
 
             waitForCheckpoint(cluster);
 
+            cluster.verifyResults();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void keepsTheHistoryOfWorkersThatArePaused(int pausedCount) {
+        WorkerConfiguration worker =
+                TestCluster.WORKER.withBufferBytes(TestCluster.WORKER.exchangeRetentionBytes(), 4 << 20);
+        CoordinatorConfiguration coordinator =
+                CoordinatorConfiguration.DEFAULT.withCheckpointInterval(Duration.ofSeconds(15));
+        try (TestCluster cluster = new TestCluster(1, 2, worker, coordinator)) {
+            loadDocuments(cluster, "10 minutes");
+            long cursor = cluster.getClient().getPublishedTimestamp();
+            truncateDocuments(cluster);
+            enlargeNextCheckpoint(cluster);
+            cluster.runForSeconds(3);
+            runOnFullDisks(cluster, 20);
+            List<SimulatedNode> replicas = cluster.getReplicas(0);
+            List<SimulatedNode> paused = replicas.subList(0, pausedCount);
+
+            paused.forEach(SimulatedNode::pause);
+            for (int second = 0; second < 40; second++) {
+                // A refusal of any other worker has this effect.
+                cluster.getClient().getWorkers().getCoordinator().releaseBlobs(List.of());
+                runOnFullDisks(cluster, 1);
+            }
+            paused.forEach(SimulatedNode::resume);
+
+            List<Long> generations = cluster.getGenerations(replicas.getFirst());
+            if (pausedCount == 1) {
+                // The deleted history is computed again, which needs its space.
+                listLogDisks(cluster).forEach(disk -> disk.setCapacityBytes(1L << 40));
+                replicas.getLast().kill();
+            }
+            cluster.runForSeconds(5);
+            assertThat(countDeltaRows(cluster, cluster.getClient().getViewId("copy0"), cursor))
+                    .isEqualTo(ROW_COUNT);
+            listLogDisks(cluster).forEach(disk -> disk.setCapacityBytes(1L << 40));
+            waitForCheckpoint(cluster);
+            assertThat(cluster.getGenerations(replicas.getFirst())).isEqualTo(generations);
+            cluster.verifyResults();
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false"})
+    void appliesACatalogChangeBehindInputForWhichTheHistoryBufferHasNoRoom(
+            boolean replacesViews, boolean restartsWorkers) {
+        try (TestCluster cluster = createCluster(4)) {
+            loadDocuments(cluster, "1 day");
+            stallOnFullHistoryBuffer(cluster);
+            cluster.runForSeconds(30);
+
+            cluster.waitFor(cluster.getClient()
+                    .commitCatalogTransaction(
+                            replacesViews
+                                    ? DROP_COPIES + "CREATE MATERIALIZED VIEW ids AS SELECT id FROM documents"
+                                    : formatRetentionChange("1 second")));
+            if (restartsWorkers) {
+                restartWorkers(cluster);
+            }
+
+            waitForCheckpoint(cluster);
+            cluster.verifyResults();
+        }
+    }
+
+    @Test
+    void keepsHistoryWhoseRetentionIsLengthenedWhileItStopsTheInput() {
+        try (TestCluster cluster = createCluster(4)) {
+            loadDocuments(cluster, "100 seconds");
+            long cursor = cluster.getClient().getPublishedTimestamp();
+            stallOnFullHistoryBuffer(cluster);
+            cluster.runForSeconds(30);
+
+            cluster.waitFor(cluster.getClient().changeCatalog(formatRetentionChange("1 day")));
+
+            cluster.runForSeconds(120);
+            listLogDisks(cluster).forEach(disk -> disk.setCapacityBytes(1L << 40));
+            waitForCheckpoint(cluster);
+            assertThat(countDeltaRows(cluster, cluster.getClient().getViewId("copy0"), cursor))
+                    .isEqualTo(ROW_COUNT);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void freesSavedHistoryWhileThatOfOtherViewsStopsTheInput(boolean dropsViews) {
+        try (TestCluster cluster = createCluster(4)) {
+            loadDocuments(cluster, "1 day");
+            truncateDocuments(cluster);
+            cluster.changeCatalog("CREATE TABLE attachments (id bigint PRIMARY KEY, body text)");
+            insertRows(cluster, "attachments");
+            // Both replicas upload the history of these views, which together is less than that of the copies.
+            for (int index = 0; index < 3; index++) {
+                cluster.changeCatalog(
+                        "CREATE MATERIALIZED VIEW other%d WITH (history_retention = '2 days') AS SELECT id, body FROM attachments"
+                                .formatted(index));
+            }
+            waitForCheckpoint(cluster);
+            stallOnFullHistoryBuffer(cluster, "attachments");
+            long timestamp = cluster.getClient().getPublishedTimestamp();
+            // No history fits, but compaction does, so that no garbage remains.
+            runWithFreeBytes(cluster, 60, 90 << 20);
+            cluster.runForSeconds(30);
+            assertThat(cluster.getStatus().checkpointTimestamp()).isLessThanOrEqualTo(timestamp);
+
+            cluster.waitFor(
+                    cluster.getClient().changeCatalog(dropsViews ? DROP_COPIES : formatRetentionChange("1 second")));
+
+            waitForCheckpoint(cluster);
             cluster.verifyResults();
         }
     }
@@ -306,8 +414,12 @@ class FullLogDisksTest {
 
     /** Takes away the space that is freed meanwhile, so that no large blob fits. */
     private static void runOnFullDisks(TestCluster cluster, int seconds) {
+        runWithFreeBytes(cluster, seconds, 28 << 20);
+    }
+
+    private static void runWithFreeBytes(TestCluster cluster, int seconds, long freeBytes) {
         for (int step = 0; step < 20 * seconds; step++) {
-            limitFreeBytes(cluster, 28 << 20);
+            limitFreeBytes(cluster, freeBytes);
             cluster.simulation.runFor(Duration.ofMillis(50));
         }
     }
@@ -351,10 +463,34 @@ class FullLogDisksTest {
         return cursor;
     }
 
+    private static void stallOnFullHistoryBuffer(TestCluster cluster) {
+        stallOnFullHistoryBuffer(cluster, "documents");
+    }
+
+    /** Commits a timestamp whose history fits neither the disks nor a small buffer, and one with input after it. */
+    private static void stallOnFullHistoryBuffer(TestCluster cluster, String tableName) {
+        cluster.getWorkers().forEach(SimulatedNode::kill);
+        truncateTable(cluster, tableName);
+        truncateTable(cluster, tableName);
+        limitFreeBytes(cluster, HISTORY_FREE_BYTES);
+        cluster.getWorkers().forEach(SimulatedNode::start);
+    }
+
+    private static String formatRetentionChange(String retention) {
+        return IntStream.range(0, COPY_COUNT)
+                .mapToObj(index ->
+                        "ALTER MATERIALIZED VIEW copy%d SET (history_retention = '%s');".formatted(index, retention))
+                .collect(Collectors.joining());
+    }
+
     private static void truncateDocuments(TestCluster cluster) {
+        truncateTable(cluster, "documents");
+    }
+
+    private static void truncateTable(TestCluster cluster, String tableName) {
         cluster.waitFor(cluster.getClient()
                 .submitChanges((catalog, builder) -> builder.addChange(
-                        ChangeShape.forTruncate(catalog.getTable("documents").definition()))));
+                        ChangeShape.forTruncate(catalog.getTable(tableName).definition()))));
     }
 
     private static void dropCopies(TestCluster cluster) {

@@ -88,8 +88,15 @@ public final class CatalogCodec {
 
     /** Returns whether {@code difference} creates or changes a view. */
     public static boolean hasChangedViews(byte[] difference) {
-        return selectEntries(CatalogDifference.decode(difference).entries(), VIEW).values().stream()
-                .anyMatch(value -> value.length > 0);
+        return selectViewEntries(difference).values().stream().anyMatch(value -> value.length > 0);
+    }
+
+    /** Returns the values of the view entries in {@code difference} by id. That of a dropped view is empty. */
+    public static Map<Integer, byte[]> selectViewEntries(byte[] difference) {
+        Map<Integer, byte[]> valuesById = new LinkedHashMap<>();
+        selectEntries(CatalogDifference.decode(difference).entries(), VIEW)
+                .forEach((id, value) -> valuesById.put(Integer.valueOf(id), value));
+        return valuesById;
     }
 
     /** Decodes the value of a table's entry. */

@@ -45,7 +45,9 @@ final class ChainPolicy {
                 liveBytes += baseTable.estimateLiveBytes(table.rowCount());
             }
         }
-        sharedParts = base != null && (canExtend(base.rowParts(), liveBytes) || !reserveRewrite(liveBytes)) ? base.rowParts() : List.of();
+        sharedParts = base != null && (canExtend(base.rowParts(), liveBytes) || !reserveRewrite(liveBytes))
+                ? base.rowParts()
+                : List.of();
     }
 
     /** Returns the estimated size of the rewrites that this policy has chosen. */

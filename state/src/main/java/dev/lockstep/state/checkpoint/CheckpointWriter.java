@@ -61,10 +61,13 @@ public final class CheckpointWriter implements AutoCloseable {
             base.logs().forEach(log -> baseRuns.put(log.name(), log.runs()));
             isIncremental = base.timestamp() < store.getTimestamp();
         }
-        long rewriteLimitBytes = base == null ? Long.MAX_VALUE : store.getRewriteBackoff().takeLimitBytes(base.timestamp());
-        // After any abandoned attempt all chains are extended, since an increment may fit on disks that a rewrite does not.
+        long rewriteLimitBytes =
+                base == null ? Long.MAX_VALUE : store.getRewriteBackoff().takeLimitBytes(base.timestamp());
+        // After any abandoned attempt all chains are extended, since an increment may fit on disks that a rewrite does
+        // not.
         boolean isRetry = base != null && !store.isMarkedAt(base.timestamp());
-        policy = new ChainPolicy(isIncremental ? base : null, store.listTableSummaries(), isRetry ? 0 : rewriteLimitBytes);
+        policy = new ChainPolicy(
+                isIncremental ? base : null, store.listTableSummaries(), isRetry ? 0 : rewriteLimitBytes);
         capture = store.beginCapture(policy::needsFullCapture);
         store.getRewriteBackoff().recordAttempt(capture.timestamp(), policy.getRewrittenBytes());
         buffer = new PartBuffer(capture.timestamp());

@@ -13,8 +13,10 @@ import dev.lockstep.worker.checkpoint.GroupManifest;
 import dev.lockstep.worker.rpc.Futures;
 import dev.lockstep.worker.storage.BlobAccess;
 import dev.lockstep.worker.topology.Checkpoint;
+import dev.lockstep.worker.topology.Layout;
 import dev.lockstep.worker.topology.Topology;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -28,7 +30,7 @@ import org.slf4j.LoggerFactory;
  * Finds the blobs that the next checkpoint would free, while the log nodes' disks are too full for that checkpoint.
  *
  * <p>The log nodes are asked before the workers, so a blob that a running worker has begun to write is among its needed ones.
- * If a worker was wrongly taken for dead, the sequencers refuse a checkpoint that lists its released blobs.
+ * Only a worker that counts as dead may fail to reply. It may be paused, so it must be evicted before unused blobs are released.
  */
 final class GarbageSearch {
     private static final Logger LOGGER = LoggerFactory.getLogger(GarbageSearch.class);
@@ -40,12 +42,14 @@ final class GarbageSearch {
      * @param unusedBlobs stored blobs that no worker needs; a checkpoint or a report may still list them
      * @param expiredBlobs saved history that has expired on every replica that refers to it
      * @param checkpointBlobs all blobs of {@code checkpoint}, or null unless they were requested
+     * @param silentWorkers the workers that did not reply, whose replicas may refer to {@code unusedBlobs}
      */
     record Result(
             Checkpoint checkpoint,
             Set<BlobId> unusedBlobs,
             Set<BlobId> expiredBlobs,
-            @Nullable Set<BlobId> checkpointBlobs) {}
+            @Nullable Set<BlobId> checkpointBlobs,
+            List<Address> silentWorkers) {}
 
     private final Messenger messenger;
     private final Environment environment;
@@ -76,12 +80,7 @@ final class GarbageSearch {
                 : completedFuture(null);
         environment.whenComplete(
                 listing.thenCompose(checkpointBlobs -> listStoredBlobs()
-                        .thenCompose(storedBlobs -> collectUsage()
-                                .thenApply(usage -> new Result(
-                                        checkpoint,
-                                        removeNeededBlobs(storedBlobs, usage),
-                                        removeNeededBlobs(usage.expiredBlobs(), usage),
-                                        checkpointBlobs)))),
+                        .thenCompose(storedBlobs -> findGarbage(checkpoint, checkpointBlobs, storedBlobs))),
                 this::finishSearch,
                 failure -> {
                     LOGGER.warn("Cannot search for unused blobs: {}", failure.getMessage());
@@ -111,16 +110,37 @@ final class GarbageSearch {
                 .thenApply(lists -> lists.stream().flatMap(List::stream).toList());
     }
 
-    private CompletableFuture<BlobUsage> collectUsage() {
-        List<Address> workers = topology.get().getLayouts().stream()
-                .flatMap(layout -> layout.getWorkers().stream())
-                .distinct()
-                .filter(worker -> !health.isDead(worker))
-                .toList();
-        return Futures.collectAll(workers.stream()
-                        .map(worker -> messenger.call(worker, BlobUsage.TYPE, new Empty(), TIMEOUT))
+    /** The blobs of a group that is silent as a whole are its only history after the checkpoint, so no blob counts as unused then. */
+    private CompletableFuture<Result> findGarbage(
+            Checkpoint checkpoint, @Nullable Set<BlobId> checkpointBlobs, List<BlobId> storedBlobs) {
+        List<Layout> layouts = topology.get().getLayouts();
+        List<Address> silentWorkers = new ArrayList<>();
+        return Futures.collectAll(layouts.stream()
+                        .flatMap(layout -> layout.getWorkers().stream())
+                        .distinct()
+                        .map(worker -> fetchUsage(worker, silentWorkers))
                         .toList())
-                .thenApply(BlobUsage::merge);
+                .thenApply(BlobUsage::merge)
+                .thenApply(usage -> {
+                    boolean hasSilentGroup = !layouts.isEmpty()
+                            && layouts.getFirst().groups().stream().anyMatch(silentWorkers::containsAll);
+                    return new Result(
+                            checkpoint,
+                            hasSilentGroup ? Set.of() : removeNeededBlobs(storedBlobs, usage),
+                            removeNeededBlobs(usage.expiredBlobs(), usage),
+                            checkpointBlobs,
+                            silentWorkers);
+                });
+    }
+
+    private CompletableFuture<BlobUsage> fetchUsage(Address worker, List<Address> silentWorkers) {
+        return messenger.call(worker, BlobUsage.TYPE, new Empty(), TIMEOUT).exceptionallyCompose(failure -> {
+            if (!health.isDead(worker)) {
+                return CompletableFuture.failedFuture(failure);
+            }
+            silentWorkers.add(worker);
+            return completedFuture(new BlobUsage(List.of(), List.of()));
+        });
     }
 
     private static Set<BlobId> removeNeededBlobs(List<BlobId> blobs, BlobUsage usage) {

@@ -401,7 +401,13 @@ public final class WorkerCoordinator {
         Stream.of(state.liveBlobs().stream(), checkpoints.listReportedBlobs(), garbage.expiredBlobs().stream())
                 .flatMap(Function.identity())
                 .forEach(orphanedBlobs::remove);
-        sequencer.releaseBlobs(List.copyOf(orphanedBlobs));
+        List<Address> evictedWorkers = orphanedBlobs.isEmpty() ? List.of() : garbage.silentWorkers();
+        Set<BlobId> releasedBlobs = new LinkedHashSet<>(garbage.expiredBlobs());
+        if (evictedWorkers.isEmpty()) {
+            sequencer.releaseBlobs(List.copyOf(orphanedBlobs));
+        } else {
+            releasedBlobs.addAll(orphanedBlobs);
+        }
         Set<BlobId> liveBlobs = new LinkedHashSet<>(state.liveBlobs());
         liveBlobs.removeAll(garbage.expiredBlobs());
         List<Checkpoint> bases = replayBases;
@@ -409,12 +415,13 @@ public final class WorkerCoordinator {
             liveBlobs.retainAll(garbage.checkpointBlobs());
             bases = List.of(topology.checkpoint());
         }
-        Topology next =
-                topology.withDeletedHistoryBlobs(Sets.union(topology.deletedHistoryBlobs(), garbage.expiredBlobs()));
+        Topology next = topology.withDeletedHistoryBlobs(
+                        Sets.union(topology.deletedHistoryBlobs(), garbage.expiredBlobs()))
+                .withEvictedWorkers(evictedWorkers);
         if (!next.equals(topology) || !bases.equals(replayBases)) {
             commitState(next, bases, state.replayFloorTimestamp(), List.copyOf(liveBlobs), isCommitted -> {
                 if (isCommitted) {
-                    sequencer.releaseBlobs(List.copyOf(garbage.expiredBlobs()));
+                    sequencer.releaseBlobs(List.copyOf(releasedBlobs));
                 }
             });
         }

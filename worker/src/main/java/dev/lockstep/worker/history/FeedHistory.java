@@ -104,7 +104,8 @@ public final class FeedHistory implements AutoCloseable {
 
     /** Adds each blob that this history refers to or is writing to {@code neededBlobs} or to {@code expiredBlobs}. */
     public void collectBlobs(List<BlobId> neededBlobs, List<BlobId> expiredBlobs) {
-        chunks.forEach(chunk -> chunk.collectBlobs(serviceMillis, policy, neededBlobs, expiredBlobs));
+        chunks.forEach(
+                chunk -> chunk.collectBlobs(serviceMillis, policy.getFullDisksPolicy(), neededBlobs, expiredBlobs));
         if (upload != null) {
             neededBlobs.addAll(upload.getWrittenBlobs());
         }
@@ -372,7 +373,8 @@ public final class FeedHistory implements AutoCloseable {
     private void discardExpired() {
         for (int index = 0; index < chunks.size(); index++) {
             HistoryChunk chunk = chunks.get(index);
-            chunks.set(index, chunk.discardUnsaved(serviceMillis, policy, callbacks.hasPendingDrop));
+            chunks.set(
+                    index, chunk.discardUnsaved(serviceMillis, policy.getFullDisksPolicy(), callbacks.hasPendingDrop));
             if (chunks.get(index).getMemoryBytes() < chunk.getMemoryBytes()) {
                 recentChunks.clear();
             }

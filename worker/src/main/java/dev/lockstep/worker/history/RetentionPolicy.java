@@ -1,7 +1,6 @@
 package dev.lockstep.worker.history;
 
 import com.google.common.base.Suppliers;
-import com.google.common.collect.ImmutableMap;
 import dev.lockstep.dataflow.write.WriteOutcome;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogView;
@@ -29,18 +28,42 @@ public final class RetentionPolicy {
     /** Computed when it is first needed, because most policies are replaced before that while DDL runs. */
     private final Supplier<Map<Integer, Long>> retentions;
 
+    private final Supplier<RetentionPolicy> fullDisksPolicy;
+
     private record RetentionClass(long retentionMillis, boolean isHeld) {}
 
-    private RetentionPolicy(Catalog catalog, Collection<HistoryHold> holds) {
+    private RetentionPolicy(
+            Catalog catalog, Collection<HistoryHold> holds, PendingRetentions pending, boolean areDisksFull) {
         this.catalog = catalog;
         this.holds = holds;
-        this.retentions = Suppliers.memoize(() -> catalog.getMaterializedViews().stream()
-                .collect(ImmutableMap.toImmutableMap(
-                        CatalogView::id, view -> view.historyRetention().toMillis())));
+        this.retentions = Suppliers.memoize(() -> {
+            Map<Integer, Long> millisByView = new LinkedHashMap<>();
+            for (CatalogView view : catalog.getMaterializedViews()) {
+                long newestMillis = pending.getRetentionMillis(view);
+                millisByView.put(
+                        view.id(),
+                        areDisksFull
+                                ? newestMillis
+                                : Math.max(newestMillis, view.historyRetention().toMillis()));
+            }
+            millisByView.values().removeIf(millis -> millis == PendingRetentions.DROPPED);
+            return millisByView;
+        });
+        this.fullDisksPolicy = Suppliers.memoize(() -> new RetentionPolicy(catalog, holds, pending, true));
     }
 
     public static RetentionPolicy of(Catalog catalog, Collection<HistoryHold> holds) {
-        return new RetentionPolicy(catalog, holds);
+        return of(catalog, holds, new PendingRetentions());
+    }
+
+    /** A longer retention applies from its commit. The policy must be replaced whenever {@code pending} changes. */
+    public static RetentionPolicy of(Catalog catalog, Collection<HistoryHold> holds, PendingRetentions pending) {
+        return new RetentionPolicy(catalog, holds, pending, false);
+    }
+
+    /** Returns the policy in which drops and shorter retentions also apply from their commit, which the replica may need space to reach. */
+    RetentionPolicy getFullDisksPolicy() {
+        return fullDisksPolicy.get();
     }
 
     /** Returns the retention of each materialized view of the active catalog. */

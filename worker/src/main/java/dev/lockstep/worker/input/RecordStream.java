@@ -122,7 +122,7 @@ public final class RecordStream implements AutoCloseable {
         return !isTruncated;
     }
 
-    /** Passes the catalog changes of some further undelivered records to their listener, however far they are beyond the buffer. */
+    /** Passes the catalog changes of all undelivered records to their listener, however far they are beyond the buffer. */
     public void scanCatalogChanges() {
         long afterTimestamp = Math.max(scannedTimestamp, deliveredTimestamp);
         if (isScanning || afterTimestamp >= latestTimestamp) {
@@ -136,6 +136,9 @@ public final class RecordStream implements AutoCloseable {
                     for (TimestampRecord record : records) {
                         scannedTimestamp = record.timestamp();
                         Optional.ofNullable(record.catalog()).ifPresent(catalogListener);
+                    }
+                    if (!records.isEmpty()) {
+                        scanCatalogChanges();
                     }
                 },
                 _ -> isScanning = false);

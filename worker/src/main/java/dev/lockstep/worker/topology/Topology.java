@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  * @param viewFailures the committed failures that were not logged before a layout's checkpoint; see {@link #listViewFailures}
  * @param isDegraded whether a serving replica is missing or behind, so that clients wait for whatever slows its peer
  * @param deletedHistoryBlobs expired feed history that was deleted from full log disks, although a checkpoint may list it
+ * @param evictionVersions by worker, the last version at which its blobs were deleted while it was silent; its earlier replicas must restart
  */
 public record Topology(
         long version,
@@ -48,7 +49,8 @@ public record Topology(
         @Tag(12) List<ViewFailure> viewFailures,
         @Tag(13) boolean isDegraded,
         @Tag(14) @Nullable RescalingBase rescalingBase,
-        @Tag(20) Set<BlobId> deletedHistoryBlobs) {
+        @Tag(20) Set<BlobId> deletedHistoryBlobs,
+        @Tag(21) Map<Address, Long> evictionVersions) {
     public static final Topology INITIAL = new Topology(
             0,
             null,
@@ -64,7 +66,8 @@ public record Topology(
             List.of(),
             false,
             null,
-            Set.of());
+            Set.of(),
+            Map.of());
 
     /** A failure's id has its generation above these bits, and the versions since that generation began in them. */
     private static final int FAILURE_VERSION_BITS = 30;
@@ -144,6 +147,21 @@ public record Topology(
         return copyWith(draft -> draft.deletedHistoryBlobs = new LinkedHashSet<>(blobs));
     }
 
+    /** Evicts the replicas of {@code workers} as of the next version, and forgets the workers that are in no layout. */
+    public Topology withEvictedWorkers(List<Address> workers) {
+        return copyWith(draft -> {
+            draft.evictionVersions
+                    .keySet()
+                    .removeIf(worker -> getLayouts().stream().allMatch(layout -> layout.findGroup(worker) < 0));
+            workers.forEach(worker -> draft.evictionVersions.put(worker, version + 1));
+        });
+    }
+
+    /** Returns whether a replica that {@code worker} started at {@code startVersion} may refer to deleted blobs. */
+    public boolean isEvicted(Address worker, long startVersion) {
+        return evictionVersions.getOrDefault(worker, 0L) > startVersion;
+    }
+
     public Topology withDegraded(boolean degraded) {
         return copyWith(draft -> draft.isDegraded = degraded);
     }
@@ -200,12 +218,14 @@ public record Topology(
                 List.copyOf(draft.viewFailures),
                 draft.isDegraded,
                 draft.rescalingBase,
-                draft.deletedHistoryBlobs);
+                draft.deletedHistoryBlobs,
+                draft.evictionVersions);
     }
 
     /** A mutable copy of the components. */
     private final class Draft {
         final Map<String, HistoryHold> holds = new TreeMap<>(holds());
+        final Map<Address, Long> evictionVersions = new TreeMap<>(evictionVersions());
         final Set<Address> drainingWorkers = new TreeSet<>(drainingWorkers());
         final Set<OperatorFailure> operatorFailures = new LinkedHashSet<>(operatorFailures());
         final List<ViewFailure> viewFailures = new ArrayList<>(viewFailures());
