@@ -33,6 +33,7 @@ import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -206,6 +207,39 @@ final class RetainedHeapTest {
         assertThat(threads.getCurrentThreadAllocatedBytes() - allocatedBytes)
                 .as("the heap that retracting a minimum allocates")
                 .isLessThan(16 << 20);
+    }
+
+    /** Deleting the last rows first fills the shard's pools of arrays, so that only the reserve grows afterward. */
+    @Test
+    @KnownBug(id = "H57", failure = "the heap of the top-k reserve")
+    void keepsTheReserveOfATopKViewWithinItsCharge() {
+        int rowCount = 100_000;
+        TableDefinition table = addTable(1, 100, true);
+        PhysicalNode rows = plan.add(
+                new Operator.Exchange(List.of()),
+                plan.addScan(table, IntStream.range(0, 100).boxed().toList()));
+        List<SortKey> ordering = List.of(new SortKey(number(0), false, false));
+        addView(0, plan.add(new Operator.TopK(List.of(), ordering, 0, 10, false), rows));
+        start();
+        insertRows(table, rowCount, row -> row);
+        step();
+        deleteInDoublingSteps(table, count -> call(">=", number(0), literal(rowCount - count)));
+        long liveBytes = measureLiveBytes();
+
+        deleteInDoublingSteps(table, count -> call("<", number(0), literal(count)));
+
+        assertThat(measureLiveBytes() - liveBytes)
+                .as("the heap of the top-k reserve")
+                .isLessThan(4 << 20);
+    }
+
+    private void deleteInDoublingSteps(TableDefinition table, IntFunction<Expression> predicateByRowCount) {
+        for (int rowCount = 32; rowCount <= 16_384; rowCount *= 2) {
+            changes.addChange(ChangeShape.forDeleteWhere(table, predicateByRowCount.apply(rowCount)));
+            finishSegment();
+            step();
+        }
+        step();
     }
 
     private TableDefinition addTable(int id, int columnCount, boolean isKeyed) {
