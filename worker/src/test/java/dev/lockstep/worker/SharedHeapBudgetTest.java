@@ -9,6 +9,7 @@ import dev.lockstep.testing.KnownBug;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -36,6 +37,19 @@ class SharedHeapBudgetTest {
         });
     }
 
+    /** The delta takes about 90% of a smaller limit, and the pending layout starts during the reloads. */
+    @Test
+    void suspendsNoViewWhileThePendingLayoutStarts() {
+        runWithView(5 << 20, 375, cluster -> {
+            cluster.addWorker(TestCluster.WORKER).setComputeDelay(Duration.ofMillis(20));
+            reloadDocuments(cluster, 375, 80);
+
+            assertThat(cluster.getClient().getPublished().errors())
+                    .as("the views' errors during growth")
+                    .isEmpty();
+        });
+    }
+
     @Test
     @KnownBug(id = "H22", failure = "the generations after the reloads")
     void keepsThePendingLayout() {
@@ -47,7 +61,21 @@ class SharedHeapBudgetTest {
 
     /** Adds a slow worker while the table is reloaded, and then passes the cluster and its first pending generation to {@code check}. */
     private void runGrowth(BiConsumer<TestCluster, Long> check) {
-        try (MemoryBudget budget = MemoryBudget.create(256 << 20, HEAP_LIMIT_BYTES, Long.MAX_VALUE, directory);
+        runWithView(HEAP_LIMIT_BYTES, ROW_COUNT, cluster -> {
+            cluster.addWorker(TestCluster.WORKER).setComputeDelay(Duration.ofMillis(20));
+            cluster.waitUntil(status -> status.pendingGroupCount() != null);
+            cluster.runForSeconds(1);
+            long generation =
+                    cluster.getGenerations(cluster.getWorkers().getFirst()).getLast();
+            reloadDocuments(cluster, ROW_COUNT, MAX_RELOAD_COUNT);
+
+            check.accept(cluster, generation);
+        });
+    }
+
+    /** Passes {@code scenario} a cluster of one worker, whose view has taken reloads of {@code rowCount} rows without an error. */
+    private void runWithView(long heapLimitBytes, int rowCount, Consumer<TestCluster> scenario) {
+        try (MemoryBudget budget = MemoryBudget.create(256 << 20, heapLimitBytes, Long.MAX_VALUE, directory);
                 TestCluster cluster = new TestCluster(
                         1,
                         1,
@@ -56,31 +84,24 @@ class SharedHeapBudgetTest {
             cluster.changeCatalog("""
                 CREATE TABLE documents (id bigint PRIMARY KEY);
                 CREATE MATERIALIZED VIEW digests AS SELECT id, repeat(md5(id::text), 128) AS digest FROM documents""");
-            reloadDocuments(cluster, 3);
+            reloadDocuments(cluster, rowCount, 3);
             assertThat(cluster.getClient().getPublished().errors())
                     .as("the views' errors with one layout")
                     .isEmpty();
 
-            cluster.addWorker(TestCluster.WORKER).setComputeDelay(Duration.ofMillis(20));
-            cluster.waitUntil(status -> status.pendingGroupCount() != null);
-            cluster.runForSeconds(1);
-            long generation =
-                    cluster.getGenerations(cluster.getWorkers().getFirst()).getLast();
-            reloadDocuments(cluster, MAX_RELOAD_COUNT);
-
-            check.accept(cluster, generation);
+            scenario.accept(cluster);
         }
     }
 
     /** Fills and truncates the table {@code reloadCount} times, or until a view has an error. */
-    private static void reloadDocuments(TestCluster cluster, int reloadCount) {
+    private static void reloadDocuments(TestCluster cluster, int rowCount, int reloadCount) {
         BankClient client = cluster.getClient();
         for (int count = 0;
                 count < reloadCount && client.getPublished().errors().isEmpty();
                 count++) {
             cluster.waitFor(client.submitChanges((catalog, builder) -> {
                 TableDefinition table = catalog.getTable("documents").definition();
-                for (long id = 0; id < ROW_COUNT; id++) {
+                for (long id = 0; id < rowCount; id++) {
                     builder.addChange(ChangeShape.forInsert(table), id);
                 }
             }));

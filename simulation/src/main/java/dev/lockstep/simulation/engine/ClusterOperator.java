@@ -20,11 +20,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Watches the workers' status, and adds and drains workers and log nodes. */
 final class ClusterOperator {
@@ -103,17 +103,17 @@ final class ClusterOperator {
     }
 
     /** Waits until no rescaling is left, and only workers with lower limits than a peer in their group may not serve. */
-    void waitUntilAdequateWorkersSettled(BiPredicate<Address, Address> hasLowerLimits) {
+    void waitUntilAdequateWorkersSettled(WorkerLimits limits) {
         Predicate<WorkerClusterStatus.Worker> isUndersized = worker -> worker.replicaGroup() != null
                 && countWorkers(peer -> Objects.equals(worker.replicaGroup(), peer.replicaGroup())
-                                && hasLowerLimits.test(worker.address(), peer.address()))
+                                && limits.hasLowerLimits(worker.address(), peer.address()))
                         > 0;
         waitForWorkers(
                 "every worker with the limits of its peers to settle",
                 () -> areAllWorkers(worker -> isSettled(worker)
                         || isQuarantined(worker)
                         || isUndersized.test(worker)
-                        || isLastAdequate(worker, hasLowerLimits)));
+                        || isLastAdequate(worker, limits)));
     }
 
     void waitUntilLogNodesDrained() {
@@ -124,21 +124,38 @@ final class ClusterOperator {
     }
 
     /** Waits until the only drains left are those that would suspend a view. */
-    void waitUntilWorkersDrained(BiPredicate<Address, Address> hasLowerLimits) {
+    void waitUntilWorkersDrained(WorkerLimits limits) {
         waitForWorkers(
                 "every drain to finish",
                 () -> countWorkers(
-                                worker -> worker.state() == State.DRAINING && !isLastAdequate(worker, hasLowerLimits))
+                                worker -> worker.state() == State.DRAINING && !isLastAdequate(worker, limits))
                         == 0);
     }
 
-    /** Returns whether the drain of {@code worker} is reported as blocked, and all who would remain in its group have lower limits. */
-    private boolean isLastAdequate(WorkerClusterStatus.Worker worker, BiPredicate<Address, Address> hasLowerLimits) {
+    /**
+     * Returns whether the drain of {@code worker} is reported as blocked, and has to be: all who would remain in its group have lower
+     * limits, which the view has exceeded, and no idle worker is adequate.
+     */
+    private boolean isLastAdequate(WorkerClusterStatus.Worker worker, WorkerLimits limits) {
+        List<Address> peers = listRemainingWorkers(worker.replicaGroup());
         return workerStatus.isDrainBlocked(worker.address())
-                && countWorkers(peer -> peer.state() != State.DRAINING
-                                && Objects.equals(worker.replicaGroup(), peer.replicaGroup())
-                                && !hasLowerLimits.test(peer.address(), worker.address()))
-                        == 0;
+                && !peers.isEmpty()
+                && peers.stream()
+                        .allMatch(peer ->
+                                limits.hasLowerLimits(peer, worker.address()) && limits.hasExceededLimits(peer))
+                && listRemainingWorkers(null).stream()
+                        .allMatch(idle -> limits.hasExceededLimits(idle)
+                                || peers.stream().anyMatch(peer -> !limits.hasLowerLimits(peer, idle)));
+    }
+
+    /** Returns the workers of {@code replicaGroup}, or the idle ones if it is null, that are not draining or drained. */
+    private List<Address> listRemainingWorkers(@Nullable Integer replicaGroup) {
+        return workerStatus.workers().stream()
+                .filter(worker -> Objects.equals(replicaGroup, worker.replicaGroup())
+                        && worker.state() != State.DRAINING
+                        && worker.state() != State.DRAINED)
+                .map(WorkerClusterStatus.Worker::address)
+                .toList();
     }
 
     /** Polls more often than {@link #STATUS_INTERVAL}, because a pending layout may exist for less time than that. */

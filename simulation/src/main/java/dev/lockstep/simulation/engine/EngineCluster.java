@@ -36,16 +36,18 @@ public final class EngineCluster {
     private final int backfillRowsPerStep;
     private final SimulatedCluster cluster;
     private final Map<Address, Gateway> gateways = new HashMap<>();
-    private final Map<Address, Long> workerLimits = new HashMap<>();
+    private final WorkerLimits workerLimits;
 
     public EngineCluster(Simulation simulation, EnvironmentDecorator decorator, EngineShape shape) {
         this.simulation = simulation;
         this.shape = shape;
         this.backfillRowsPerStep = 16 << simulation.getRandom().nextInt(10);
+        this.workerLimits = new WorkerLimits(simulation, shape.coordinator().stragglerTimeout().multipliedBy(2));
         this.cluster = new SimulatedCluster(
                 simulation,
                 shape.settings(),
-                decorator,
+                (role, environment) -> decorator.decorateEnvironment(
+                        role, role == NodeRole.WORKER ? workerLimits.observeWorker(environment) : environment),
                 (process, sequencer) -> new WorkerCoordinator(process.messenger(), sequencer, shape.coordinator()));
         cluster.addNodes(NodeRole.WORKER, shape.workerCount(), this::startWorker);
         cluster.addNodes(NodeRole.GATEWAY, shape.gatewayCount(), this::startGateway);
@@ -67,15 +69,12 @@ public final class EngineCluster {
         return getGateway(nodes.get(simulation.getRandom().nextInt(nodes.size())));
     }
 
-    /** Returns whether {@code worker} has lower limits than {@code other}. */
-    boolean hasLowerLimits(Address worker, Address other) {
-        return workerLimits.getOrDefault(worker, 0L) < workerLimits.getOrDefault(other, 0L);
+    WorkerLimits getWorkerLimits() {
+        return workerLimits;
     }
 
     private void startWorker(NodeProcess process) {
-        long limit = chooseLimit();
-        workerLimits.put(process.messenger().getLocalAddress(), limit);
-        ResourceLimits limits = new ResourceLimits(Long.MAX_VALUE, limit, Long.MAX_VALUE);
+        ResourceLimits limits = workerLimits.chooseLimits(process.messenger().getLocalAddress());
         WorkerConfiguration configuration = WorkerConfiguration.createDefault(
                         shape.threadCount(), MemoryBudget.createUnlimited())
                 .withBufferBytes(shape.bufferBytes(), shape.bufferBytes())
@@ -83,11 +82,6 @@ public final class EngineCluster {
         WorkerNode worker =
                 new WorkerNode(process.messenger(), process.sequencers(), process.descriptor(), configuration);
         process.machine().addTerminationListener(worker::freeState);
-    }
-
-    /** Returns another limit at each start of a worker. Only {@link BankRelation#PAIRS} can exceed it. */
-    private long chooseLimit() {
-        return 32L << simulation.getRandom().nextInt(5);
     }
 
     private void startGateway(NodeProcess process) {

@@ -96,8 +96,8 @@ public final class EngineWorkload implements Workload {
                 Invariant.BOUNDED_STORAGE,
                 "a checkpoint",
                 () -> operator.getWorkerStatus().checkpointTimestamp() >= lastTimestamp);
-        operator.waitUntilWorkersDrained(engine::hasLowerLimits);
-        operator.waitUntilAdequateWorkersSettled(engine::hasLowerLimits);
+        operator.waitUntilWorkersDrained(engine.getWorkerLimits());
+        operator.waitUntilAdequateWorkersSettled(engine.getWorkerLimits());
         // The last check needs every worker to serve, which one cannot while its limits are too low for a view that its
         // peer computes.
         schemaChanger.setHasLimitedView(false);

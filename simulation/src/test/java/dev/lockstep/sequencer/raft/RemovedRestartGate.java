@@ -1,8 +1,8 @@
 package dev.lockstep.sequencer.raft;
 
 import dev.lockstep.sequencer.raft.RaftProtocol.ProbeResponse;
-import dev.lockstep.simulation.planted.InterceptingEnvironment;
-import dev.lockstep.simulation.planted.WireMessage;
+import dev.lockstep.simulation.cluster.InterceptingEnvironment;
+import dev.lockstep.simulation.cluster.WireMessage;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.Environment;
 import dev.lockstep.transport.rpc.RecordCodec;

@@ -1,5 +1,7 @@
 package dev.lockstep.simulation.planted;
 
+import dev.lockstep.simulation.cluster.InterceptingEnvironment;
+import dev.lockstep.simulation.cluster.WireMessage;
 import dev.lockstep.sequencer.protocol.SequencerProtocol;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.Environment;

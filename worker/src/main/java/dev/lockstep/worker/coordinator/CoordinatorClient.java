@@ -50,7 +50,7 @@ public final class CoordinatorClient {
             RpcType.of(357, Lane.LIVE, AbandonedCheckpoint.class, Empty.class);
     static final RpcType<Long, Empty> REPORT_DIVERGENCE = RpcType.of(353, Lane.LIVE, Long.class, Empty.class);
     static final RpcType<Long, Empty> DISCARD_OUTPUT = RpcType.of(380, Lane.LIVE, Long.class, Empty.class);
-    static final RpcType<FailureArbiter.Request, FailureArbiter.Verdict> PROPOSE_FAILURE =
+    public static final RpcType<FailureArbiter.Request, FailureArbiter.Verdict> PROPOSE_FAILURE =
             RpcType.of(382, Lane.LIVE, FailureArbiter.Request.class, FailureArbiter.Verdict.class);
     static final RpcType<HoldChange, Empty> CHANGE_HOLD = RpcType.of(354, Lane.LIVE, HoldChange.class, Empty.class);
     static final RpcType<DrainChange, Empty> CHANGE_DRAIN = RpcType.of(355, Lane.LIVE, DrainChange.class, Empty.class);

@@ -35,7 +35,7 @@ public final class FailureArbiter {
     private static final Logger LOGGER = LoggerFactory.getLogger(FailureArbiter.class);
     private static final int MAX_RESTART_COUNT = 2;
 
-    record Request(long generation, FailureProposal proposal) {
+    public record Request(long generation, FailureProposal proposal) {
         long getTimestamp() {
             return proposal.failure().cause().timestamp();
         }

@@ -1,13 +1,12 @@
-package dev.lockstep.simulation.planted;
+package dev.lockstep.simulation.cluster;
 
-import dev.lockstep.simulation.cluster.ForwardingEnvironment;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.Environment;
 import dev.lockstep.transport.Lane;
 import dev.lockstep.transport.Network;
 import java.util.List;
 
-/** Lets a planted bug observe what a process sends, and replace what it receives. */
+/** Lets a check or a planted bug observe what a process sends, and replace what it receives. */
 public abstract class InterceptingEnvironment extends ForwardingEnvironment implements Network {
     private final Network network;
 

@@ -1,4 +1,4 @@
-package dev.lockstep.simulation.planted;
+package dev.lockstep.simulation.cluster;
 
 import dev.lockstep.transport.rpc.RpcType;
 import java.nio.ByteBuffer;
@@ -26,11 +26,11 @@ public record WireMessage(byte kind, int typeId, long requestId, byte[] body) {
         return new WireMessage(kind, typeId, requestId, newBody);
     }
 
-    WireMessage createResponse(byte[] responseBody) {
+    public WireMessage createResponse(byte[] responseBody) {
         return new WireMessage(RESPONSE, typeId, requestId, responseBody);
     }
 
-    byte[] encode() {
+    public byte[] encode() {
         return ByteBuffer.allocate(HEADER_BYTES + body.length)
                 .put(kind)
                 .putShort((short) typeId)
