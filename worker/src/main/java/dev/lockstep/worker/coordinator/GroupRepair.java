@@ -22,6 +22,7 @@ import java.util.stream.Stream;
  * one leaves at once. A group that has only dead workers, when none is idle, takes one from a group that has two.
  * So does an undersized worker, if an idle one is not. Otherwise it counts as a replica, so that a drain ends,
  * unless the draining worker is the last that can compute every view.
+ * A group that would otherwise lack a replica takes an idle straggler before its quarantine has ended.
  * A replica that shares its zone or machine with a peer gets a successor too, if an idle worker shares less.
  */
 final class GroupRepair {
@@ -31,6 +32,7 @@ final class GroupRepair {
     private final int replicaCount;
     private final List<List<Address>> groups = new ArrayList<>();
     private final List<WorkerStatus> idleWorkers;
+    private final List<WorkerStatus> idleStragglers;
 
     private GroupRepair(Topology topology, Layout layout, WorkerHealth health, int replicaCount) {
         this.topology = topology;
@@ -42,6 +44,10 @@ final class GroupRepair {
         topology.getLayouts().forEach(any -> members.addAll(any.getWorkers()));
         this.idleWorkers = new ArrayList<>(health.getEligibleWorkers(topology));
         idleWorkers.removeIf(worker -> members.contains(worker.address()));
+        this.idleStragglers = new ArrayList<>(health.getResponsiveWorkers());
+        idleStragglers.removeIf(worker -> !health.isStraggler(worker.address())
+                || members.contains(worker.address())
+                || topology.drainingWorkers().contains(worker.address()));
     }
 
     static Layout repairGroups(Topology topology, Layout layout, WorkerHealth health, int replicaCount) {
@@ -79,19 +85,27 @@ final class GroupRepair {
                 ? group
                 : group.stream().filter(worker -> !health.isUndersized(worker)).toList();
         if (countHealthy(counted) < replicaCount && !candidates.isEmpty()) {
+            idleWorkers.remove(addReplica(group, candidates));
+        } else if (group.stream().allMatch(health::isDead)) {
+            borrowReplica(group);
+        } else if (!idleStragglers.isEmpty()
+                && group.stream().filter(worker -> !health.isDead(worker)).count() < replicaCount) {
+            idleStragglers.remove(addReplica(group, idleStragglers));
+        } else if (group.size() == replicaCount && topology.pending() == null && health.isSettled()) {
+            improveSpread(group);
+        }
+    }
+
+    /** Adds one of {@code candidates} to {@code group}, instead of a dead worker if it has one, and returns it. */
+    private WorkerStatus addReplica(List<Address> group, List<WorkerStatus> candidates) {
             List<WorkerStatus> members = group.stream()
                     .map(health::findWorker)
                     .filter(Objects::nonNull)
                     .toList();
             WorkerStatus successor = ReplicaPlacement.chooseReplica(candidates, members);
-            idleWorkers.remove(successor);
             group.stream().filter(health::isDead).findFirst().ifPresent(group::remove);
             group.add(successor.address());
-        } else if (group.stream().allMatch(health::isDead)) {
-            borrowReplica(group);
-        } else if (group.size() == replicaCount && topology.pending() == null && health.isSettled()) {
-            improveSpread(group);
-        }
+        return successor;
     }
 
     private void improveSpread(List<Address> group) {
