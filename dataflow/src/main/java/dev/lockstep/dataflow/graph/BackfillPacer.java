@@ -1,5 +1,8 @@
 package dev.lockstep.dataflow.graph;
 
+import com.google.common.math.LongMath;
+import java.math.RoundingMode;
+
 /**
  * Chooses how many rows a backfill reads at a timestamp, so that it takes about {@link #TARGET_NANOS} on this shard however
  * much work a row causes. Time that fewer rows do not reduce, as for the live changes, raises the target instead.
@@ -47,7 +50,8 @@ final class BackfillPacer {
     }
 
     void addMeasurement(long measuredRowCount, long nanos) {
-        if (nanos <= targetNanos) {
+        boolean isWithinTarget = nanos <= targetNanos;
+        if (isWithinTarget) {
             slowRowCount = 0;
             targetNanos = Math.max(TARGET_NANOS, targetNanos - targetNanos / 64);
         } else if (slowRowCount == 0 || 2 * measuredRowCount <= slowRowCount || measuredRowCount == 1) {
@@ -57,8 +61,10 @@ final class BackfillPacer {
             slowRowCount = measuredRowCount;
             slowNanos = nanos;
         }
+        // Rounding down would keep a small row count for good if most of its time is live work.
+        RoundingMode rounding = isWithinTarget ? RoundingMode.UP : RoundingMode.DOWN;
         rowCount = Math.min(
-                measuredRowCount * targetNanos / Math.max(1, nanos),
+                LongMath.divide(measuredRowCount * targetNanos, Math.max(1, nanos), rounding),
                 Math.max(initialRowCount, MAX_GROWTH_FACTOR * measuredRowCount));
     }
 }

@@ -30,6 +30,18 @@ class BackfillPacerTest {
         assertThat(pacer.getRowCount()).isEqualTo(8_192);
     }
 
+    /** Each step has 20 ms of live work, which leaves 5 ms of the target for rows of 60 microseconds. */
+    @Test
+    void growsFromOneRowBesideLiveWorkBelowTheTarget() {
+        BackfillPacer pacer = new BackfillPacer(DEFAULT_BACKFILL_ROWS_PER_STEP, new ExpensiveCalls(1, 1), false);
+
+        for (int count = 0; count < 50; count++) {
+            pacer.addMeasurement(pacer.getRowCount(), 20_000_000 + 60_000L * pacer.getRowCount());
+        }
+
+        assertThat(pacer.getRowCount()).isBetween(80, 90);
+    }
+
     /** 500,000 rows take 100 ns each, and the next 60,000 take 200 microseconds, which the {@link WorkLimiter} allows. */
     private static void verifyStepsAreShort(ExpensiveCalls calls) {
         BackfillPacer pacer = new BackfillPacer(DEFAULT_BACKFILL_ROWS_PER_STEP, calls, true);
