@@ -126,8 +126,11 @@ public final class HeapLedger {
             growing.owner = runningOperator.get();
         }
         long unreportedBytes = totalBytes + addedBytes - reportedBytes;
-        long failingBytes =
-                unreportedBytes < REPORT_BYTES ? Long.MAX_VALUE : getBudget().getFailingBytes(unreportedBytes);
+        if (unreportedBytes < REPORT_BYTES) {
+            return;
+        }
+        long accountBytes = getBudget().getUsedBytes() + unreportedBytes;
+        long failingBytes = getBudget().getFailingBytes(accountBytes);
         if (failingBytes == Long.MAX_VALUE || growing.owner == null || growing.owner.hasFailed()) {
             return;
         }
@@ -145,7 +148,7 @@ public final class HeapLedger {
                     "an operator needs %d bytes of heap on one shard, and all views together %d, which exceeds max_operator_heap=%d of a worker"
                             .formatted(
                                     largest.getValue(),
-                                    getBudget().getUsedBytes() + unreportedBytes,
+                                    accountBytes,
                                     getBudget().getLimitBytes()));
         }
     }

@@ -77,14 +77,14 @@ public final class HeapBudget {
     }
 
     /**
-     * Returns the size on one shard from which an operator must fail if {@code addedBytes} more were used, or {@link Long#MAX_VALUE}
+     * Returns the size on one shard from which an operator must fail if {@code totalBytes} were used, or {@link Long#MAX_VALUE}
      * within the limit. It falls as the overdraft grows, so the largest operators fail first.
      */
-    public long getFailingBytes(long addedBytes) {
+    public long getFailingBytes(long totalBytes) {
         if (isRevoked) {
             return MIN_FAILING_BYTES;
         }
-        long overdraftBytes = usedBytes.get() + addedBytes - limitBytes;
+        long overdraftBytes = totalBytes - limitBytes;
         long remainingBytes = limitBytes / OVERDRAFT_DIVISOR - overdraftBytes;
         return overdraftBytes <= 0
                 ? Long.MAX_VALUE
