@@ -54,6 +54,11 @@ final class Replica implements ReplicaSupervisor.Listener {
     private static final int YIELD_DIVISOR = 4;
     private static final long BACKLOG_LAG_MILLIS = 500;
 
+    /** With two layouts, the shares add up to less than one buffer, because each replica exceeds its own by a timestamp. */
+    private static final int SERVING_BUFFER_DIVISOR = 2;
+
+    private static final int NON_SERVING_BUFFER_DIVISOR = 4;
+
     private final WorkerContext context;
     private final int groupIndex;
     private final long startTimestamp;
@@ -313,7 +318,11 @@ final class Replica implements ReplicaSupervisor.Listener {
     /** No client waits for a pending layout, so it waits for its slowest replica, which could not catch up otherwise. */
     private void configureExchange() {
         exchange.setCheckpointTimestamp(topology.getCheckpoint(layout).timestamp());
-        exchange.setAcknowledgmentListener(layout.equals(topology.pending()) ? this::startNextStep : null);
+        boolean isPending = layout.equals(topology.pending());
+        exchange.setAcknowledgmentListener(isPending ? this::startNextStep : null);
+        // Any other layout might discard the messages beyond a smaller share, which a recovering replica needs.
+        exchange.setRetentionBytes(
+                context.configuration().exchangeRetentionBytes() / (isPending ? getBufferDivisor() : 1));
     }
 
     private void addCatalogChange(StoredCatalog change) {
@@ -330,7 +339,19 @@ final class Replica implements ReplicaSupervisor.Listener {
         pendingRetentions.setActiveVersion(catalog.getVersion());
         updateRetentionPolicy();
         history.setDeletedBlobs(topology.deletedHistoryBlobs());
+        history.setBudgetBytes(context.configuration().historyBufferBytes() / getBufferDivisor());
         history.setWriter(isWriter());
+    }
+
+    /** Returns the divisor for this replica's share of a buffer of the worker. */
+    private int getBufferDivisor() {
+        long layoutCount = topology.getLayouts().stream()
+                .filter(candidate -> candidate.findGroup(context.messenger().getLocalAddress()) >= 0)
+                .count();
+        if (layoutCount <= 1) {
+            return 1;
+        }
+        return topology.isServing(layout.generation()) ? SERVING_BUFFER_DIVISOR : NON_SERVING_BUFFER_DIVISOR;
     }
 
     private boolean isWriter() {

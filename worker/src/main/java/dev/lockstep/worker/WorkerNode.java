@@ -107,6 +107,13 @@ public final class WorkerNode {
                 replicas.values().stream().map(Replica::getStatus).toList());
     }
 
+    /** Returns the heap of the feed history that is not uploaded yet, in all replicas. */
+    long getUnsavedHistoryBytes() {
+        return replicas.values().stream()
+                .mapToLong(replica -> replica.getHistory().getUnsavedBytes())
+                .sum();
+    }
+
     /** Frees the native memory of a simulated worker that has been killed. No thread of the worker may still run. */
     public void freeState() {
         replicas.values().forEach(Replica::freeState);

@@ -142,6 +142,10 @@ final class TestCluster implements AutoCloseable {
                 .toList();
     }
 
+    long getUnsavedHistoryBytes(SimulatedNode node) {
+        return processes.get(node.getAddress()).getUnsavedHistoryBytes();
+    }
+
     /** Runs for {@code duration}, and returns the phases of the replicas of {@code node}, with one entry for each restore. */
     List<ReplicaStatus.Phase> observePhases(SimulatedNode node, Duration duration) {
         List<ReplicaStatus.Phase> phases = new ArrayList<>();

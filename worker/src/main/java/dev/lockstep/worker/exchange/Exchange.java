@@ -45,7 +45,7 @@ public final class Exchange {
     private final long generation;
     private final int groupIndex;
     private final int shardsPerGroup;
-    private final long retentionBytes;
+    private long retentionBytes;
     private final ExchangeGrid grid;
     private final PayloadCombiner combiner = new PayloadCombiner();
     private final List<Set<Integer>> neighborsByHop = new ArrayList<>();
@@ -99,6 +99,10 @@ public final class Exchange {
     public void setCheckpointTimestamp(long timestamp) {
         checkpointTimestamp = timestamp;
         links.values().forEach(link -> link.discardUnleasedBatches(timestamp));
+    }
+
+    public void setRetentionBytes(long sizeBytes) {
+        retentionBytes = sizeBytes;
     }
 
     /** Discards all retained messages, and deletes their files. */

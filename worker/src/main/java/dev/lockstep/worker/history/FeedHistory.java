@@ -58,7 +58,7 @@ public final class FeedHistory implements AutoCloseable {
     private final ServiceTime serviceTime;
     private final BlobAccess blobs;
     private final HistoryFilter filter;
-    private final long budgetBytes;
+    private long budgetBytes;
     private final Callbacks callbacks;
     private final List<HistoryChunk> chunks = new ArrayList<>();
     private final Deque<HistoryChunk> recentChunks = new ArrayDeque<>();
@@ -88,6 +88,12 @@ public final class FeedHistory implements AutoCloseable {
         this.filter = filter;
         this.budgetBytes = budgetBytes;
         this.callbacks = callbacks;
+    }
+
+    /** Changes the budget, which is less while the worker also runs another layout. */
+    public void setBudgetBytes(long sizeBytes) {
+        budgetBytes = sizeBytes;
+        trimRecentChunks();
     }
 
     public void setPolicy(RetentionPolicy newPolicy) {
@@ -227,6 +233,10 @@ public final class FeedHistory implements AutoCloseable {
     /** Gateways whose subscribers reconnect all read the recent chunks. These share their bytes with the unsaved ones. */
     private void cacheChunk(HistoryChunk sealed) {
         recentChunks.add(sealed.copyInMemory());
+        trimRecentChunks();
+    }
+
+    private void trimRecentChunks() {
         long sizeBytes =
                 recentChunks.stream().mapToLong(HistoryChunk::getMemoryBytes).sum();
         while (!recentChunks.isEmpty()
