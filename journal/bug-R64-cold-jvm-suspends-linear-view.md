@@ -9,4 +9,5 @@ the age of the process, since the first such call may come late. A quadratic joi
 
 **Cost.** A view with such calls that is suspended after all delays one timestamp by up to 3 s more.
 
-**Test.** `ShardTest.keepsALinearViewOnAColdJvm` runs the reported 150 rows of 16 powers on a slower clock. Its expected-to-fail predecessor slowed a join of 900,000 pairs to an hour, which no interpreter does.
+**Test.** `ShardTest.keepsALinearViewOnAColdJvm` runs the reported 150 rows of 16 powers on a slower clock. Other operators get no such allowance, which stays a known issue:
+`keepsALinearViewWithoutNumericCallsOnAColdJvm` is expected to fail. It slows a join on a simulated clock; no real process has shown that case.

@@ -206,6 +206,26 @@ final class ShardTest {
         }
     }
 
+    /** The view is expensive but within its allowance once compiled, and takes 10 times as long in the interpreter. */
+    @Test
+    @KnownBug(id = "R64", failure = "the views that a cold JVM suspends")
+    void keepsALinearViewWithoutNumericCallsOnAColdJvm() {
+        assertThat(runExpensiveFanOut(1)).isEmpty();
+        assertThat(runExpensiveFanOut(10))
+                .as("the views that a cold JVM suspends")
+                .isEmpty();
+    }
+
+    private List<Integer> runExpensiveFanOut(int slowdownFactor) {
+        catalog = Catalog.EMPTY;
+        TestSupervisor supervisor = new TestSupervisor();
+        try (ReplicatedEngine engine = startSlowJoin(supervisor, 300_000)) {
+            supervisor.nanosPerReading *= 100L * slowdownFactor;
+            insertRows(OTHERS, 0, 3, id -> 0);
+            return listFailedViews(step(engine, null));
+        }
+    }
+
     /** 150 rows with 16 numeric powers each take 150 ms once compiled, and about 10 times as long in the interpreter. */
     @ParameterizedTest
     @CsvSource({"1500, false", "15000, true"})

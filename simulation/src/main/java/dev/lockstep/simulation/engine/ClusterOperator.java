@@ -127,9 +127,7 @@ final class ClusterOperator {
     void waitUntilWorkersDrained(WorkerLimits limits) {
         waitForWorkers(
                 "every drain to finish",
-                () -> countWorkers(
-                                worker -> worker.state() == State.DRAINING && !isLastAdequate(worker, limits))
-                        == 0);
+                () -> countWorkers(worker -> worker.state() == State.DRAINING && !isLastAdequate(worker, limits)) == 0);
     }
 
     /**
@@ -141,8 +139,8 @@ final class ClusterOperator {
         return workerStatus.isDrainBlocked(worker.address())
                 && !peers.isEmpty()
                 && peers.stream()
-                        .allMatch(peer ->
-                                limits.hasLowerLimits(peer, worker.address()) && limits.hasExceededLimits(peer))
+                        .allMatch(
+                                peer -> limits.hasLowerLimits(peer, worker.address()) && limits.hasExceededLimits(peer))
                 && listRemainingWorkers(null).stream()
                         .allMatch(idle -> limits.hasExceededLimits(idle)
                                 || peers.stream().anyMatch(peer -> !limits.hasLowerLimits(peer, idle)));

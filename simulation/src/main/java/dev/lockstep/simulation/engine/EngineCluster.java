@@ -42,7 +42,8 @@ public final class EngineCluster {
         this.simulation = simulation;
         this.shape = shape;
         this.backfillRowsPerStep = 16 << simulation.getRandom().nextInt(10);
-        this.workerLimits = new WorkerLimits(simulation, shape.coordinator().stragglerTimeout().multipliedBy(2));
+        this.workerLimits = new WorkerLimits(
+                simulation, shape.coordinator().stragglerTimeout().multipliedBy(2));
         this.cluster = new SimulatedCluster(
                 simulation,
                 shape.settings(),

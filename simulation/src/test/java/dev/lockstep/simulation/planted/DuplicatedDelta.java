@@ -1,8 +1,8 @@
 package dev.lockstep.simulation.planted;
 
+import dev.lockstep.dataflow.output.ViewDelta;
 import dev.lockstep.simulation.cluster.InterceptingEnvironment;
 import dev.lockstep.simulation.cluster.WireMessage;
-import dev.lockstep.dataflow.output.ViewDelta;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.Environment;
 import dev.lockstep.worker.output.CompletedTimestamp;

@@ -1,8 +1,8 @@
 package dev.lockstep.simulation.planted;
 
+import dev.lockstep.sequencer.protocol.SequencerProtocol;
 import dev.lockstep.simulation.cluster.InterceptingEnvironment;
 import dev.lockstep.simulation.cluster.WireMessage;
-import dev.lockstep.sequencer.protocol.SequencerProtocol;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.Environment;
 import dev.lockstep.transport.Lane;

@@ -1,9 +1,9 @@
 package dev.lockstep.simulation.planted;
 
-import dev.lockstep.simulation.cluster.InterceptingEnvironment;
-import dev.lockstep.simulation.cluster.WireMessage;
 import dev.lockstep.sequencer.protocol.SequencerProtocol;
 import dev.lockstep.sequencer.protocol.Submission;
+import dev.lockstep.simulation.cluster.InterceptingEnvironment;
+import dev.lockstep.simulation.cluster.WireMessage;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.Environment;
 import dev.lockstep.transport.rpc.RecordCodec;

@@ -98,13 +98,11 @@ final class GroupRepair {
 
     /** Adds one of {@code candidates} to {@code group}, instead of a dead worker if it has one, and returns it. */
     private WorkerStatus addReplica(List<Address> group, List<WorkerStatus> candidates) {
-            List<WorkerStatus> members = group.stream()
-                    .map(health::findWorker)
-                    .filter(Objects::nonNull)
-                    .toList();
-            WorkerStatus successor = ReplicaPlacement.chooseReplica(candidates, members);
-            group.stream().filter(health::isDead).findFirst().ifPresent(group::remove);
-            group.add(successor.address());
+        List<WorkerStatus> members =
+                group.stream().map(health::findWorker).filter(Objects::nonNull).toList();
+        WorkerStatus successor = ReplicaPlacement.chooseReplica(candidates, members);
+        group.stream().filter(health::isDead).findFirst().ifPresent(group::remove);
+        group.add(successor.address());
         return successor;
     }
 
