@@ -33,7 +33,8 @@ class HeapLedgerTest {
                 @Override
                 protected void accept(int inputIndex, Batch rows) {}
 
-                /** The ledger hashes its operators between its decision and its message. The other shard ends its step then. */
+                // The ledger hashes its operators between its decision and its message. The other shard ends its step
+                // then.
                 @Override
                 public int hashCode() {
                     otherShard.setHeapBytes(0);
