@@ -2,6 +2,7 @@ package dev.lockstep.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lockstep.testing.KnownBug;
 import com.google.common.reflect.Reflection;
 import dev.lockstep.change.ChangeShape;
 import dev.lockstep.dataflow.control.SemanticsVersion;
@@ -129,6 +130,23 @@ class FinalityTest {
 
             assertThat(cluster.getClient().getPublished().errors()).isEmpty();
             cluster.verifyResults();
+        }
+    }
+
+    @Test
+    @KnownBug(id = "R68", failure = "the errors during the drain.*max_join_rows=8000")
+    void suspendsNoViewThatOnlyTheLargerLayoutComputes() {
+        try (TestCluster cluster = new TestCluster(9, 4, LIMITED, NO_CHECKPOINTS)) {
+            cluster.changeCatalog(PAIRS);
+            insertRows(cluster);
+            assertThat(cluster.getClient().getPublished().errors()).isEmpty();
+
+            drainTwoWorkers(cluster);
+            for (int batchIndex = 1; batchIndex < 200; batchIndex++) {
+                submitRows(cluster, batchIndex);
+                cluster.simulation.runFor(Duration.ofMillis(100));
+                assertThat(cluster.getClient().getPublished().errors()).as("the errors during the drain").isEmpty();
+            }
         }
     }
 

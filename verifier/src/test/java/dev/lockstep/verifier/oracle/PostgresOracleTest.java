@@ -2,6 +2,7 @@ package dev.lockstep.verifier.oracle;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lockstep.testing.KnownBug;
 import dev.lockstep.testing.PostgresServer;
 import dev.lockstep.verifier.history.Findings;
 import dev.lockstep.verifier.history.Promise;
@@ -50,6 +51,24 @@ final class PostgresOracleTest {
                 .containsExactly(Promise.CORRECT_RESULTS);
         assertThat(checkView(AFTER_DUE_TIMESTAMP, Column.NULL, Optional.empty()))
                 .containsExactly(Promise.CORRECT_RESULTS);
+    }
+
+    @Test
+    @KnownBug(id = "T4", failure = "the violations for an overflowed cell that is published as 0")
+    void detectsAnOverflowedCellInAViewThatGroupsByTheKey() throws Exception {
+        String script = """
+                CREATE TABLE jars (id integer PRIMARY KEY, size smallint);
+                CREATE MATERIALIZED VIEW grouped AS SELECT id, size FROM jars GROUP BY id;
+                """;
+        Findings findings = new Findings(_ -> {});
+        try (PostgresOracle oracle = new PostgresOracle(PostgresServer.getShared().getJdbcUrl("postgres"), script)) {
+            View view = oracle.getSchema().getViews(View.Kind.QUERY).getFirst();
+            ZSet storable = createRows("1", "0");
+
+            oracle.checkSample(new Sample(1, Map.of("jars", storable), Map.of("jars", createRows("1", "40000")), Map.of(view, Optional.of(storable))), findings);
+
+            assertThat(findings.getViolations()).as("the violations for an overflowed cell that is published as 0").isNotEmpty();
+        }
     }
 
     @Test

@@ -3,6 +3,7 @@ package dev.lockstep.connectors.postgres.sink;
 import static dev.lockstep.connectors.ConnectorCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lockstep.testing.KnownBug;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -25,6 +26,26 @@ final class SinkWriterTest extends SinkFixture {
     /** Exceeds the memory that a sink has for changes. */
     private static final String LARGE_INSERT =
             "INSERT INTO $v_rows SELECT id, 1, id || repeat('x', 10000) FROM generate_series(1, 4000) AS id";
+
+    /** The {@code instance_id} of an earlier release has four parts, without the hash of the tables' OIDs. */
+    @Test
+    @KnownBug(id = "W67", failure = "the rows of the table that was replaced at the upgrade")
+    void takesASnapshotIfATableIsReplacedDuringTheUpgrade() throws SQLException {
+        createViewAndSink(CLUSTER, "1");
+        waitForValue("1");
+        CLUSTER.execute(expandName("ALTER SINK $v SET (user = absent)"));
+        waitForFailure(CLUSTER, "does not exist");
+        waitUntil(() -> assertThat(queryTarget(SINK_SESSIONS_QUERY)).isEmpty());
+        executeInTarget("""
+                UPDATE lockstep_cursors SET instance_id = substring(instance_id FROM '^(?:[^/]*/){3}[^/]*');
+                DROP TABLE $v; CREATE TABLE $v (value int, lockstep_row_hash uuid)""");
+        String cursorTimestamp = queryTarget("SELECT cursor_timestamp FROM lockstep_cursors").getFirst();
+
+        CLUSTER.execute(expandName("ALTER SINK $v SET (user = postgres)"));
+
+        waitUntil(() -> assertThat(queryTarget("SELECT 1 FROM lockstep_cursors WHERE cursor_timestamp > " + cursorTimestamp)).isNotEmpty());
+        assertThat(queryTarget("SELECT value FROM $v")).as("the rows of the table that was replaced at the upgrade").containsExactly("1");
+    }
 
     @Test
     void opensNoTransactionWhileAViewIsInError() throws SQLException {

@@ -103,6 +103,20 @@ final class DroppedSourceSlotTest extends MirrorFixture {
         assertThat(listSlots()).isNotEmpty().isEqualTo(slots);
     }
 
+    /** The successor stands for the dropped source of a copy of the cluster. */
+    @Test
+    @KnownBug(id = "R88", failure = "the slots of the disconnected original")
+    void keepsTheSlotOfADisconnectedOriginal() throws Exception {
+        startMirror();
+        PostgresSource copy = createSuccessor();
+        disconnectSource();
+        waitUntil(() -> assertThat(listSlotSessions()).isEmpty());
+
+        copy.releaseResources(true);
+
+        assertThat(listSlots()).as("the slots of the disconnected original").hasSize(1);
+    }
+
     @Test
     void outwaitsTheWalsenderOfAnEarlierDefinition() throws Exception {
         createTables(

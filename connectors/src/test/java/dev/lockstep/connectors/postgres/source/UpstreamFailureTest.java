@@ -1,6 +1,7 @@
 package dev.lockstep.connectors.postgres.source;
 
 import static dev.lockstep.connectors.ConnectorCluster.waitUntil;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.connectors.postgres.PostgresDatabase;
@@ -12,6 +13,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -105,6 +107,27 @@ final class UpstreamFailureTest extends MirrorFixture {
         executeLocally("ALTER SOURCE $t RETRY");
 
         assertGapLastsUntilSnapshot("was replaced");
+    }
+
+    @Test
+    @KnownBug(id = "L46", failure = "the status after the restore.*\"running")
+    void stopsAfterARestoreOfTheDatabaseUnderItsFormerOid() throws Exception {
+        createTables(KEYED_TABLE, "CREATE PUBLICATION $t FOR TABLE $t");
+        executeUpstream("CREATE DATABASE $t_backup TEMPLATE $t", "INSERT INTO $t VALUES (1, 5)");
+        String databaseOid = queryUpstream("SELECT oid FROM pg_database WHERE datname = '$t'").getFirst();
+        createSource(getOptions());
+        waitForStreaming();
+        executeUpstream("DROP TABLE $t");
+        waitForState("failed", "is not published");
+
+        try (Connection connection = server.connect("postgres")) {
+            PostgresDatabase.executeUpdate(connection, "DROP DATABASE %s WITH (FORCE)".formatted(name));
+            PostgresDatabase.executeUpdate(
+                    connection, "CREATE DATABASE %1$s TEMPLATE %1$s_backup OID %2$s".formatted(name, databaseOid));
+        }
+        executeLocally("ALTER SOURCE $t RETRY");
+
+        assertThat(waitForStatus("running|", "was replaced")).as("the status after the restore").startsWith("failed|");
     }
 
     /** A copy of a database has the same OIDs of tables, and the marker slot belongs to no database. */
@@ -470,12 +493,20 @@ final class UpstreamFailureTest extends MirrorFixture {
 
     private void assertSnapshotFollowsCorrection() throws SQLException {
         executeLocally("ALTER SOURCE $t RETRY");
-        String statusQuery = "SELECT state, last_error FROM lockstep.connectors WHERE name = '$t'";
-        waitUntil(() -> assertThat(queryLocally(statusQuery).getFirst()).containsAnyOf("running|", "was replaced"));
-        assertThat(queryLocally(statusQuery).getFirst())
+        assertThat(waitForStatus("running|", "was replaced"))
                 .as("the status after the correction")
                 .startsWith("running|");
         waitForEquality();
+    }
+
+    /** Returns the first status of the source that contains one of {@code fragments}. */
+    private String waitForStatus(String... fragments) {
+        AtomicReference<String> status = new AtomicReference<>("");
+        waitUntil(() -> {
+            status.set(queryLocally("SELECT state, last_error FROM lockstep.connectors WHERE name = '$t'").getFirst());
+            assertThat(status.get()).containsAnyOf(fragments);
+        });
+        return requireNonNull(status.get());
     }
 
     private void assertGapLastsUntilSnapshot(String expectedError) throws SQLException {
