@@ -11,3 +11,5 @@
 **Cost.** One more position. As the docs say, `CREATE DATABASE ... OID` can make a copy count as the same database, and as the changelog says, a source that has awaited its snapshot since before the upgrade lacks the check.
 
 **Test.** `UpstreamFailureTest.stopsAfterARestoreOfTheDatabaseFromATemplate`.
+
+**Still open.** The expected failure of a restore under the former OID is `UpstreamFailureTest.stopsAfterARestoreOfTheDatabaseUnderItsFormerOid`.

@@ -13,3 +13,5 @@ does not survive a restart until it ends. So the time without a slot is as long 
 **Cost.** An automatic snapshot uses two slots. On a server without a free one it drops the marker first, and a restart during the creation is then still a gap.
 
 **Tests.** In `UpstreamFailureTest`: `takesASnapshotAfterACrashWhileItsSlotAwaitsAnOpenTransaction` and `takesASnapshotIfItsMarkerHasTheLastFreeSlot`.
+
+**Still open.** The expected failure of a server without a free slot is `UpstreamFailureTest.takesASnapshotAfterACrashWithoutAFreeSlot`.

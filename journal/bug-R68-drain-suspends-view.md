@@ -16,3 +16,5 @@ Test: `FinalityTest.finishesDrainWithoutSuspendingAViewThatOneReplicaComputes`.
 
 **Tests.** `UndersizedWorkerTest.drainsTheLastWorkerThatComputesTheViewOnceItHasASuccessor` replaces the test that expected the suspension. The simulation required every drain to end while its limited view exists,
 which only that suspension could achieve. It now accepts a drain that the status reports as blocked if every other worker of the group has lower limits, and still requires its end after the view's drop.
+
+**Still open.** The expected failure of the shrink is `FinalityTest.suspendsNoViewThatOnlyTheLargerLayoutComputes`.

@@ -12,3 +12,5 @@
 its slot since the copy was taken looks like no original, so the docs still say to keep a copy from the upstream. So does any inactive original for a source that was dropped before its first attempt on that gateway.
 
 **Test.** `DroppedSourceSlotTest.keepsAnInactiveSlotThatAnotherClusterHasUsed`.
+
+**Still open.** The expected failure of a disconnected original is `DroppedSourceSlotTest.keepsTheSlotOfADisconnectedOriginal`.

@@ -12,3 +12,5 @@ A negation that reads an enclosing query stays whole, because its uncorrelated p
 **Cost.** None.
 
 **Test.** `ScriptTest` with `null-conjuncts.sql`.
+
+**Still open.** The expected failure of a correlated negation is `RejectedRowErrorTest.guardsACastByANullInACorrelatedNegation`.

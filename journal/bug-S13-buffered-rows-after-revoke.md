@@ -11,3 +11,5 @@
 **Cost.** A slow subscriber whose token expires gets the queued events only after it resumes. What the socket's buffers hold is still delivered, and so is the queue of a feed that another failure had already ended.
 
 **Tests.** `RevocationTest` and `ChannelFeedSinkTest`.
+
+**Still open.** The expected failure of a feed that had already ended is `RevocationTest.refusesTheBufferedEventsOfAFeedThatHasAlreadyFailed`.

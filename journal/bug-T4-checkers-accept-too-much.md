@@ -27,3 +27,5 @@ Test: `PostgresOracleTest.failsExactlyTheQueriesThatEvaluateAnOverflowedCell`.
 
 `verify` accepted any `cursor_expired` for a bare cursor inside a view's error. It now accepts only the refusal as ambiguous (see R4), but does not
 check that a snapshot was taken in that error.
+
+**Still open.** The expected failure of the view that groups by the key is `PostgresOracleTest.detectsAnOverflowedCellInAViewThatGroupsByTheKey`.

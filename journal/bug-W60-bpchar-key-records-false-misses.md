@@ -12,3 +12,5 @@
 **Cost.** Rows that were already recorded stay.
 
 **Test.** `ParameterTypesTest.recordsOnlyTheAbsentCompositeBpcharKey`, of which both cases failed before the fix.
+
+**Still open.** The key without padding is recorded as missed if only a padded one matches. `ParameterTypesTest.recordsNoMissedUpdateIfOnlyAPaddedKeyMatches` is the expected failure.

@@ -11,3 +11,5 @@
 **Cost.** A database that is restored from a dump gets one snapshot. A cursor of an earlier release has no hash, so the first connection after the upgrade adopts the tables that it finds.
 
 **Test.** `SinkWriterTest.takesASnapshotIfATableIsReplacedWhileItIsDisconnected`.
+
+**Still open.** The expected failure of a cursor without a hash is `SinkWriterTest.takesASnapshotIfATableIsReplacedDuringTheUpgrade`.

@@ -14,3 +14,5 @@ bindings compete by their traces, so a view whose plan this release corrects, an
 **Limit.** Constants on both sides of a daylight-saving transition fit no fixed offset, and were matched by their traces alone until [W78](bug-W78-upgrade-binds-view-at-fixed-offset.md).
 
 **Test.** `ViewUpgradeTest.infersAZoneThatDecidedOnlyAFoldedCondition`.
+
+**Still open.** The expected failure of the refused view is `ViewUpgradeTest.rebuildsACorrectedViewWhoseZoneDecidedAFoldedCondition`.

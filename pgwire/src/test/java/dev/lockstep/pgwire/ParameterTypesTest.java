@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.lockstep.testing.KnownBug;
 import dev.lockstep.sql.system.PostgresType;
+import dev.lockstep.testing.KnownBug;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -216,13 +216,16 @@ final class ParameterTypesTest {
     @Test
     @KnownBug(id = "W60", failure = "the missed updates of a key that matched")
     void recordsNoMissedUpdateIfOnlyAPaddedKeyMatches() throws SQLException {
-        server.executeScript("CREATE TABLE rates (base varchar PRIMARY KEY, rate integer); INSERT INTO rates VALUES ('EUR ', 0)");
+        server.executeScript(
+                "CREATE TABLE rates (base varchar PRIMARY KEY, rate integer); INSERT INTO rates VALUES ('EUR ', 0)");
         try (Connection connection = server.connect("");
                 PreparedStatement statement = connection.prepareStatement("UPDATE rates SET rate = 1 WHERE base = ?")) {
             statement.setObject(1, "EUR", Types.CHAR);
             assertThat(statement.executeUpdate()).isOne();
         }
-        assertThat(server.queryRows("SELECT key FROM lockstep.missed_updates")).as("the missed updates of a key that matched").isEmpty();
+        assertThat(server.queryRows("SELECT key FROM lockstep.missed_updates"))
+                .as("the missed updates of a key that matched")
+                .isEmpty();
     }
 
     @ParameterizedTest

@@ -1,18 +1,18 @@
 package dev.lockstep.pgwire;
 
 import static org.assertj.core.api.Assertions.assertThat;
-
 import static org.assertj.core.api.Assertions.catchThrowable;
-import org.junit.jupiter.api.Test;
-import dev.lockstep.testing.KnownBug;
+
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.testing.KnownBug;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -78,7 +78,9 @@ class RevocationTest {
 
         server.executeScript("REVOKE READ ON all_notes FROM reader");
 
-        assertThat(catchThrowable(() -> statement.execute("FETCH 1 FROM feed"))).as("the failure of a fetch after the revocation").isNotNull();
+        assertThat(catchThrowable(() -> statement.execute("FETCH 1 FROM feed")))
+                .as("the failure of a fetch after the revocation")
+                .isNotNull();
     }
 
     /** One row leaves the first event's closing row in the cursor's batch, and two leave only the second event in the queue. */

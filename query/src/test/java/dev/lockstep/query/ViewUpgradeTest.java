@@ -11,6 +11,7 @@ import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.plan.catalog.CatalogView;
 import dev.lockstep.plan.catalog.ConnectorTable;
+import dev.lockstep.testing.KnownBug;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
@@ -129,6 +130,21 @@ final class ViewUpgradeTest {
         String outcome = Scripts.findOutcome(session, "TABLE v");
         assertThat(outcome.equals("ok") ? runScript(session, "TABLE v").getFirst() : outcome)
                 .isEqualTo(expectedOutcome);
+    }
+
+    @Test
+    @KnownBug(id = "W69", failure = "the outcome of a read after the upgrade.*0A000")
+    void rebuildsACorrectedViewWhoseZoneDecidedAFoldedCondition() {
+        String query =
+                "SELECT %s(CASE WHEN timestamptz '2026-01-04 23:00+00' >= '2026-01-05' THEN id ELSE amount END) FROM t";
+        runScript(session, "SET TIME ZONE 'Europe/Rome'; CREATE MATERIALIZED VIEW v (id) AS " + query.formatted("max"));
+        storeOldView("v", query.formatted("min"));
+
+        upgradeViews();
+
+        assertThat(Scripts.findOutcome(session, "TABLE v"))
+                .as("the outcome of a read after the upgrade")
+                .isEqualTo("ok");
     }
 
     /** The text's 8 stands for a correction that replaces a constant. Only Rome has both rows on 2 March. */

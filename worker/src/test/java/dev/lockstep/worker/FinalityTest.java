@@ -2,7 +2,6 @@ package dev.lockstep.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.lockstep.testing.KnownBug;
 import com.google.common.reflect.Reflection;
 import dev.lockstep.change.ChangeShape;
 import dev.lockstep.dataflow.control.SemanticsVersion;
@@ -10,6 +9,7 @@ import dev.lockstep.dataflow.join.MultimapJoin;
 import dev.lockstep.dataflow.output.OutputChecksum;
 import dev.lockstep.dataflow.output.ViewError;
 import dev.lockstep.dataflow.runtime.ResourceLimits;
+import dev.lockstep.testing.KnownBug;
 import dev.lockstep.transport.Clock;
 import dev.lockstep.transport.Environment;
 import dev.lockstep.transport.simulation.SimulatedNode;
@@ -145,7 +145,9 @@ class FinalityTest {
             for (int batchIndex = 1; batchIndex < 200; batchIndex++) {
                 submitRows(cluster, batchIndex);
                 cluster.simulation.runFor(Duration.ofMillis(100));
-                assertThat(cluster.getClient().getPublished().errors()).as("the errors during the drain").isEmpty();
+                assertThat(cluster.getClient().getPublished().errors())
+                        .as("the errors during the drain")
+                        .isEmpty();
             }
         }
     }

@@ -61,13 +61,22 @@ final class PostgresOracleTest {
                 CREATE MATERIALIZED VIEW grouped AS SELECT id, size FROM jars GROUP BY id;
                 """;
         Findings findings = new Findings(_ -> {});
-        try (PostgresOracle oracle = new PostgresOracle(PostgresServer.getShared().getJdbcUrl("postgres"), script)) {
+        try (PostgresOracle oracle =
+                new PostgresOracle(PostgresServer.getShared().getJdbcUrl("postgres"), script)) {
             View view = oracle.getSchema().getViews(View.Kind.QUERY).getFirst();
             ZSet storable = createRows("1", "0");
 
-            oracle.checkSample(new Sample(1, Map.of("jars", storable), Map.of("jars", createRows("1", "40000")), Map.of(view, Optional.of(storable))), findings);
+            oracle.checkSample(
+                    new Sample(
+                            1,
+                            Map.of("jars", storable),
+                            Map.of("jars", createRows("1", "40000")),
+                            Map.of(view, Optional.of(storable))),
+                    findings);
 
-            assertThat(findings.getViolations()).as("the violations for an overflowed cell that is published as 0").isNotEmpty();
+            assertThat(findings.getViolations())
+                    .as("the violations for an overflowed cell that is published as 0")
+                    .isNotEmpty();
         }
     }
 

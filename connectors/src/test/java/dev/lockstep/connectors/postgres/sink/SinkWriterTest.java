@@ -39,12 +39,17 @@ final class SinkWriterTest extends SinkFixture {
         executeInTarget("""
                 UPDATE lockstep_cursors SET instance_id = substring(instance_id FROM '^(?:[^/]*/){3}[^/]*');
                 DROP TABLE $v; CREATE TABLE $v (value int, lockstep_row_hash uuid)""");
-        String cursorTimestamp = queryTarget("SELECT cursor_timestamp FROM lockstep_cursors").getFirst();
+        String cursorTimestamp =
+                queryTarget("SELECT cursor_timestamp FROM lockstep_cursors").getFirst();
 
         CLUSTER.execute(expandName("ALTER SINK $v SET (user = postgres)"));
 
-        waitUntil(() -> assertThat(queryTarget("SELECT 1 FROM lockstep_cursors WHERE cursor_timestamp > " + cursorTimestamp)).isNotEmpty());
-        assertThat(queryTarget("SELECT value FROM $v")).as("the rows of the table that was replaced at the upgrade").containsExactly("1");
+        waitUntil(() -> assertThat(
+                        queryTarget("SELECT 1 FROM lockstep_cursors WHERE cursor_timestamp > " + cursorTimestamp))
+                .isNotEmpty());
+        assertThat(queryTarget("SELECT value FROM $v"))
+                .as("the rows of the table that was replaced at the upgrade")
+                .containsExactly("1");
     }
 
     @Test

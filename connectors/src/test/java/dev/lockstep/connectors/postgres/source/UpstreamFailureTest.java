@@ -12,8 +12,8 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
-import java.util.stream.Stream;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -114,7 +114,8 @@ final class UpstreamFailureTest extends MirrorFixture {
     void stopsAfterARestoreOfTheDatabaseUnderItsFormerOid() throws Exception {
         createTables(KEYED_TABLE, "CREATE PUBLICATION $t FOR TABLE $t");
         executeUpstream("CREATE DATABASE $t_backup TEMPLATE $t", "INSERT INTO $t VALUES (1, 5)");
-        String databaseOid = queryUpstream("SELECT oid FROM pg_database WHERE datname = '$t'").getFirst();
+        String databaseOid = queryUpstream("SELECT oid FROM pg_database WHERE datname = '$t'")
+                .getFirst();
         createSource(getOptions());
         waitForStreaming();
         executeUpstream("DROP TABLE $t");
@@ -127,7 +128,9 @@ final class UpstreamFailureTest extends MirrorFixture {
         }
         executeLocally("ALTER SOURCE $t RETRY");
 
-        assertThat(waitForStatus("running|", "was replaced")).as("the status after the restore").startsWith("failed|");
+        assertThat(waitForStatus("running|", "was replaced"))
+                .as("the status after the restore")
+                .startsWith("failed|");
     }
 
     /** A copy of a database has the same OIDs of tables, and the marker slot belongs to no database. */
@@ -249,6 +252,27 @@ final class UpstreamFailureTest extends MirrorFixture {
     void takesASnapshotAfterACrashWhileItsSlotAwaitsAnOpenTransaction() throws Exception {
         useOwnServer();
         startMirror();
+
+        assertSnapshotFollowsCrashInSlotCreation();
+    }
+
+    @Test
+    @KnownBug(id = "R66", failure = "the status after the crash.*restarted without replication slot")
+    void takesASnapshotAfterACrashWithoutAFreeSlot() throws Exception {
+        useOwnServer();
+        startMirror();
+        occupyFreeSlots();
+
+        assertSnapshotFollowsCrashInSlotCreation();
+    }
+
+    private void occupyFreeSlots() throws SQLException {
+        executeUpstream("""
+                SELECT pg_create_physical_replication_slot('other_' || index)
+                FROM generate_series(2, current_setting('max_replication_slots')::int) AS index""");
+    }
+
+    private void assertSnapshotFollowsCrashInSlotCreation() throws Exception {
         try (Connection connection = server.connect(name)) {
             connection.setAutoCommit(false);
             PostgresDatabase.queryRows(connection, "SELECT txid_current()", row -> row.getLong(1));
@@ -317,9 +341,7 @@ final class UpstreamFailureTest extends MirrorFixture {
     void takesASnapshotIfItsMarkerHasTheLastFreeSlot() throws Exception {
         useOwnServer();
         startMirror();
-        executeUpstream("""
-                SELECT pg_create_physical_replication_slot('other_' || index)
-                FROM generate_series(2, current_setting('max_replication_slots')::int) AS index""");
+        occupyFreeSlots();
 
         executeUpstream("ALTER TABLE $t ALTER amount TYPE int USING amount * 2");
 
@@ -503,7 +525,8 @@ final class UpstreamFailureTest extends MirrorFixture {
     private String waitForStatus(String... fragments) {
         AtomicReference<String> status = new AtomicReference<>("");
         waitUntil(() -> {
-            status.set(queryLocally("SELECT state, last_error FROM lockstep.connectors WHERE name = '$t'").getFirst());
+            status.set(queryLocally("SELECT state, last_error FROM lockstep.connectors WHERE name = '$t'")
+                    .getFirst());
             assertThat(status.get()).containsAnyOf(fragments);
         });
         return requireNonNull(status.get());
