@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableList;
+import dev.lockstep.testing.KnownBug;
 import dev.lockstep.testing.PostgresServer;
 import dev.lockstep.verifier.history.Acknowledgments;
 import dev.lockstep.verifier.history.FeedEvent;
@@ -31,6 +32,7 @@ import dev.lockstep.verifier.model.OrderWitness;
 import dev.lockstep.verifier.model.Row;
 import dev.lockstep.verifier.model.Schema;
 import dev.lockstep.verifier.model.Selection;
+import dev.lockstep.verifier.model.View;
 import dev.lockstep.verifier.model.ZSet;
 import dev.lockstep.verifier.oracle.PostgresOracle;
 import dev.lockstep.verifier.protocol.RequestException;
@@ -53,6 +55,7 @@ final class HistoryCheckerTest {
     private static final String SCRIPT = """
             CREATE TABLE jars (id integer PRIMARY KEY, amount numeric(10,2) NOT NULL);
             CREATE MATERIALIZED VIEW invariant_total AS SELECT sum(amount) AS total FROM jars HAVING sum(amount) <> 0;
+            CREATE MATERIALIZED VIEW amounts AS SELECT id, amount FROM jars;
             """;
     private static final String JARS = Schema.getMirrorName("jars");
     private static final String WITNESS = Schema.getMirrorName(OrderWitness.TABLE_NAME);
@@ -63,6 +66,7 @@ final class HistoryCheckerTest {
     private final Map<String, ZSet> published = new HashMap<>();
     private HistoryChecker checker;
     private Selection jars;
+    private View amounts;
 
     @BeforeEach
     void loadInitialRows() throws SQLException, InterruptedException {
@@ -70,6 +74,10 @@ final class HistoryCheckerTest {
                 new PostgresOracle(PostgresServer.getShared().getJdbcUrl("postgres"), SCRIPT)) {
             checker = new HistoryChecker(oracle.getSchema(), history, new Timing(), findings);
             jars = Selection.selectAll(oracle.getSchema().getMirror("jars"));
+            amounts = oracle.getSchema().getViews(View.Kind.QUERY).stream()
+                    .filter(view -> !view.isInvariant())
+                    .findFirst()
+                    .orElseThrow();
         }
         acknowledgeTransaction(10, 0, List.of(OrderWitness.INITIAL_ROW, createInsert("1"), createInsert("2")));
         publishTables(10, "0", "0", "0,0,0,,0");
@@ -90,6 +98,22 @@ final class HistoryCheckerTest {
                 "read", 20, 20, Map.of(query, Optional.of(createRows("2,77").getDigest()))));
         assertThat(checkHistory())
                 .as("a row that no table has must be a violation")
+                .isNotEmpty();
+    }
+
+    @Test
+    @KnownBug(id = "T4", failure = "the violations for a filtered query between samples")
+    void detectsWrongFilteredQueryOfAViewInErrorBetweenSamples() throws InterruptedException {
+        acknowledgeTransaction(20, 0, List.of(createAdd("1", "100000000")));
+        history.recordReferenceEvent(new FeedEvent(20, true, Map.of(), Set.of(JARS, amounts.name())));
+        assertViolations();
+
+        Selection query = new Selection(amounts, amounts.name(), true).toAdHoc();
+        history.recordObservation(new Observation.Contents(
+                "read", 20, 20, Map.of(query, Optional.of(createRows("2,77").getDigest()))));
+
+        assertThat(checkHistory())
+                .as("the violations for a filtered query between samples")
                 .isNotEmpty();
     }
 
