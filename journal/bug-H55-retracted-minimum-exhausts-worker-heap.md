@@ -1,14 +1,18 @@
-# H55: retracting the minimum of a very large group ends all workers
+# H55: retracting the minimum of a very large group ended all workers
 
 **Found by** an independent model-run test of the incremental operators, from reading the code.
 
-**How it shows.** A view has `min(event_id) ... GROUP BY region`, and one region has 13,000,000 rows. After a `DELETE` of the row with the minimum, both workers exit with `OutOfMemoryError` in their
-512 MB heaps, and again at the next start. Deleting another row passes.
+**How it showed.** A view had `min(event_id) ... GROUP BY region`, and one region had 13,000,000 rows. After a `DELETE` of the row with the minimum, both workers exited with `OutOfMemoryError` in their
+512 MB heaps, and again at the next start. Deleting another row passed.
 
-**Cause.** `ArgumentReader.sumWeights` lists the ids of all the group's stored rows, and sums their weights in a hash map that is sized for all of them. That is 25 to 50 bytes of heap for each row, which
-`max_operator_heap` does not count, so the view is not suspended either.
+**Cause.** `ArgumentReader` listed the ids of all the group's stored rows, and summed their weights in a hash map that was sized for all of them. That is 25 to 50 bytes of heap for each row, which
+`max_operator_heap` did not count, so the view was not suspended either.
 
-**Not fixed.** No fix was attempted. Charging the map to the operators' heap would end the crash, but would suspend views that work today. A whole fix reads the group leaf by leaf,
-since equal rows share a leaf, and keeps only the best values.
+**Fix.** `DeltaTable.findRows` yields one bucket at a time. A row and its retraction share a bucket, so each is consolidated by itself, and only the best values are kept. With several arguments a value can
+recur in other buckets, and `TopRows` adds up its weights. Charging the map instead would have suspended views that worked. Nothing stored changes.
 
-**Test.** `RetainedHeapTest.findsTheNextMinimumOfALargeGroupInBoundedHeap`, a known bug.
+**A sibling.** `AppendedSide` listed the ids of all rows with one join key, at up to 10 bytes each while the list grew. It uses the same method.
+
+**Cost.** A group of several buckets is read twice for each refill of its reserve, first to count its values.
+
+**Tests.** `RetainedHeapTest.findsTheNextMinimumOfALargeGroupInBoundedHeap` failed before the fix. `sumsTheWeightsOfAValueThatRecursInSeveralBuckets` checks the results.

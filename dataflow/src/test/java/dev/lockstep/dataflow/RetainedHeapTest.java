@@ -10,10 +10,12 @@ import com.sun.management.ThreadMXBean;
 import dev.lockstep.change.ChangeSegment;
 import dev.lockstep.change.ChangeSegmentBuilder;
 import dev.lockstep.change.ChangeShape;
+import dev.lockstep.core.Batch;
 import dev.lockstep.core.Column;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.core.TextWords;
+import dev.lockstep.core.ValuePool;
 import dev.lockstep.dataflow.output.StepOutput;
 import dev.lockstep.dataflow.output.ViewDelta;
 import dev.lockstep.dataflow.read.ReadRequest;
@@ -28,16 +30,18 @@ import dev.lockstep.plan.logical.SortKey;
 import dev.lockstep.plan.physical.Operator;
 import dev.lockstep.plan.physical.PhysicalNode;
 import dev.lockstep.plan.physical.PhysicalPlanBuilder;
-import dev.lockstep.testing.KnownBug;
+import dev.lockstep.state.memory.MemoryBudget;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -51,8 +55,8 @@ final class RetainedHeapTest {
     private static final int SEGMENT_ROW_COUNT = 2000;
     private static final int FIRST_VIEW_ID = 1000;
 
-    @AutoClose
-    private final LocalEngine engine = new LocalEngine(1, false);
+    private MemoryBudget budget = MemoryBudget.createUnlimited();
+    private LocalEngine engine = new LocalEngine(ShardConfiguration.of(0, 1, budget), false);
 
     private final Catalog.Builder catalog = Catalog.EMPTY.buildNextVersion();
     private final PhysicalPlanBuilder plan = new PhysicalPlanBuilder();
@@ -61,6 +65,12 @@ final class RetainedHeapTest {
     private boolean hasViews;
     private long timestamp;
     private long initialBytes;
+
+    @AfterEach
+    void closeEngine() {
+        engine.close();
+        budget.close();
+    }
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
@@ -187,7 +197,6 @@ final class RetainedHeapTest {
 
     /** Nothing counts this memory against {@code max_operator_heap}, so it must not grow with the group. */
     @Test
-    @KnownBug(id = "H55", failure = "the heap that retracting a minimum allocates")
     void findsTheNextMinimumOfALargeGroupInBoundedHeap() {
         TableDefinition table = addTable(1, 1, true);
         AggregateCall minimum =
@@ -211,8 +220,8 @@ final class RetainedHeapTest {
 
     /** Deleting the last rows first fills the shard's pools of arrays, so that only the reserve grows afterward. */
     @Test
-    @KnownBug(id = "H57", failure = "the heap of the top-k reserve")
-    void keepsTheReserveOfATopKViewWithinItsCharge() {
+    void keepsTheReserveOfATopKViewWithinItsCharge(@TempDir Path directory) {
+        limitOperatorHeap(400 << 20, directory);
         int rowCount = 100_000;
         TableDefinition table = addTable(1, 100, true);
         PhysicalNode rows = plan.add(
@@ -231,6 +240,44 @@ final class RetainedHeapTest {
         assertThat(measureLiveBytes() - liveBytes)
                 .as("the heap of the top-k reserve")
                 .isLessThan(4 << 20);
+        assertThat(budget.getHeap().getUsedBytes()).isGreaterThanOrEqualTo(2 << 20);
+        deleteAllRows(table);
+        step();
+        step();
+        assertThat(budget.getHeap().getUsedBytes()).isZero();
+    }
+
+    /** Each value of the second column is in 500 rows, and so in all of the group's buckets. */
+    @Test
+    void sumsTheWeightsOfAValueThatRecursInSeveralBuckets() {
+        TableDefinition table = addTable(1, 2, true);
+        List<AggregateCall> calls = IntStream.range(0, 2)
+                .mapToObj(column -> new AggregateCall(
+                        AggregateFunction.MIN, List.of(number(column)), false, List.of(), DataType.BIGINT))
+                .toList();
+        PhysicalNode rows = plan.add(new Operator.Exchange(List.of()), plan.addScan(table, List.of(0, 1)));
+        plan.add(
+                createSink(FIRST_VIEW_ID, List.of(number(0), number(1)), List.of(), false),
+                plan.add(new Operator.OrderedAggregate(0, calls), rows));
+        start();
+        for (long id = 0; id < 40_000; id++) {
+            changes.addChange(ChangeShape.forInsert(table), id, id / 500);
+        }
+        finishSegment();
+        step();
+
+        for (long firstId = 333; firstId < 40_000; firstId += 333) {
+            changes.addChange(ChangeShape.forDeleteWhere(table, call("<", number(0), literal(firstId))));
+            finishSegment();
+            Batch delta = step().deltas().getFirst().decodeRows(new ValuePool());
+            assertThat(delta.copyRow(delta.getWeight(0) > 0 ? 0 : 1)).containsExactly(firstId, firstId / 500);
+        }
+    }
+
+    private void limitOperatorHeap(long limitBytes, Path spillDirectory) {
+        closeEngine();
+        budget = MemoryBudget.create(Long.MAX_VALUE, limitBytes, Long.MAX_VALUE, spillDirectory);
+        engine = new LocalEngine(ShardConfiguration.of(0, 1, budget), false);
     }
 
     private void deleteInDoublingSteps(TableDefinition table, IntFunction<Expression> predicateByRowCount) {

@@ -125,9 +125,19 @@ public final class DeltaTable {
         }
     }
 
-    /** Appends the ids of the rows with this group key to {@code rows}. They are valid until the next split or append. */
-    public void findRows(long[] groupKey, IntArrayList rows) {
-        trie.forEachLeaf(hashGroupKey(groupKey), leaf -> scanBucket(leaf, groupKey, rows));
+    /**
+     * Passes the ids of the rows with this group key to {@code visitor}, one bucket at a time, so that the heap does not grow with the
+     * group. All rows with equal keys are in one bucket. The ids are valid until the next split or append, which the visitor must
+     * not cause.
+     *
+     * @param rowBuffer is overwritten for each bucket
+     */
+    public void findRows(long[] groupKey, IntArrayList rowBuffer, Consumer<IntArrayList> visitor) {
+        trie.forEachLeaf(hashGroupKey(groupKey), leaf -> {
+            rowBuffer.clear();
+            scanBucket(leaf, groupKey, rowBuffer);
+            visitor.accept(rowBuffer);
+        });
     }
 
     /**

@@ -60,7 +60,7 @@ final class DeltaTableTest {
                 if (table.isSplitDue(new long[] {group})) {
                     table.splitBucket(new long[] {group});
                 }
-                table.findRows(new long[] {group}, rows);
+                table.findRows(new long[] {group}, new IntArrayList(), rows::addAll);
                 for (int row : rows) {
                     long word = Memory.getWord(table.getAddress(row), 1);
                     long member = word >= 0 ? word : Long.parseLong(TextWords.toString(word, pool));
@@ -146,7 +146,7 @@ final class DeltaTableTest {
             assertThat(readCheckpoint(manifest, 1).equals(expectedAtMark)).isTrue();
             // Enough lookups to split the packed buckets.
             for (int count = 0; count < 100; count++) {
-                replica.getTable().findRows(new long[] {1}, new IntArrayList());
+                replica.getTable().findRows(new long[] {1}, new IntArrayList(), _ -> {});
             }
             Map<Key, Long> content = new HashMap<>();
             replica.addContent(content);

@@ -120,7 +120,7 @@ final class RepeatedValueTest {
             assertThat(rows.getRowCount()).isEqualTo(rowCount);
             for (int key = 0; key < rowCount; key += 997) {
                 IntArrayList found = new IntArrayList();
-                rows.findRows(new long[] {key}, found);
+                rows.findRows(new long[] {key}, new IntArrayList(), found::addAll);
                 assertThat(found.size()).isOne();
                 assertThat(restored.getPool().getBytes(Memory.getWord(rows.getAddress(found.getInt(0)), 1)))
                         .isEqualTo(Arrays.copyOf(createValue(key % 100), 1_000));

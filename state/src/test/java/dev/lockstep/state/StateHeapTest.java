@@ -114,7 +114,7 @@ final class StateHeapTest {
                 splitCount++;
             }
             IntArrayList rows = new IntArrayList();
-            table.findRows(key, rows);
+            table.findRows(key, new IntArrayList(), rows::addAll);
             assertThat(rows.size()).isOne();
         }
 
@@ -139,7 +139,7 @@ final class StateHeapTest {
         assertThat(threads.getCurrentThreadAllocatedBytes() - initialBytes)
                 .isLessThan(6L * rowCount * width * Long.BYTES);
         IntArrayList rows = new IntArrayList();
-        table.findRows(new long[] {0}, rows);
+        table.findRows(new long[] {0}, new IntArrayList(), rows::addAll);
         assertThat(rows.intStream()
                         .mapToLong(row -> Memory.getWord(table.getAddress(row), width - 1))
                         .sorted()

@@ -39,11 +39,13 @@ record AppendedSide(AppendedRows rows, Scratch scratch) implements StoredSide {
                 pairs.flush();
                 table.splitBucket(key);
             }
-            rowIds.clear();
-            table.findRows(key, rowIds);
-            for (int index = 0; index < rowIds.size(); index++) {
-                pairs.addPairs(rowIds.getInt(index), from, to);
-            }
+            int fromProbe = from;
+            int toProbe = to;
+            table.findRows(key, rowIds, found -> {
+                for (int index = 0; index < found.size(); index++) {
+                    pairs.addPairs(found.getInt(index), fromProbe, toProbe);
+                }
+            });
         }
         pairs.flush();
         table.clearFoundRows();

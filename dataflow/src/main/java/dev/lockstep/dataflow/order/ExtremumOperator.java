@@ -28,6 +28,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * MIN and MAX by group: dOut = new row - old row for each changed group. A group's stored row is its keys, its row count
@@ -230,7 +231,7 @@ public final class ExtremumOperator extends StreamOperator implements Accumulati
             appendCurrentRow(output, row);
         }
         if (!exists) {
-            runnersUp.forEach(cache -> cacheCharge.addBytes(cache.remove(row) == null ? 0 : -CACHE_ENTRY_BYTES));
+            runnersUp.forEach(cache -> cacheCharge.addBytes(-estimateCacheBytes(cache.remove(row))));
             groups.remove(row);
         }
     }
@@ -244,7 +245,9 @@ public final class ExtremumOperator extends StreamOperator implements Accumulati
         Arrays.setAll(key, column -> groups.get(row, column));
         ArgumentReader values = new ArgumentReader(inputRows.getTable(), key, argumentColumns[call]);
         if (top != null) {
-            top.finishChanges(values, TopRows::ignoreChange);
+            long oldBytes = estimateCacheBytes(top);
+            top.finishChanges(values, scratch.getHeap(), TopRows::ignoreChange);
+            cacheCharge.addBytes(estimateCacheBytes(top) - oldBytes);
         } else if (values.getSize() >= MIN_CACHED_VALUES && cacheCharge.hasCacheRoom(CACHE_ENTRY_BYTES)) {
             cacheCharge.addBytes(CACHE_ENTRY_BYTES);
             top = new TopRows(orderings[call], 1, values);
@@ -252,6 +255,10 @@ public final class ExtremumOperator extends StreamOperator implements Accumulati
         }
         long extremum = top == null ? findFirstValue(values, orderings[call]) : requireNonNull(top.getFirstRow())[0];
         groups.set(row, keyCount + 1 + call, extremum);
+    }
+
+    private static long estimateCacheBytes(@Nullable TopRows top) {
+        return top == null ? 0 : CACHE_ENTRY_BYTES + top.estimateReserveGrowthBytes();
     }
 
     private static long findFirstValue(RowSource values, RowOrdering ordering) {

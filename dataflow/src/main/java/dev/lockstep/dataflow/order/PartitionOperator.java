@@ -85,6 +85,15 @@ abstract class PartitionOperator<S> extends StreamOperator {
         return SUMMARY_OVERHEAD_BYTES + rowCount * getRowBytes();
     }
 
+    /** Returns the heap of a summary that its partition's size does not determine. Only {@link #updateSummary} may change it. */
+    long estimateExtraBytes(Partition partition, S summary) {
+        return 0;
+    }
+
+    private long estimateTotalBytes(Partition partition, S summary) {
+        return estimateSummaryBytes(partition.getSize()) + estimateExtraBytes(partition, summary);
+    }
+
     private long getRowBytes() {
         return ROW_OVERHEAD_BYTES + (long) delta.getColumnCount() * Long.BYTES;
     }
@@ -130,7 +139,7 @@ abstract class PartitionOperator<S> extends StreamOperator {
         Partition partition = new Partition(state, key, delta, new int[0], 0, 0);
         partition.setFirstRow(state.getTable().findGroup(key.words()));
         S summary = takeSummary(partition);
-        cacheSummary(partition, summary, partition.getSize());
+        cacheSummary(partition, summary, estimateTotalBytes(partition, summary));
         visitor.accept(partition, summary);
     }
 
@@ -144,19 +153,24 @@ abstract class PartitionOperator<S> extends StreamOperator {
 
     private S takeSummary(Partition partition) {
         S cached = partition.getSize() < MIN_CACHED_ROWS ? null : cache.remove(partition.getKey());
-        cacheCharge.addBytes(cached != null ? 0 : estimateSummaryBytes(partition.getSize()));
-        return cached != null ? cached : createSummary(partition);
+        if (cached != null) {
+            return cached;
+        }
+        cacheCharge.addBytes(estimateSummaryBytes(partition.getSize()));
+        S summary = createSummary(partition);
+        cacheCharge.addBytes(estimateExtraBytes(partition, summary));
+        return summary;
     }
 
-    /** Caches or drops the result of {@link #takeSummary}, which was called when the partition had {@code oldSize} rows. */
-    private void cacheSummary(Partition partition, S summary, int oldSize) {
-        long sizeBytes = estimateSummaryBytes(partition.getSize());
+    /** Caches or drops the result of {@link #takeSummary}, for which {@code chargedBytes} are charged. */
+    private void cacheSummary(Partition partition, S summary, long chargedBytes) {
+        long sizeBytes = estimateTotalBytes(partition, summary);
         boolean isCached = partition.getSize() >= MIN_CACHED_ROWS
                 && (partition.getSize() > MAX_OPTIONAL_ROWS || cacheCharge.hasCacheRoom(sizeBytes));
         if (isCached) {
             cache.put(partition.getKey(), summary);
         }
-        cacheCharge.addBytes((isCached ? sizeBytes : 0) - estimateSummaryBytes(oldSize));
+        cacheCharge.addBytes((isCached ? sizeBytes : 0) - chargedBytes);
     }
 
     private void discardDelta() {
@@ -222,18 +236,19 @@ abstract class PartitionOperator<S> extends StreamOperator {
         }
         state.prefetchRows(locatePartitions(keys, partitions), ends.length, MIN_CACHED_ROWS);
         List<S> summaries = new ArrayList<>(ends.length);
-        int[] oldSizes = scratch.allocateIndexes();
+        long[] chargedBytes = scratch.allocateColumn();
         for (Partition partition : partitions) {
-            oldSizes[summaries.size()] = partition.getSize();
-            summaries.add(takeSummary(partition));
-            prepareSummary(partition, summaries.getLast());
+            S summary = takeSummary(partition);
+            chargedBytes[summaries.size()] = estimateTotalBytes(partition, summary);
+            summaries.add(summary);
+            prepareSummary(partition, summary);
         }
         storeChanges(rows, firstIndex, ends[ends.length - 1]);
         locatePartitions(keys, partitions);
         for (int index = 0; index < ends.length; index++) {
             Partition partition = partitions.get(index);
             updateSummary(partition, summaries.get(index));
-            cacheSummary(partition, summaries.get(index), oldSizes[index]);
+            cacheSummary(partition, summaries.get(index), chargedBytes[index]);
         }
     }
 

@@ -4,9 +4,9 @@ import java.util.function.ObjLongConsumer;
 
 /** The current rows of one partition, from which a {@link TopRows} is filled. */
 interface RowSource {
-    /** Returns the number of distinct rows. */
+    /** Returns the number of rows that {@link #forEachRow} visits. */
     int getSize();
 
-    /** Visits each distinct row and its weight, in no particular order. The array is reused between rows. */
+    /** Visits each row and its positive weight, in no particular order. The weights of equal rows add up. The array is reused between rows. */
     void forEachRow(ObjLongConsumer<long[]> visitor);
 }

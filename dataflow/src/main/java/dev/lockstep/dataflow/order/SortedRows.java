@@ -43,6 +43,11 @@ final class SortedRows {
         return size;
     }
 
+    /** Returns the heap of one row in a block that is half full, which is the least for one of several blocks. */
+    long estimateRowBytes() {
+        return 2L * stride * Long.BYTES;
+    }
+
     boolean isEmpty() {
         return size == 0;
     }
@@ -153,7 +158,7 @@ final class SortedRows {
     private void insertRow(int blockIndex, int offset, long[] row, long weight) {
         Block block = blocks.get(blockIndex);
         if (block.end == block.words.length) {
-            block.words = Arrays.copyOf(block.words, 2 * block.end);
+            block.words = Arrays.copyOf(block.words, Math.min(2 * block.end, MAX_BLOCK_ROWS * stride));
         }
         System.arraycopy(block.words, offset, block.words, offset + stride, block.end - offset);
         System.arraycopy(row, 0, block.words, offset, width);
@@ -173,6 +178,8 @@ final class SortedRows {
         size--;
         if (block.end == 0) {
             blocks.remove(blockIndex);
+        } else if (blocks.size() > 1 && 2 * block.end < block.words.length) {
+            block.words = Arrays.copyOf(block.words, block.end + block.end / stride / 2 * stride);
         }
     }
 }

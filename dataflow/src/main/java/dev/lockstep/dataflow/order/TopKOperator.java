@@ -49,6 +49,12 @@ public sealed class TopKOperator extends PartitionOperator<TopKOperator.Prefixes
     }
 
     @Override
+    long estimateExtraBytes(Partition partition, Prefixes prefixes) {
+        return (prefixes.skipped() == null ? 0 : prefixes.skipped().estimateReserveGrowthBytes())
+                + (prefixes.included() == null ? 0 : prefixes.included().estimateReserveGrowthBytes());
+    }
+
+    @Override
     protected void accept(int inputIndex, Batch rows) {
         Batch orderable = topK.keepErrors()
                 ? Batches.removeErrorRows(rows, sortColumns, scratch, (error, row) -> emitInputRow(rows, row))
@@ -97,10 +103,10 @@ public sealed class TopKOperator extends PartitionOperator<TopKOperator.Prefixes
         if (prefixes.included() == null) {
             partition.forEachChange(this::addOutput);
         } else {
-            prefixes.included().applyChanges(partition, this::addOutput);
+            prefixes.included().applyChanges(partition, scratch.getHeap(), this::addOutput);
         }
         if (prefixes.skipped() != null) {
-            prefixes.skipped().applyChanges(partition, (words, weight) -> addOutput(words, -weight));
+            prefixes.skipped().applyChanges(partition, scratch.getHeap(), (words, weight) -> addOutput(words, -weight));
         }
     }
 }

@@ -1,6 +1,7 @@
 package dev.lockstep.dataflow.order;
 
 import dev.lockstep.core.Batch;
+import dev.lockstep.dataflow.runtime.HeapLedger;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -9,11 +10,16 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: the selection and the reserve together are all of the partition's rows up to a bound, so a change beyond
  * the bound costs one comparison. When the reserve runs out the partition is scanned again, and the reserve's capacity
- * doubles until it is a fixed fraction of the partition; a scan therefore costs amortized constant time per change.
+ * doubles until it is a fixed fraction of the partition; a scan therefore costs amortized constant time per change. The
+ * fraction is smaller if the heap has little room for caches. The selection does not depend on the capacity.
  */
 final class TopRows {
     static final int INITIAL_RESERVE = 8;
     private static final int ROWS_PER_RESERVED_ROW = 8;
+    private static final int MAX_ROWS_PER_RESERVED_ROW = 1024;
+
+    /** One reserve takes at most one part in this many of the heap's room for caches. */
+    private static final int CACHE_ROOM_DIVISOR = 64;
 
     private final RowOrdering ordering;
     private final long limit;
@@ -52,19 +58,25 @@ final class TopRows {
         selection.forEachRow(visitor);
     }
 
+    /** Returns the heap of the reserve's capacity beyond {@link #INITIAL_RESERVE}, which the owner must charge. */
+    long estimateReserveGrowthBytes() {
+        return (reserveCapacity - INITIAL_RESERVE) * reserve.estimateRowBytes();
+    }
+
     long @Nullable [] getFirstRow() {
         return selection.isEmpty() ? null : selection.copyFirstRow();
     }
 
     /** Applies the partition's changes, which are already stored, and reports each change of the selection. */
-    void applyChanges(Partition partition, ObjLongConsumer<long[]> listener) {
+    void applyChanges(Partition partition, HeapLedger heap, ObjLongConsumer<long[]> listener) {
         partition.forEachChange(ordering.getRangeUpTo(bound), (words, weight) -> addChange(words, weight, listener));
-        finishChanges(partition, listener);
+        finishChanges(partition, heap, listener);
     }
 
-    void finishChanges(RowSource partition, ObjLongConsumer<long[]> listener) {
+    void finishChanges(RowSource partition, HeapLedger heap, ObjLongConsumer<long[]> listener) {
         fillSelection(listener);
         if (selectedWeight < limit && bound != null) {
+            resizeReserve(partition.getSize(), heap.getCacheRoomBytes());
             reloadReserve(partition);
             fillSelection(listener);
         }
@@ -130,9 +142,16 @@ final class TopRows {
         }
     }
 
+    private void resizeReserve(int partitionSize, long cacheRoomBytes) {
+        long capacity = Math.clamp(
+                cacheRoomBytes / CACHE_ROOM_DIVISOR / reserve.estimateRowBytes(),
+                partitionSize / MAX_ROWS_PER_RESERVED_ROW,
+                partitionSize / ROWS_PER_RESERVED_ROW);
+        reserveCapacity = Math.clamp(capacity, INITIAL_RESERVE, 2 * reserveCapacity);
+    }
+
     /** Called with an empty reserve, so the selection holds every copy of every row up to its last. */
     private void reloadReserve(RowSource partition) {
-        reserveCapacity = Math.clamp(partition.getSize() / ROWS_PER_RESERVED_ROW, INITIAL_RESERVE, 2 * reserveCapacity);
         long[] lastSelected = selection.isEmpty() ? null : selection.copyLastRow();
         bound = null;
         partition.forEachRow((words, weight) -> {

@@ -37,6 +37,11 @@ public final class HeapLedger {
         return totalBytes;
     }
 
+    /** See {@link HeapBudget#getCacheRoomBytes}. */
+    public long getCacheRoomBytes() {
+        return getBudget().getCacheRoomBytes();
+    }
+
     /** The heap of one structure, which belongs to the operator that runs when it first grows. */
     public final class Charge {
         private final Runnable discarder;

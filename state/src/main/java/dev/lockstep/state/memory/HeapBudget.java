@@ -59,7 +59,12 @@ public final class HeapBudget {
 
     /** Returns whether an optional cache of {@code sizeBytes} would leave half of the limit free. */
     public boolean hasCacheRoom(long sizeBytes) {
-        return (parent == null ? this : parent).usedBytes.get() + sizeBytes < limitBytes / 2;
+        return sizeBytes < getCacheRoomBytes();
+    }
+
+    /** Returns how far the usage is below half of the limit; it is negative above that. */
+    public long getCacheRoomBytes() {
+        return limitBytes / 2 - (parent == null ? this : parent).usedBytes.get();
     }
 
     /** Returns the estimated size of the delta tables' buckets, which is not part of {@link #getUsedBytes}. */
