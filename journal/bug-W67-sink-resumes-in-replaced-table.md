@@ -8,8 +8,10 @@
 
 **Fix.** `instance_id` in `lockstep_cursors` has a hash of the OIDs. A new column would need an `ALTER TABLE` of a table that other sinks and users share.
 
-**Cost.** A database that is restored from a dump gets one snapshot. A cursor of an earlier release has no hash, so the first connection after the upgrade adopts the tables that it finds.
+**Cost.** A database that is restored from a dump gets one snapshot. A cursor of an earlier release has no hash, so every sink takes one snapshot after the upgrade. Readers see the old rows until it commits.
 
 **Test.** `SinkWriterTest.takesASnapshotIfATableIsReplacedWhileItIsDisconnected`.
 
-**Still open.** The expected failure of a cursor without a hash is `SinkWriterTest.takesASnapshotIfATableIsReplacedDuringTheUpgrade`.
+**Second fix.** The first one adopted the tables of a cursor without a hash, and so missed a replacement during the upgrade. Such a cursor now describes no table. Comparing the `xmin` of the
+table's catalog row with the cursor's was rejected by reasoning: transaction ids are not in commit order, and a dump creates both anew. In an upgrade of real processes from 5d6bf181, the table had all 101 rows only with this fix.
+The test is `SinkWriterTest.takesASnapshotIfATableIsReplacedDuringTheUpgrade`.

@@ -118,9 +118,9 @@ final class CursorTable {
         return cursor;
     }
 
-    /** Returns whether the cursor describes the tables with tableOids. That of an earlier release is assumed to. */
+    /** Returns whether the cursor describes the tables with tableOids. That of an earlier release has no hash, and describes none. */
     boolean describesTables(List<Long> tableOids) {
-        return storedOwner.tablesHash() == 0 || storedOwner.tablesHash() == hashTables(tableOids);
+        return storedOwner.tablesHash() == hashTables(tableOids);
     }
 
     /** Saves which tables the cursor describes. The rows must be locked. */

@@ -3,7 +3,6 @@ package dev.lockstep.connectors.postgres.sink;
 import static dev.lockstep.connectors.ConnectorCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.lockstep.testing.KnownBug;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -29,7 +28,6 @@ final class SinkWriterTest extends SinkFixture {
 
     /** The {@code instance_id} of an earlier release has four parts, without the hash of the tables' OIDs. */
     @Test
-    @KnownBug(id = "W67", failure = "the rows of the table that was replaced at the upgrade")
     void takesASnapshotIfATableIsReplacedDuringTheUpgrade() throws SQLException {
         createViewAndSink(CLUSTER, "1");
         waitForValue("1");
