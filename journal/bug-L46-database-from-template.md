@@ -8,8 +8,13 @@
 
 **Fix.** The source saves the database's OID, and an automatic snapshot of another database is a gap. A source of an earlier release takes the OID from its slot.
 
-**Cost.** One more position. As the docs say, `CREATE DATABASE ... OID` can make a copy count as the same database, and as the changelog says, a source that has awaited its snapshot since before the upgrade lacks the check.
+**Cost.** One more position.
 
 **Test.** `UpstreamFailureTest.stopsAfterARestoreOfTheDatabaseFromATemplate`.
 
-**Still open.** The expected failure of a restore under the former OID is `UpstreamFailureTest.stopsAfterARestoreOfTheDatabaseUnderItsFormerOid`.
+**Second fix.** Two restores still overwrote the mirror. On real processes, each deleted its row before this fix and was a gap after it.
+
+| Trigger | Fix | Cost | Test in `UpstreamFailureTest` |
+|---|---|---|---|
+| `CREATE DATABASE ... OID` with the former OID | At a divergence, the source saves the `xmin` of the `pg_database` row, read on the verified connection. Another one is a gap. | [R99](bug-R99-altered-database-is-a-gap.md) | `stopsAfterARestoreOfTheDatabaseUnderItsFormerOid` |
+| Any restore, for a source that has awaited its snapshot since before the upgrade | An automatic snapshot without a saved verification is a gap. | Such a source needs `RESNAPSHOT` also without a restore. So does one that the upgrade interrupts in a large transaction. | `stopsAfterARestoreWhileItAwaitsASnapshotSinceBeforeTheUpgrade` |

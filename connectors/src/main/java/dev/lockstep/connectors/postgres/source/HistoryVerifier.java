@@ -55,20 +55,39 @@ final class HistoryVerifier {
         }
     }
 
-    /** Throws if the database is another than that of the snapshot. A copy from a template has the same OIDs of tables. */
-    static void checkDatabase(SourceWriter writer, long databaseOid) {
+    /**
+     * Throws if the database may be another than that of the snapshot. A copy from a template has the same OIDs of tables, and can be
+     * given the same databaseOid, but not the same databaseXid.
+     */
+    static void checkDatabase(SourceWriter writer, long databaseOid, long databaseXid) {
         Long savedOid = writer.getPosition(Positions.DATABASE_OID);
         if (savedOid != null && savedOid != databaseOid) {
             throw DivergenceException.createGap(
                     "the upstream's database was replaced: it has oid=%d, but the snapshot came from %d",
                     databaseOid, savedOid);
         }
+        Long verifiedXid = writer.getPosition(Positions.VERIFIED_DATABASE_XID);
+        if (verifiedXid != null && verifiedXid != databaseXid) {
+            throw DivergenceException.createGap(
+                    "the upstream's database was replaced or altered while the source awaited a snapshot:"
+                            + " its pg_database row has xmin=%d instead of %d",
+                    databaseXid, verifiedXid);
+        }
     }
 
     static long fetchDatabaseOid(Connection connection) throws SQLException {
+        return fetchDatabaseValue(connection, "oid");
+    }
+
+    /** Returns the xmin of the database's pg_database row, which VACUUM and freezing do not change. */
+    static long fetchDatabaseXid(Connection connection) throws SQLException {
+        return fetchDatabaseValue(connection, "xmin::text::bigint");
+    }
+
+    private static long fetchDatabaseValue(Connection connection, String expression) throws SQLException {
         return PostgresDatabase.queryRows(
                         connection,
-                        "SELECT oid FROM pg_database WHERE datname = current_database()",
+                        "SELECT %s FROM pg_database WHERE datname = current_database()".formatted(expression),
                         row -> row.getLong(1))
                 .getFirst();
     }
@@ -84,13 +103,17 @@ final class HistoryVerifier {
 
     /**
      * Throws if the upstream may have been restored while the tables awaited a snapshot: it has restarted, and lacks the slots that
-     * were created after the last verification.
+     * were created after the last verification. Earlier releases saved no start time and created no marker slot.
      */
     static void checkNotRestored(SourceWriter writer, ReplicationSlots slots, long startTime) throws SQLException {
         Long verifiedStartTime = writer.getPosition(Positions.VERIFIED_START_TIME);
+        if (verifiedStartTime == null) {
+            throw DivergenceException.createGap(
+                    "the upstream may have been restored: the source has awaited a snapshot since an earlier release, which saved no %s",
+                    Positions.VERIFIED_START_TIME);
+        }
         long generation = Positions.getValue(writer, Positions.SLOT_GENERATION);
-        if (verifiedStartTime != null
-                && verifiedStartTime != startTime
+        if (verifiedStartTime != startTime
                 && Collections.disjoint(
                         slots.listGenerations(),
                         List.of(generation, Positions.getValue(writer, Positions.MARKER_GENERATION)))) {

@@ -82,6 +82,7 @@ record InitialSnapshot(
         slots.dropSlotsBelow(Positions.getValue(writer, Positions.SLOT_GENERATION));
         state.revealTables();
         writer.removePosition(Positions.VERIFIED_START_TIME);
+        writer.removePosition(Positions.VERIFIED_DATABASE_XID);
         writer.removePosition(Positions.MARKER_GENERATION);
         writer.putPosition(Positions.LAST_COMMIT_LSN, 0);
         writer.putPosition(SourceFreshness.POSITION_NAME, startTimestamp);
@@ -116,7 +117,7 @@ record InitialSnapshot(
             long databaseOid = HistoryVerifier.fetchDatabaseOid(connection);
             if (isAutomatic()) {
                 HistoryVerifier.checkIdentity(writer, systemIdentifier);
-                HistoryVerifier.checkDatabase(writer, databaseOid);
+                HistoryVerifier.checkDatabase(writer, databaseOid, HistoryVerifier.fetchDatabaseXid(connection));
                 HistoryVerifier.checkLogEnd(Positions.getValue(writer, Positions.LSN), Probe.fetchProbe(connection));
                 HistoryVerifier.checkNotRestored(writer, slots, startTime);
             }

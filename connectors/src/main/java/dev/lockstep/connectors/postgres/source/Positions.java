@@ -26,6 +26,9 @@ final class Positions {
     /** The start time of the last server whose history was verified. Present from then until the end of an automatic snapshot. */
     static final String VERIFIED_START_TIME = "verified_start_time";
 
+    /** The xmin of the database's pg_database row at that verification. */
+    static final String VERIFIED_DATABASE_XID = "verified_database_xid";
+
     /** The generation of the marker slot that was created on that server. */
     static final String MARKER_GENERATION = "marker_generation";
 

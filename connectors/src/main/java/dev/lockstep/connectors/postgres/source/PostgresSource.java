@@ -37,6 +37,9 @@ public final class PostgresSource implements Connector {
     /** The process id of this source's last walsender, which outlives a lost connection until wal_sender_timeout. */
     private int walsenderPid;
 
+    /** The xmin of the pg_database row, as last read by the attempt's connection, which prevents DROP DATABASE. */
+    private long databaseXid;
+
     /** As of the end of the last attempt, since DROP SOURCE deletes the positions. */
     private ReplicationSlots.Bounds slotBounds = new ReplicationSlots.Bounds(Long.MAX_VALUE, Long.MAX_VALUE);
 
@@ -75,6 +78,7 @@ public final class PostgresSource implements Connector {
             long startTime = 0;
             try (Connection connection = database.connectExclusively()) {
                 startTime = HistoryVerifier.fetchStartTime(connection);
+                databaseXid = HistoryVerifier.fetchDatabaseXid(connection);
                 mirrorTables(connection, writer, state);
             } catch (DivergenceException divergence) {
                 throw saveDivergence(writer, divergence, startTime);
@@ -180,6 +184,10 @@ public final class PostgresSource implements Connector {
                 history.verifyFromSlot(
                         slots, generation, Positions.findPublication(writer).orElse(publication.getName()));
             }
+            if (!divergence.needsOperator()) {
+                // A GRANT on the database may have updated the row since the attempt began.
+                databaseXid = HistoryVerifier.fetchDatabaseXid(connection);
+            }
             throw divergence;
         }
         long timeoutSeconds = stallTimeout.toSeconds();
@@ -213,6 +221,7 @@ public final class PostgresSource implements Connector {
             // The former slot is also in earlier backups, so it must not count as a marker.
             writer.putPosition(Positions.SLOT_GENERATION, markerGeneration);
             writer.putPosition(Positions.VERIFIED_START_TIME, startTime);
+            writer.putPosition(Positions.VERIFIED_DATABASE_XID, databaseXid);
             writer.commitTransaction(Positions.MARKER_GENERATION, markerGeneration);
             writer.saveCommitted();
             failure = ConnectorException.createTransient("%s; taking a new snapshot", cause);

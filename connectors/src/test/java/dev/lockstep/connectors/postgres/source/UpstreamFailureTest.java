@@ -4,8 +4,11 @@ import static dev.lockstep.connectors.ConnectorCluster.waitUntil;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lockstep.change.ChangeSegmentBuilder;
 import dev.lockstep.connectors.postgres.PostgresDatabase;
+import dev.lockstep.connectors.runtime.Drafts;
 import dev.lockstep.core.ErrorCode;
+import dev.lockstep.plan.catalog.ConnectorTable;
 import dev.lockstep.testing.KnownBug;
 import java.io.IOException;
 import java.sql.Connection;
@@ -110,7 +113,6 @@ final class UpstreamFailureTest extends MirrorFixture {
     }
 
     @Test
-    @KnownBug(id = "L46", failure = "the status after the restore.*\"running")
     void stopsAfterARestoreOfTheDatabaseUnderItsFormerOid() throws Exception {
         createTables(KEYED_TABLE, "CREATE PUBLICATION $t FOR TABLE $t");
         executeUpstream("CREATE DATABASE $t_backup TEMPLATE $t", "INSERT INTO $t VALUES (1, 5)");
@@ -131,6 +133,68 @@ final class UpstreamFailureTest extends MirrorFixture {
         assertThat(waitForStatus("running|", "was replaced"))
                 .as("the status after the restore")
                 .startsWith("failed|");
+        assertGapLastsUntilSnapshot("the upstream's database was replaced or altered");
+    }
+
+    /** Earlier releases saved none of the deleted positions. */
+    @Test
+    void stopsAfterARestoreWhileItAwaitsASnapshotSinceBeforeTheUpgrade() throws Exception {
+        createTables(KEYED_TABLE, "CREATE PUBLICATION $t FOR TABLE $t");
+        executeUpstream("CREATE DATABASE $t_backup TEMPLATE $t", "INSERT INTO $t VALUES (1, 5)");
+        createSource(getOptions());
+        waitForStreaming();
+        executeUpstream("DROP TABLE $t");
+        waitForState("failed", "is not published");
+        disconnectSource();
+        deletePositions("database_oid", "verified_database_xid", "verified_start_time", "marker_generation");
+
+        try (Connection connection = server.connect("postgres")) {
+            PostgresDatabase.executeUpdate(connection, "DROP DATABASE %s WITH (FORCE)".formatted(name));
+            PostgresDatabase.executeUpdate(connection, "CREATE DATABASE %1$s TEMPLATE %1$s_backup".formatted(name));
+        }
+        reconnectSource();
+
+        assertThat(waitForStatus("running|", "an earlier release")).startsWith("failed|");
+        assertGapLastsUntilSnapshot("an earlier release");
+    }
+
+    private void deletePositions(String... positionNames) {
+        long sourceId = CLUSTER.getCatalog().findConnector(name).id();
+        ChangeSegmentBuilder builder = new ChangeSegmentBuilder();
+        for (String positionName : positionNames) {
+            Drafts.deleteRow(
+                    CLUSTER.getAccess().createDraft(ConnectorTable.POSITIONS, builder), sourceId, positionName);
+        }
+        CLUSTER.getAccess()
+                .gateway()
+                .beginTransaction()
+                .commit(builder.buildChunk())
+                .join();
+    }
+
+    @Test
+    void takesASnapshotAfterAGrantOnTheDatabaseWhileItWasStreaming() throws Exception {
+        startMirror();
+        waitForStreaming();
+        executeUpstream("GRANT CREATE ON DATABASE $t TO PUBLIC", "ALTER TABLE $t RENAME amount TO cents");
+        waitForState("failed", "");
+
+        executeUpstream(
+                "VACUUM FREEZE", "ALTER DATABASE $t SET work_mem = '8MB'", "ALTER TABLE $t RENAME cents TO amount");
+
+        assertSnapshotFollowsCorrection();
+    }
+
+    @Test
+    @KnownBug(id = "R99", failure = "the status after the correction.*was replaced or altered")
+    void takesASnapshotAfterAGrantOnTheDatabaseWhileItAwaitsOne() throws Exception {
+        startMirror();
+        executeUpstream("ALTER TABLE $t RENAME amount TO cents");
+        waitForState("failed", "");
+
+        executeUpstream("GRANT CREATE ON DATABASE $t TO PUBLIC", "ALTER TABLE $t RENAME cents TO amount");
+
+        assertSnapshotFollowsCorrection();
     }
 
     /** A copy of a database has the same OIDs of tables, and the marker slot belongs to no database. */
