@@ -14,6 +14,14 @@
 | Wait until the old entry is gone | Another consumer's slot would keep the tables unavailable without bound. |
 
 **Cost.** Only if such an entry precedes a snapshot: up to 64 index scans and one position for each deleted membership. While the entry lasts, each verification needs two more scans, and removing any table from any publication
-causes a snapshot. As the docs say, a membership is identified by its 32-bit OID, so one that gets exactly a saved OID after a wraparound is taken for the old one if that has vanished.
+causes a snapshot.
 
 **Test.** `TransientMembershipTest.noticesEachBriefMembershipWhateverItsOid`.
+
+**Second fix, in part.** The saved OIDs lasted until the next snapshot, so a membership that got one of them after any later wraparound was missed. PostgreSQL assigns an OID again only once its old entry is gone,
+so each verification now forgets the OIDs without an entry. That costs one more scan while any is saved, and can err only toward a snapshot. The test is `noticesAMembershipWithTheOidOfOneThatItHasSeenVanish`,
+which writes the catalog row directly instead of consuming 4 billion OIDs.
+
+**Still open.** The old entry vanishes and its OID is assigned again between the same two verifications. That needs a disconnection, or another slot's lag, of 4 billion OIDs. The source can only count entries, and both
+have the same OID, table and publication, so nothing that it reads differs. Distrusting the saved OIDs after each pause would report the case, but then every reconnection would cause a snapshot for as long as another consumer's slot lags.
+The expected failure is `noticesAMembershipWithTheOidOfOneThatVanishedDuringTheDisconnection`.

@@ -75,11 +75,32 @@ record CatalogIndexes(Connection connection) {
 
     /** Returns whether pg_publication_rel has a deleted or uncommitted row whose OID is not among oids. */
     boolean hasInvisibleMembershipExcept(List<Long> oids) throws SQLException {
-        String array = oids.stream().map(String::valueOf).collect(Collectors.joining(",", "'{", "}'::oid[]"));
-        long entryCount = scanMemberships("oid >= '0' AND oid <> ALL (%s)".formatted(array))
+        long entryCount = scanMemberships("oid >= '0' AND oid <> ALL (%s)".formatted(formatOidArray(oids)))
                 .countOtherEntries();
         // The entries of oids can only vanish, so counting them last never hides another entry.
-        return entryCount > (oids.isEmpty() ? 0 : scanMemberships("oid = ANY (%s)".formatted(array)).entryCount);
+        return entryCount > countMembershipEntries(oids);
+    }
+
+    /** Returns those of oids that still have an entry in pg_publication_rel. PostgreSQL may assign the others again. */
+    List<Long> filterIndexedMemberships(List<Long> oids) throws SQLException {
+        if (countMembershipEntries(oids) == oids.size()) {
+            return oids;
+        }
+        List<Long> indexedOids = new ArrayList<>();
+        for (long oid : oids) {
+            if (countMembershipEntries(List.of(oid)) > 0) {
+                indexedOids.add(oid);
+            }
+        }
+        return indexedOids;
+    }
+
+    private long countMembershipEntries(List<Long> oids) throws SQLException {
+        return oids.isEmpty() ? 0 : scanMemberships("oid = ANY (%s)".formatted(formatOidArray(oids))).entryCount;
+    }
+
+    private static String formatOidArray(List<Long> oids) {
+        return oids.stream().map(String::valueOf).collect(Collectors.joining(",", "'{", "}'::oid[]"));
     }
 
     /** Returns the OIDs of the deleted and uncommitted rows of pg_publication_rel. */

@@ -73,6 +73,10 @@ final class CatalogVerifier {
     /** Verified table values that await the end of the open transaction. */
     private Map<String, Long> uncommittedValues = Map.of();
 
+    /** The OIDs of the memberships that were deleted before the snapshot, and whose entries every verification has found. */
+    private List<Long> formerMemberships;
+
+    private int committedMembershipCount;
     private List<TableMapping> mappings = List.of();
     private List<String> verifiedDescriptions = List.of();
     private @Nullable Probe verifiedProbe;
@@ -88,6 +92,8 @@ final class CatalogVerifier {
         this.publication = publication;
         this.writer = writer;
         indexes = new CatalogIndexes(connection);
+        formerMemberships = Positions.listFormerMemberships(writer);
+        committedMembershipCount = formerMemberships.size();
     }
 
     /** Returns the tables as of the last verification. */
@@ -190,6 +196,7 @@ final class CatalogVerifier {
                 checkFormerMemberships(mapping);
             }
         }
+        formerMemberships = indexes.filterIndexedMemberships(formerMemberships);
         partitionVerifiers.forEach((name, verifier) -> {
             if (!rewrites.hasRewrite(name)) {
                 verifier.getWrites().clearTransactions();
@@ -227,6 +234,11 @@ final class CatalogVerifier {
         });
         // A commit that fills the segment verifies again.
         uncommittedValues = uncommittedValues.equals(values) ? Map.of() : uncommittedValues;
+        if (formerMemberships.size() < committedMembershipCount) {
+            committedMembershipCount = formerMemberships.size();
+            Positions.putFormerMemberships(writer, formerMemberships);
+            writer.commitTransaction(Positions.LSN, Positions.getValue(writer, Positions.LSN));
+        }
     }
 
     private Probe awaitVisibility() throws SQLException {
@@ -293,7 +305,7 @@ final class CatalogVerifier {
     /** A membership that came and went may have had a row filter. */
     private void checkFormerMemberships(TableMapping mapping) throws SQLException {
         if (indexes.mayHaveBeenFiltered(mapping.source(), publication.getName())
-                && indexes.hasInvisibleMembershipExcept(Positions.listFormerMemberships(writer))) {
+                && indexes.hasInvisibleMembershipExcept(formerMemberships)) {
             throw createFailure(
                     mapping, "may have been written while the publication named it or an ancestor with a row filter");
         }

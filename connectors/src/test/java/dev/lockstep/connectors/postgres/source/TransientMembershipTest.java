@@ -1,7 +1,10 @@
 package dev.lockstep.connectors.postgres.source;
 
+import static dev.lockstep.connectors.ConnectorCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lockstep.testing.KnownBug;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -12,6 +15,17 @@ final class TransientMembershipTest extends MirrorFixture {
             CREATE SCHEMA roots;
             CREATE TABLE roots.parent (LIKE $t INCLUDING ALL) PARTITION BY RANGE (id);
             ALTER TABLE roots.parent ATTACH PARTITION $t DEFAULT""";
+
+    /** Adds the root with another publication's filter and a fixed OID, as ADD TABLE may after a wraparound of OIDs. */
+    private static final String INSERT_MEMBERSHIP = """
+            INSERT INTO pg_publication_rel (oid, prpubid, prrelid, prqual)
+            SELECT 4000000000, p.oid, prrelid, prqual FROM pg_publication p, pg_publication_rel
+            WHERE pubname = '$t' AND prqual IS NOT NULL;
+            -- Invalidates the walsender's cached filters.
+            ALTER PUBLICATION other SET (publish = 'insert');
+            GRANT SELECT ON $t TO PUBLIC""";
+
+    private static final String DROP_MEMBERSHIP = "ALTER PUBLICATION $t DROP TABLE roots.parent";
 
     @Test
     void copiesRowsThatABriefFilterOfThePartitionHasSuppressed() throws Exception {
@@ -54,6 +68,58 @@ final class TransientMembershipTest extends MirrorFixture {
         assertThat(listSlots()).as("the slots without another membership").isEqualTo(slots);
     }
 
+    @Test
+    void noticesAMembershipWithTheOidOfOneThatItHasSeenVanish() throws Exception {
+        startMirrorWithFormerMembership();
+        executeUpstream("SELECT pg_drop_replication_slot('other_consumer')");
+        waitUntilMembershipVanishes();
+        assertEqualityAtMarker(101);
+        assertEqualityAtMarker(102);
+
+        executeWhileDisconnected(INSERT_MEMBERSHIP, "INSERT INTO $t VALUES (1, 5)", DROP_MEMBERSHIP);
+
+        assertEqualityAtMarker(103);
+    }
+
+    @Test
+    @KnownBug(id = "L45", failure = "the rows at marker 101")
+    void noticesAMembershipWithTheOidOfOneThatVanishedDuringTheDisconnection() throws Exception {
+        startMirrorWithFormerMembership();
+        disconnectSource();
+        executeUpstream("SELECT pg_drop_replication_slot('other_consumer')");
+        waitUntilMembershipVanishes();
+
+        executeUpstream(INSERT_MEMBERSHIP, "INSERT INTO $t VALUES (1, 5)", DROP_MEMBERSHIP);
+        reconnectSource();
+
+        assertEqualityAtMarker(101);
+    }
+
+    private void startMirrorWithFormerMembership() throws SQLException {
+        useOwnServer();
+        createTables(
+                KEYED_TABLE,
+                ROOT,
+                "SELECT pg_create_logical_replication_slot('other_consumer', 'pgoutput')",
+                "CREATE PUBLICATION $t FOR TABLE $t WITH (publish_via_partition_root)",
+                "CREATE PUBLICATION other FOR TABLE roots.parent WHERE (id < 0) WITH (publish_via_partition_root)",
+                INSERT_MEMBERSHIP,
+                DROP_MEMBERSHIP,
+                "SELECT txid_current()");
+        createSource(getOptions());
+        waitForStreaming();
+    }
+
+    private void waitUntilMembershipVanishes() {
+        waitUntil(() -> {
+            executeUpstream("VACUUM (INDEX_CLEANUP ON) pg_publication_rel");
+            try (Connection connection = server.connect(name)) {
+                assertThat(new CatalogIndexes(connection).listInvisibleMemberships())
+                        .isEmpty();
+            }
+        });
+    }
+
     private void startMirror(String publishedObjects) throws SQLException {
         createTables(KEYED_TABLE, ROOT, "CREATE PUBLICATION $t FOR " + publishedObjects);
         createSource(getOptions());
@@ -69,6 +135,8 @@ final class TransientMembershipTest extends MirrorFixture {
     private void assertEqualityAtMarker(int markerId) throws SQLException {
         executeUpstream("INSERT INTO $t VALUES (%d, 0)".formatted(markerId));
         waitForRows("SELECT amount FROM $t WHERE id = " + markerId, List.of("0"));
-        assertThat(queryLocally("TABLE $t")).containsExactlyInAnyOrderElementsOf(queryUpstream("TABLE $t"));
+        assertThat(queryLocally("TABLE $t"))
+                .as("the rows at marker %d", markerId)
+                .containsExactlyInAnyOrderElementsOf(queryUpstream("TABLE $t"));
     }
 }
