@@ -13,4 +13,6 @@ its slot since the copy was taken looks like no original, so the docs still say 
 
 **Test.** `DroppedSourceSlotTest.keepsAnInactiveSlotThatAnotherClusterHasUsed`.
 
-**Still open.** The expected failure of a disconnected original is `DroppedSourceSlotTest.keepsTheSlotOfADisconnectedOriginal`.
+**Still open.** The expected failures in `DroppedSourceSlotTest` are `keepsTheSlotOfADisconnectedOriginal` (a source without an attempt), `keepsASlotThatTheOriginalHasNotAdvanced` and
+`dropsASlotThatADiscardedHistoryHasAdvanced`. The last two give the source the same input as `dropsTheSlotOfASourceThatCouldNotLogIn` and `keepsAnInactiveSlotThatAnotherClusterHasUsed`, which need the opposite results.
+So no fix is possible unless an operator says whether the cluster is a copy.

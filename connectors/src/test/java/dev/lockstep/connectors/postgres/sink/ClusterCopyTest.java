@@ -108,6 +108,7 @@ final class ClusterCopyTest extends SinkFixture {
         waitUntil(() -> assertThat(queryLastError() + queryTarget("SELECT value FROM $v"))
                 .containsAnyOf("is connected", "[1]"));
         assertThat(queryLastError()).as("the status behind a pooler").doesNotContain("is connected");
+        assertThat(queryTarget("SELECT value FROM $v")).containsExactly("1");
     }
 
     /** The cursor stays in this cluster's history, as it does while the original has a view in error or reads a snapshot. */

@@ -21,6 +21,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What becomes of the replication slot if {@code DROP SOURCE} cannot reach it at once. */
 final class DroppedSourceSlotTest extends MirrorFixture {
+    private static final String ADVANCE_SLOT =
+            "SELECT pg_replication_slot_advance(slot_name, pg_current_wal_flush_lsn()) FROM pg_replication_slots";
+
     @Test
     void dropsTheSlotOnceTheUpstreamIsBack() throws Exception {
         useOwnServer();
@@ -87,7 +90,7 @@ final class DroppedSourceSlotTest extends MirrorFixture {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "SELECT pg_replication_slot_advance(slot_name, pg_current_wal_flush_lsn()) FROM pg_replication_slots",
+                ADVANCE_SLOT,
                 "SELECT pg_create_logical_replication_slot(slot_name || '000000', 'pgoutput') FROM pg_replication_slots"
             })
     void keepsAnInactiveSlotThatAnotherClusterHasUsed(String statement) throws Exception {
@@ -115,6 +118,33 @@ final class DroppedSourceSlotTest extends MirrorFixture {
         copy.releaseResources(true);
 
         assertThat(listSlots()).as("the slots of the disconnected original").hasSize(1);
+    }
+
+    /** The dropped source stands for that of a copy, whose original has been disconnected since the copy was taken. */
+    @Test
+    @KnownBug(id = "R88", failure = "the slots of the unchanged original")
+    void keepsASlotThatTheOriginalHasNotAdvanced() throws Exception {
+        Thread task = dropSourceWithoutLogin();
+
+        executeUpstream("ALTER USER $t LOGIN");
+        task.join();
+
+        assertThat(listSlots()).as("the slots of the unchanged original").hasSize(1);
+    }
+
+    /** The advance stands for that of a history which a restore of this cluster has discarded. */
+    @Test
+    @KnownBug(id = "R88", failure = "the slots of the discarded history")
+    void dropsASlotThatADiscardedHistoryHasAdvanced() throws Exception {
+        Thread task = dropSourceWithoutLogin();
+        executeUpstream("INSERT INTO $t VALUES (1, 5)");
+        waitUntil(() -> assertThat(listSlotSessions()).isEmpty());
+        executeUpstream(ADVANCE_SLOT);
+
+        executeUpstream("ALTER USER $t LOGIN");
+        task.join();
+
+        assertThat(listSlots()).as("the slots of the discarded history").isEmpty();
     }
 
     @Test
