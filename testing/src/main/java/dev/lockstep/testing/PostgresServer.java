@@ -5,6 +5,8 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.BindException;
+import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.charset.StandardCharsets;
@@ -19,6 +21,7 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -35,6 +38,15 @@ public final class PostgresServer implements AutoCloseable {
     private static final boolean IS_ROOT = System.getProperty("user.name").equals("root");
     private static final AtomicInteger DATABASE_COUNT = new AtomicInteger();
     private static final Supplier<PostgresServer> SHARED = Suppliers.memoize(PostgresServer::start);
+
+    /** The ports are below those of local clusters and the kernel's ephemeral range, where any socket could take a stopped server's. */
+    private static final int MIN_PORT = 2_000;
+
+    private static final int PORT_COUNT = 3_000;
+    private static final AtomicInteger NEXT_PORT_INDEX = new AtomicInteger();
+
+    /** A UDP socket with each server's port number, which keeps other JVMs from choosing it until this one exits. */
+    private static final List<DatagramSocket> PORT_RESERVATIONS = new CopyOnWriteArrayList<>();
 
     private final Path directory;
     private final int port;
@@ -144,7 +156,14 @@ public final class PostgresServer implements AutoCloseable {
 
     /** Starts the stopped server on its previous port and waits until it accepts connections. */
     public synchronized void restart() {
-        runProgram("pg_ctl", "--log=" + directory.resolve("server.log"), "start");
+        try {
+            runProgram("pg_ctl", "--log=" + directory.resolve("server.log"), "start");
+        } catch (IllegalStateException failure) {
+            throw new IllegalStateException(
+                    "the server with port=%d has not started: %s"
+                            .formatted(port, runCommand(List.of("tail", "server.log"))),
+                    failure);
+        }
     }
 
     /** Stops the server and copies its files, as a disk snapshot does. */
@@ -204,7 +223,7 @@ public final class PostgresServer implements AutoCloseable {
         runCommand(command);
     }
 
-    private void runCommand(List<String> command) {
+    private String runCommand(List<String> command) {
         try {
             Process process = new ProcessBuilder(command)
                     .directory(directory.toFile())
@@ -214,6 +233,7 @@ public final class PostgresServer implements AutoCloseable {
             if (process.waitFor() != 0) {
                 throw new IllegalStateException("command=%s failed: %s".formatted(command, output));
             }
+            return output;
         } catch (IOException exception) {
             throw new UncheckedIOException(
                     "command=%s cannot run; is PostgreSQL 15 installed?".formatted(command), exception);
@@ -224,8 +244,16 @@ public final class PostgresServer implements AutoCloseable {
     }
 
     private static int findFreePort() throws IOException {
-        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            return socket.getLocalPort();
+        for (int attempt = 1; ; attempt++) {
+            int port = MIN_PORT + NEXT_PORT_INDEX.getAndIncrement() % PORT_COUNT;
+            try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+                PORT_RESERVATIONS.add(new DatagramSocket(port, InetAddress.getLoopbackAddress()));
+                return port;
+            } catch (BindException exception) {
+                if (attempt == PORT_COUNT) {
+                    throw exception;
+                }
+            }
         }
     }
 }
