@@ -113,10 +113,20 @@ final class SinkWriter implements AutoCloseable {
         }
     }
 
-    /** Returns 0 for a missing table. */
+    /**
+     * Returns 0 for a missing table, and the negated OID for one without an index on its row hash. The restore of a dump creates that
+     * index after it has loaded the rows, so a snapshot that precedes those rows is repeated.
+     */
     private List<Long> fetchTableOids() throws SQLException {
         return PostgresDatabase.queryRows(
-                connection, "SELECT to_regclass(unnest(?::text[]))::oid", row -> row.getLong(1), (Object)
-                        tables.stream().map(TargetTable::getName).toArray(String[]::new));
+                connection,
+                """
+                SELECT to_regclass(name)::oid::bigint * CASE WHEN EXISTS (
+                    SELECT FROM pg_index JOIN pg_attribute ON attrelid = indrelid AND attnum = indkey[0]
+                    WHERE indrelid = to_regclass(name) AND attname = ? OFFSET 0) THEN 1 ELSE -1 END
+                FROM unnest(?::text[]) WITH ORDINALITY AS target(name, ordinal) ORDER BY ordinal""",
+                row -> row.getLong(1),
+                TargetTable.HASH_COLUMN,
+                tables.stream().map(TargetTable::getName).toArray(String[]::new));
     }
 }

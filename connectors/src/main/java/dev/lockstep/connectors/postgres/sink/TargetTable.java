@@ -33,7 +33,7 @@ import org.postgresql.copy.CopyIn;
  * known key, so an indexed column with 128 bits of each row's SHA-256 finds the rows to delete.
  */
 final class TargetTable {
-    private static final String HASH_COLUMN = "lockstep_row_hash";
+    static final String HASH_COLUMN = "lockstep_row_hash";
     private static final int HASH_DIGIT_COUNT = 32;
     private static final int MAX_DELETE_ROW_COUNT = 100_000;
     private static final int COPY_BUFFER_BYTES = 1 << 16;

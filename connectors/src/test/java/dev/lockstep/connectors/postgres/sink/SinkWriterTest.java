@@ -50,6 +50,20 @@ final class SinkWriterTest extends SinkFixture {
                 .containsExactly("1");
     }
 
+    /** pg_restore creates a table, loads it and indexes it in separate transactions. */
+    @Test
+    void deletesTheRowsThatARestoreLoadsAfterItsSnapshot() throws SQLException {
+        createViewAndSink(CLUSTER, "1");
+        waitForValue("1");
+        executeInTarget("DROP TABLE $v; CREATE TABLE $v (value int, lockstep_row_hash uuid)");
+        waitForValue("1");
+
+        executeInTarget("INSERT INTO $v VALUES (7, gen_random_uuid())");
+        executeInTarget("CREATE INDEX ON $v (lockstep_row_hash)");
+
+        waitForValue("1");
+    }
+
     @Test
     void opensNoTransactionWhileAViewIsInError() throws SQLException {
         createLargeView();
