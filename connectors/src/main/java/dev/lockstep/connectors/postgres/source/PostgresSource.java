@@ -159,6 +159,8 @@ public final class PostgresSource implements Connector {
                 writer.commitTransaction(Positions.DATABASE_OID, slots.fetchDatabaseOid(generation));
                 writer.saveCommitted();
             }
+            // A slot is visible in every database of the server, also after a copy has taken its database's name.
+            HistoryVerifier.checkDatabase(writer, HistoryVerifier.fetchDatabaseOid(connection), databaseXid);
             history = new HistoryVerifier(writer, confirmedLsn, Probe.fetchProbe(connection));
             slots.dropSlotsBelow(generation);
             if (lacksExpiredRows(state)) {

@@ -136,6 +136,33 @@ final class UpstreamFailureTest extends MirrorFixture {
         assertGapLastsUntilSnapshot("the upstream's database was replaced or altered");
     }
 
+    /** The slot remains, in the renamed database. */
+    @Test
+    void stopsAfterACopyOfTheDatabaseHasTakenItsName() throws Exception {
+        createTables(KEYED_TABLE, "CREATE PUBLICATION $t FOR TABLE $t");
+        executeUpstream("CREATE DATABASE $t_backup TEMPLATE $t", "INSERT INTO $t VALUES (1, 5)");
+        createSource(getOptions());
+        waitForStreaming();
+        disconnectSource();
+
+        try (Connection connection = server.connect("postgres")) {
+            waitUntil(() -> assertThat(PostgresDatabase.queryRows(
+                            connection, "SELECT FROM pg_stat_activity WHERE datname = ?", _ -> true, name))
+                    .isEmpty());
+            PostgresDatabase.executeUpdate(
+                    connection,
+                    "ALTER DATABASE %1$s RENAME TO %1$s_old; ALTER DATABASE %1$s_backup RENAME TO %1$s"
+                            .formatted(name));
+        }
+        reconnectSource();
+
+        assertThat(waitForStatus("was replaced", "not created in this database"))
+                .contains("RESNAPSHOT");
+        assertGapLastsUntilSnapshot("the upstream's database was replaced");
+        assertThat(queryUpstream("SELECT slot_name FROM pg_replication_slots WHERE database = '$t_old'"))
+                .isEmpty();
+    }
+
     /** Earlier releases saved none of the deleted positions. */
     @Test
     void stopsAfterARestoreWhileItAwaitsASnapshotSinceBeforeTheUpgrade() throws Exception {
