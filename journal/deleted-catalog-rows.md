@@ -16,3 +16,5 @@ The tests run on PostgreSQL 15 and 18, two of them with a `VACUUM` of the catalo
 
 **Cost.** Five round trips for each question. An entry may outlast its need, and an aborted statement leaves one too; both errors lead to a snapshot or a merge, never to a missed change.
 The source parses the text of a plan, and fails with that plan if it has no bitmap index scan.
+
+**Review of `mayHaveBeenFiltered`.** A model-run test on real processes and PostgreSQL 15 combined 12 publications of a three-level partition tree with a brief filter on each level, where PostgreSQL allows one. No mirror differed from its upstream.
