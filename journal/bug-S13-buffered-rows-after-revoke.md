@@ -8,8 +8,11 @@
 
 **Fix.** Each `FETCH` or `Execute` that continues a batch checks the access. A failure of the category `ACCESS` discards a feed's queued events, on all three ports.
 
-**Cost.** A slow subscriber whose token expires gets the queued events only after it resumes. What the socket's buffers hold is still delivered, and so is the queue of a feed that another failure had already ended.
+That left the queue of a feed that had already ended, as by a dropped view, because a feed reports only its first failure. `RevocationMonitor` now follows each sink until its connection or cursor
+closes. A `DROP` removes the view's grants too, so the monitor requires a new revocation of that user, and a dropped view's last events are still delivered.
 
-**Tests.** `RevocationTest` and `ChannelFeedSinkTest`.
+**Cost.** A slow subscriber whose token expires gets the queued events only after it resumes. After its view is dropped, any `REVOKE` from the user discards the queue, unless the user may read all tables.
+What the socket's buffers hold has been sent, and is still delivered.
 
-**Still open.** The expected failure of a feed that had already ended is `RevocationTest.refusesTheBufferedEventsOfAFeedThatHasAlreadyFailed`.
+**Tests.** `RevocationTest`, `ChannelFeedSinkTest` and `FeedHubTest.reportsARevocationToFeedsThatHaveAlreadyFailed`. The former expected failure used a manual feed without a hub, so it now
+passes the revocation to the sink itself, and the hub's test covers the other half.

@@ -1,11 +1,9 @@
 package dev.lockstep.pgwire;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
-import dev.lockstep.testing.KnownBug;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
@@ -67,20 +65,16 @@ class RevocationTest {
         JdbcTest.assertSqlState(() -> statement.execute("FETCH 1 FROM page"), "42501");
     }
 
-    /** A feed reports only its first failure, so the revocation does not reach the subscription. */
     @Test
-    @KnownBug(id = "S13", failure = "the failure of a fetch after the revocation")
     void refusesTheBufferedEventsOfAFeedThatHasAlreadyFailed() throws Exception {
         statement.execute("DECLARE feed CURSOR FOR SUBSCRIBE all_notes AFTER 5");
         ManualFeed feed = server.takeFeed();
         feed.publishRow(6, 0, 1, "d");
         feed.sink.handleFailure(new LockstepException(ErrorCode.CURSOR_EXPIRED, "the cursor has expired"));
 
-        server.executeScript("REVOKE READ ON all_notes FROM reader");
+        feed.sink.handleRevocation(new LockstepException(ErrorCode.PERMISSION_DENIED, "the grant was revoked"));
 
-        assertThat(catchThrowable(() -> statement.execute("FETCH 1 FROM feed")))
-                .as("the failure of a fetch after the revocation")
-                .isNotNull();
+        JdbcTest.assertSqlState(() -> statement.execute("FETCH 1 FROM feed"), "42501");
     }
 
     /** One row leaves the first event's closing row in the cursor's batch, and two leave only the second event in the queue. */

@@ -1,6 +1,7 @@
 package dev.lockstep.gateway.connection;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.lockstep.core.ByteWriter;
 import dev.lockstep.core.ErrorCode;
@@ -58,8 +59,8 @@ public abstract class ChannelFeedSink extends ChannelInboundHandlerAdapter imple
     private String userName = "";
     private volatile boolean isRefused;
 
-    /** Whether the user's access has ended, so that the queued events are discarded. */
-    private volatile boolean isRevoked;
+    /** The failure that has ended the user's access. It replaces the queued events and any earlier failure. */
+    private volatile @Nullable LockstepException revocation;
 
     protected ChannelFeedSink(Channel channel, AtomicLong sharedQueuedBytes) {
         this.channel = channel;
@@ -123,14 +124,19 @@ public abstract class ChannelFeedSink extends ChannelInboundHandlerAdapter imple
     @Override
     public final void handleFailure(LockstepException failure) {
         if (failure.getCode().getCategory() == ErrorCode.Category.ACCESS) {
-            isRevoked = true;
+            revocation = failure;
         }
         enqueueItem(new Item(
                 _ -> {
-                    throw failure;
+                    throw requireNonNullElse(revocation, failure);
                 },
                 0,
                 null));
+    }
+
+    @Override
+    public final void handleRevocation(LockstepException refusal) {
+        handleFailure(refusal);
     }
 
     @Override
@@ -197,7 +203,7 @@ public abstract class ChannelFeedSink extends ChannelInboundHandlerAdapter imple
             if (item.event() != null) {
                 QueuedParts.PROCESS.releaseEvent(item.event(), userName);
             }
-            if (!isDiscarding && !hasEnded && !(isRevoked && item.event() != null)) {
+            if (!isDiscarding && !hasEnded && !(revocation != null && item.event() != null)) {
                 encodeItem(item, writer);
             }
         }

@@ -41,6 +41,7 @@ public final class FeedHub implements FeedService {
     private final AtomicInteger queuedTimestampCount = new AtomicInteger();
     private final Counter blockCounter;
     private final FilterRouter filterRouter = new FilterRouter(this::openSharedFeed);
+    private final RevocationMonitor revocations = new RevocationMonitor();
     private long discardedTimestamp;
     private boolean hasPublished;
 
@@ -78,7 +79,10 @@ public final class FeedHub implements FeedService {
 
     @Override
     public Feed openFeed(FeedRequest request, FeedSink sink) {
-        return filterRouter.openFeed(request, sink);
+        context.liveExecutor().execute(() -> revocations.addSink(sink, request));
+        return FilterRouter.addCloseListener(
+                filterRouter.openFeed(request, sink),
+                () -> context.liveExecutor().execute(() -> revocations.removeSink(sink)));
     }
 
     private Feed openSharedFeed(FeedRequest request, FeedSink sink) {
@@ -118,7 +122,10 @@ public final class FeedHub implements FeedService {
 
     /** Ends the feeds whose view was dropped or whose user has lost access. */
     public void applyCatalog(Catalog catalog) {
-        context.liveExecutor().execute(() -> subscribers.forEach(subscriber -> checkAccess(subscriber, catalog)));
+        context.liveExecutor().execute(() -> {
+            subscribers.forEach(subscriber -> checkAccess(subscriber, catalog));
+            revocations.applyCatalog(catalog);
+        });
     }
 
     /** Ends the running feeds, and refuses cursors up to {@code timestamp}, because a replay has contradicted their output. */

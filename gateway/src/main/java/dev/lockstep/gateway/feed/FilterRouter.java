@@ -66,7 +66,7 @@ final class FilterRouter implements FeedService {
         }
     }
 
-    private static Feed addCloseListener(Feed feed, Runnable listener) {
+    static Feed addCloseListener(Feed feed, Runnable listener) {
         AtomicBoolean isClosed = new AtomicBoolean();
         return new Feed() {
             @Override

@@ -14,6 +14,7 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -70,6 +71,21 @@ class ChannelFeedSinkTest {
         embedded.runPendingTasks();
 
         assertThat(String.join(" ", sent)).isEqualTo(expected);
+        assertThat(queuedBytes).hasValue(0);
+    }
+
+    @Test
+    void discardsQueuedEventsAtARevocationAfterAnotherFailure() {
+        RecordingSink sink = new RecordingSink();
+        sink.openFeed((_, _) -> new IdleFeed(), new FeedRequest("reader", List.of(), null, 0));
+        embedded.unsafe().outboundBuffer().setUserDefinedWritability(1, false);
+        sink.handleEvent(new FeedEvent(8, false, true, true, List.of(), List.of()));
+        sink.handleFailure(new LockstepException(ErrorCode.VIEW_DROPPED, "the view was dropped"));
+        sink.handleRevocation(new LockstepException(ErrorCode.PERMISSION_DENIED, "the grant was revoked"));
+        embedded.unsafe().outboundBuffer().setUserDefinedWritability(1, true);
+        embedded.runPendingTasks();
+
+        assertThat(sent).containsExactly("failure");
         assertThat(queuedBytes).hasValue(0);
     }
 }

@@ -42,6 +42,7 @@ final class CheckingSubscriber {
 
     Long cursor;
     LockstepException failure;
+    LockstepException revocation;
     int eventCount;
     int snapshotCount;
 
@@ -166,6 +167,11 @@ final class CheckingSubscriber {
                 applyEvent(event, List.copyOf(pendingParts));
                 pendingParts.clear();
             }
+        }
+
+        @Override
+        public void handleRevocation(LockstepException refusal) {
+            revocation = refusal;
         }
 
         @Override

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
 import dev.lockstep.core.ErrorCode;
+import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.query.feed.FeedFormat;
 import dev.lockstep.query.feed.FeedRequest;
 import dev.lockstep.query.feed.FeedService;
@@ -23,6 +24,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FeedHubTest {
     private static final List<String> FILTERS = Arrays.asList(
@@ -273,5 +275,30 @@ class FeedHubTest {
         assertThat(dropped.failure.getCode()).isEqualTo(ErrorCode.VIEW_DROPPED);
         assertThat(failing.failure.getCode()).isEqualTo(ErrorCode.DIVISION_BY_ZERO);
         assertThat(unaffected.cursor).isGreaterThan(source.getLatestTimestamp() - 100);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void reportsARevocationToFeedsThatHaveAlreadyFailed(boolean dropsUser) {
+        startHealthyHub();
+        hub.applyCatalog(source.getCatalog());
+        CheckingSubscriber dropped = subscribe(0, bindView(2, null));
+        CheckingSubscriber failing = subscribe(0, bindView(1, "1 / amount > 0"));
+        CheckingSubscriber closed = subscribe(0, bindView(1, null));
+        simulation.runFor(Duration.ofSeconds(1));
+        closed.disconnect();
+        hub.applyCatalog(source.dropView(2));
+        simulation.runFor(Duration.ofSeconds(1));
+        assertThat(List.of(dropped, failing)).allMatch(feed -> feed.failure != null && feed.revocation == null);
+
+        Catalog.Builder next = source.getCatalog().buildNextVersion();
+        hub.applyCatalog((dropsUser
+                        ? next.removeUser("reader")
+                        : next.putUser(source.getCatalog().findUser("reader").withSuperuser(false)))
+                .build());
+        simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(List.of(dropped, failing)).allMatch(feed -> feed.revocation != null);
+        assertThat(closed.revocation).isNull();
     }
 }

@@ -73,9 +73,13 @@ final class EventQueue implements FeedSink, AutoCloseable {
 
     /** Throws the feed's failure if it ends the user's access. */
     synchronized void checkAccess() {
-        if (failure != null && failure.getCode().getCategory() == ErrorCode.Category.ACCESS) {
-            throw failure;
+        if (isRevoked()) {
+            throw requireNonNull(failure);
         }
+    }
+
+    private boolean isRevoked() {
+        return failure != null && failure.getCode().getCategory() == ErrorCode.Category.ACCESS;
     }
 
     synchronized boolean isEmpty() {
@@ -115,8 +119,15 @@ final class EventQueue implements FeedSink, AutoCloseable {
 
     @Override
     public synchronized void handleFailure(LockstepException feedFailure) {
-        failure = feedFailure;
+        if (!isRevoked()) {
+            failure = feedFailure;
+        }
         change.complete(true);
+    }
+
+    @Override
+    public void handleRevocation(LockstepException refusal) {
+        handleFailure(refusal);
     }
 
     @Override

@@ -19,4 +19,10 @@ public interface FeedSink {
 
     /** Ends the feed. If the code is retryable, the subscriber may resume from its cursor. */
     void handleFailure(LockstepException failure);
+
+    /**
+     * Reports that the user has lost access, so that a sink with queued events discards them. It can follow {@link #handleFailure}
+     * until the feed is closed, and can run concurrently with the other calls.
+     */
+    default void handleRevocation(LockstepException refusal) {}
 }
