@@ -99,6 +99,10 @@ public final class ChangeDraft {
         Column definition = table.columns().get(column);
         if (value instanceof String text) {
             Utf8Text.checkEncodable(checkers[column]::describeColumn, text);
+            // An inline word is padded with zeros, so its checker cannot see a trailing one.
+            if (text.endsWith("\0")) {
+                throw createError(ErrorCode.INVALID_TEXT_REPRESENTATION, column, "cannot hold a text with zero bytes");
+            }
         }
         long word;
         try {

@@ -159,7 +159,9 @@ public final class Producer implements AutoCloseable {
         }
         if (builder.isFull() && builder.getTransactionCount() > 0) {
             sendCommitted();
-        } else if (builder.isFull()) {
+        }
+        // A large change must not share its chunk with the next one.
+        if (builder.isFull()) {
             channel.sendChunk(builder.buildChunk().getBytes());
             hasOpenChunks = true;
         }

@@ -271,4 +271,38 @@ class JavaClientTest {
             assertThat(rowCount).hasValue(insertedCount + 1);
         }
     }
+
+    @Test
+    void refusesAShortTextThatEndsInAZeroCharacter() {
+        try (Producer producer = client.createProducer(tableName);
+                Transaction transaction = producer.beginTransaction()) {
+            assertThatThrownBy(() -> transaction.insert(table).set("note", "ann\0"))
+                    .hasMessageContaining("\"note\"")
+                    .hasMessageContaining("zero");
+        }
+    }
+
+    @Test
+    void acceptsTwoLargeChangesAfterAnUnsentCommit() {
+        String name = tableName + "_documents";
+        client.execute("CREATE TABLE %s (a text, b text, c text, d text)".formatted(name));
+        TableDefinition documents = client.getTable(name);
+        String text = "x".repeat(4_000_000);
+        try (Producer producer = client.createProducer(name)) {
+            for (int id = 1; id <= 100; id++) {
+                insertRows(producer, id, 1, null);
+            }
+            try (Transaction transaction = producer.beginTransaction()) {
+                for (int row = 0; row < 2; row++) {
+                    transaction.insert(documents);
+                    for (int column = 0; column < 4; column++) {
+                        transaction.set(column, text + row + column);
+                    }
+                }
+                transaction.commit().join();
+            }
+        }
+        assertThat(client.query("SELECT count(*) FROM " + name).getRow(0)).containsExactly(2L);
+        client.execute("DROP TABLE " + name);
+    }
 }

@@ -197,9 +197,8 @@ final class TransactionUpload {
     }
 
     private void sendFullBuilder() {
-        if (builder.getTransactionCount() > 0) {
-            sendCommitted();
-        } else {
+        sendCommitted();
+        if (builder.isFull()) {
             hasOpenChunks = true;
             sendSegment(builder.buildChunk(), false);
         }

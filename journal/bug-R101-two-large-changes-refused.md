@@ -1,0 +1,11 @@
+# R101: the Java client refused two large changes as one
+
+**Found by** an independent model-run test of the clients and connectors.
+
+**How it showed.** After pipelined commits, a transaction with two changes of 16 MB got "one change exceeds the limit". It succeeded on an idle producer.
+
+**Cause.** A full builder sent either its committed transactions or a chunk of the open one. In the first case the large change stayed, and the next was added to it.
+
+**Fix.** The producer sends a chunk too if the builder is still full. `TransactionUpload` had the same branches, and does likewise.
+
+**Test.** `JavaClientTest.acceptsTwoLargeChangesAfterAnUnsentCommit`.
