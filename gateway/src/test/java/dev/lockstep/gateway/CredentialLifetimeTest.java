@@ -122,4 +122,30 @@ class CredentialLifetimeTest {
         String token = Tokens.createToken(catalog.findUser(name), Principal.Scope.READ, List.of(), expiryMillis);
         return Tokens.revokeToken(Tokens.verifyToken(token, catalog, timestamp), new Snapshot(timestamp, catalog));
     }
+
+    @Test
+    void createsDistinctTokensForEqualRequests() {
+        CatalogUser user = gateway.fetchStrictSnapshot().join().catalog().findUser(name);
+
+        assertThat(Tokens.createToken(user, Principal.Scope.READ, List.of(), 2000))
+                .isNotEqualTo(Tokens.createToken(user, Principal.Scope.READ, List.of(), 2000));
+    }
+
+    @Test
+    void deliversNoRowThatIsCommittedAfterTheRevocationOfAFeedsToken() throws IOException {
+        runStatements(
+                "CREATE MATERIALIZED VIEW $user_notes AS SELECT note FROM $user; GRANT READ ON $user_notes TO $user");
+        String token = createToken();
+        TestHttpClient bearer = createBearer(token);
+        try (HttpSocket feed = new HttpSocket(bearer)) {
+            feed.sendText(
+                    "GET /v1/subscribe?views=%s_notes HTTP/1.1\r\nhost: localhost\r\nauthorization: Bearer %s\r\n\r\n"
+                            .formatted(name, token));
+            feed.readUntil("snapshot");
+            bearer.post("/v1/tokens/revoke");
+            runStatements("INSERT INTO $user VALUES (1, 1, 'confidential')");
+
+            assertThat(feed.readRemaining()).contains("authentication_failed").doesNotContain("confidential");
+        }
+    }
 }

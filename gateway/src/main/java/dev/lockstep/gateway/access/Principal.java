@@ -10,6 +10,7 @@ import dev.lockstep.query.Login;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,6 +69,25 @@ public record Principal(
         return checkCredentials(catalog, Tokens.getExpiryClockMillis(gateway));
     }
 
+    /** Returns a check against the gateway's cached catalog, which searches the revoked tokens only once for each version. */
+    public Runnable createCredentialCheck(Gateway gateway) {
+        AtomicLong checkedVersion = new AtomicLong(loginVersion);
+        return () -> {
+            Catalog catalog = gateway.getCachedCatalog();
+            if (catalog.getVersion() > checkedVersion.get()) {
+                checkCredentials(catalog, gateway);
+                checkedVersion.set(catalog.getVersion());
+            }
+            checkExpiry(Tokens.getExpiryClockMillis(gateway));
+        };
+    }
+
+    private void checkExpiry(long nowMillis) {
+        if (token != null && nowMillis >= token.expiryMillis()) {
+            throw new LockstepException(ErrorCode.AUTHENTICATION_FAILED, "the token has expired");
+        }
+    }
+
     CatalogUser checkCredentials(Catalog catalog, long nowMillis) {
         CatalogUser current = catalog.findUser(user.name());
         if (current == null
@@ -77,9 +97,7 @@ public record Principal(
             throw LockstepException.format(
                     ErrorCode.AUTHENTICATION_FAILED, "the credentials of user \"%s\" have been revoked", user.name());
         }
-        if (token != null && nowMillis >= token.expiryMillis()) {
-            throw new LockstepException(ErrorCode.AUTHENTICATION_FAILED, "the token has expired");
-        }
+        checkExpiry(nowMillis);
         if (token != null && current.revokedTokens().contains(token)) {
             throw Tokens.createInvalidTokenError();
         }

@@ -18,6 +18,7 @@ import dev.lockstep.plan.catalog.CatalogUser.RevokedToken;
 import dev.lockstep.plan.catalog.ScramVerifier;
 import dev.lockstep.query.Snapshot;
 import java.security.MessageDigest;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
@@ -31,6 +32,7 @@ public final class Tokens {
     private static final int MAX_REVOKED_TOKEN_COUNT = 10_000;
     private static final ScramMechanism MECHANISM = ScramMechanism.SCRAM_SHA_256;
     private static final byte[] KEY_LABEL = "lockstep token".getBytes(UTF_8);
+    private static final SecureRandom RANDOM = new SecureRandom();
 
     private Tokens() {}
 
@@ -47,6 +49,8 @@ public final class Tokens {
                 .writeEnum(scope)
                 .writeList(viewNames, (name, writer) -> writer.writeString(name))
                 .writeVarint(expiryMillis)
+                // The nonce is signed but never read. It lets equal requests' tokens be revoked separately.
+                .writeLong(RANDOM.nextLong())
                 .toByteArray();
         Base64.Encoder encoder = Base64.getUrlEncoder().withoutPadding();
         return encoder.encodeToString(payload) + "." + encoder.encodeToString(computeSignature(payload, user));

@@ -34,6 +34,7 @@ final class EventStreamSink extends ChannelFeedSink {
     private final byte[][] quotedNames;
     private final long maxSnapshotRowCount;
     private final boolean hasFingerprints;
+    private final Runnable credentialCheck;
     private final BitSet writtenViews = new BitSet();
     private long snapshotRowCount;
     private boolean isInEvent;
@@ -45,7 +46,8 @@ final class EventStreamSink extends ChannelFeedSink {
             AtomicLong sharedQueuedBytes,
             List<FeedView> views,
             long maxSnapshotRowCount,
-            boolean hasFingerprints) {
+            boolean hasFingerprints,
+            Runnable credentialCheck) {
         super(exchange.channel, sharedQueuedBytes);
         this.exchange = exchange;
         this.views = views;
@@ -53,6 +55,7 @@ final class EventStreamSink extends ChannelFeedSink {
                 views.stream().map(view -> JsonSupport.encodeValue(view.name())).toArray(byte[][]::new);
         this.maxSnapshotRowCount = maxSnapshotRowCount;
         this.hasFingerprints = hasFingerprints;
+        this.credentialCheck = credentialCheck;
     }
 
     /** Answers with an empty stream, after which an EventSource reconnects, whereas it gives up on status 503. */
@@ -77,6 +80,7 @@ final class EventStreamSink extends ChannelFeedSink {
 
     @Override
     protected void encodeEvent(FeedEvent event, ByteWriter writer) {
+        credentialCheck.run();
         if (event.isSnapshot()) {
             countSnapshotRows(event);
         }

@@ -84,7 +84,8 @@ record SubscribeEndpoint(ConnectionContext context) {
                 context.queuedFeedBytes(),
                 views,
                 getInteger(parameters, "max_snapshot_rows", Long.MAX_VALUE),
-                fingerprint != 0 || Boolean.parseBoolean(parameters.get("fingerprints")));
+                fingerprint != 0 || Boolean.parseBoolean(parameters.get("fingerprints")),
+                principal.createCredentialCheck(context.gateway()));
         exchange.channel
                 .eventLoop()
                 .execute(() -> sink.openFeed(context.gateway().getFeeds(), request));
