@@ -13,6 +13,7 @@ import dev.lockstep.dataflow.read.ReadRequest;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.physical.PhysicalPlan;
+import dev.lockstep.testing.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -61,6 +62,19 @@ final class ReadableHistoryTest {
         }
         assertThatThrownBy(() -> readPage(ReadRequest.START))
                 .hasMessageContaining("older than the oldest readable timestamp");
+    }
+
+    /** Sequencers that keep running cross an outage of the workers in smaller steps, on ordinary numbers. */
+    @Test
+    @KnownBug(id = "R104", failure = "older than the oldest readable timestamp")
+    void keepsTheLeaseOfAScanWhileTimestampsCatchUpWithoutAnEpoch() {
+        long position = readPage(ReadRequest.START).nextPosition();
+        timestamp++;
+        for (int count = 0; count < 40; count++) {
+            engine.step(timestamp += 2_000, List.of(), null);
+        }
+
+        assertThat(readPage(position).isLast()).isFalse();
     }
 
     private void catchUpForSeconds(int seconds) {

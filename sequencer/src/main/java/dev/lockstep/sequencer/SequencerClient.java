@@ -267,7 +267,18 @@ public final class SequencerClient {
                 readsExpiringRows);
         return channel.call(SequencerProtocol.CHANGE_CATALOG, () -> change, Policy.WRITE)
                 .thenApply(response ->
-                        response.timestamp() == null ? OptionalLong.empty() : OptionalLong.of(response.timestamp()));
+                        response.timestamp() == null ? OptionalLong.empty() : OptionalLong.of(response.timestamp()))
+                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(describeCatalogTimeout(failure)));
+    }
+
+    /** The leader keeps a catalog change until the end of a catch-up, so its outcome is unknown after a timeout. */
+    private Throwable describeCatalogTimeout(Throwable failure) {
+        return catchUpMillis == 0 || LockstepException.from(failure).getCode() != ErrorCode.OUTCOME_UNKNOWN
+                ? failure
+                : LockstepException.format(
+                        ErrorCode.OUTCOME_UNKNOWN,
+                        "the catalog change timed out, and may still commit when the timestamps catch up with the clock after an outage; lagMillis=%d",
+                        Math.max(0, catchUpMillis - seenTimestamp));
     }
 
     /**

@@ -34,6 +34,10 @@ public record SequencerConfiguration(
         checkArgument(minLogCopyCount >= 1, "minLogCopyCount=%s must be positive", minLogCopyCount);
         minLogCopyCount = Math.min(minLogCopyCount, logCopyCount);
         checkArgument(timestampInterval.toMillis() >= 1, "timestampInterval=%s is below 1 ms", timestampInterval);
+        checkArgument(
+                timestampInterval.toSeconds() < 30,
+                "timestampInterval=%s must be below the write timeout of 30 s",
+                timestampInterval);
     }
 
     public static SequencerConfiguration createDefault(List<Address> members) {

@@ -6,7 +6,6 @@ import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.sequencer.LeaderChannel.Policy;
 import dev.lockstep.sequencer.protocol.SequencerProtocol;
-import dev.lockstep.sequencer.protocol.SequencerProtocol.SubmissionResponse;
 import dev.lockstep.sequencer.protocol.Submission;
 import dev.lockstep.transport.Environment;
 import java.util.List;
@@ -49,7 +48,14 @@ final class SubmissionSession {
                 () -> new Submission(sessionId, number, getFirstPendingNumber(), catalogVersion, entries);
         return channel.call(SequencerProtocol.SUBMIT, request, Policy.WRITE)
                 .whenComplete((_, _) -> startMillisByNumber.remove(number))
-                .thenApply(SubmissionResponse::outcomes);
+                .thenApply(response -> {
+                    if (response.outcomes().isEmpty() && !entries.isEmpty()) {
+                        throw new LockstepException(
+                                ErrorCode.OVERLOADED,
+                                "the transaction was not applied, because the timestamps must first catch up with the clock after an outage; retry later");
+                    }
+                    return response.outcomes();
+                });
     }
 
     private long getFirstPendingNumber() {

@@ -38,6 +38,7 @@ final class TestCluster {
     final List<TimestampRecord> records = new ArrayList<>();
     final List<Address> members;
     private final int minLogCopyCount;
+    private final Duration timestampInterval;
     SequencerClient client;
     boolean isReportingProgress = true;
 
@@ -46,6 +47,11 @@ final class TestCluster {
     }
 
     TestCluster(long seed, int sequencerCount, int logNodeCount) {
+        this(seed, sequencerCount, logNodeCount, Duration.ofMillis(20));
+    }
+
+    TestCluster(long seed, int sequencerCount, int logNodeCount, Duration timestampInterval) {
+        this.timestampInterval = timestampInterval;
         members = IntStream.range(0, sequencerCount)
                 .mapToObj(index -> new Address("sequencer", index))
                 .toList();
@@ -74,7 +80,7 @@ final class TestCluster {
                 replacedMembers.get(address),
                 3,
                 minLogCopyCount,
-                Duration.ofMillis(20),
+                timestampInterval,
                 RETENTION,
                 Duration.ofSeconds(5),
                 100);

@@ -45,6 +45,7 @@ final class Pacer {
     private final IntSupplier nodeCount;
     private final NavigableMap<Long, Long> backlogBytesByTimestamp = new TreeMap<>();
     private long lastIssueMillis;
+    private long lastCommitDurationMillis;
     private long stepStartMillis;
     private long stepMillis;
     private long replayStepMillis;
@@ -59,15 +60,19 @@ final class Pacer {
 
     /**
      * Returns the timestamp that follows {@code latestTimestamp}. It approaches the clock in bounded steps after an
-     * outage, and advances at half speed while the clock is behind it.
+     * outage, and advances at half speed while the clock is behind it. A step may be twice as long as a commit or the interval
+     * takes, since it would otherwise never reach the clock.
      */
-    static long chooseTimestamp(long latestTimestamp, long wallMillis, long elapsedMillis) {
+    long chooseTimestamp(long latestTimestamp, long wallMillis, long elapsedMillis) {
         if (latestTimestamp == 0) {
             return wallMillis;
         }
         long gapMillis = wallMillis - latestTimestamp;
-        long maxStepMillis =
-                Math.clamp(gapMillis / CATCH_UP_DIVISOR, MIN_CATCH_UP_STEP_MILLIS, MAX_CATCH_UP_STEP_MILLIS);
+        long periodMillis = Math.max(lastCommitDurationMillis, intervalMillis);
+        long maxStepMillis = Math.clamp(
+                Math.max(gapMillis / CATCH_UP_DIVISOR, 2 * periodMillis),
+                MIN_CATCH_UP_STEP_MILLIS,
+                MAX_CATCH_UP_STEP_MILLIS);
         return latestTimestamp + Math.clamp(Math.max(gapMillis, elapsedMillis / 2), 1, maxStepMillis);
     }
 
@@ -99,6 +104,7 @@ final class Pacer {
     }
 
     void recordCommit(long timestamp, long inputBytes, boolean isCatchUpStep) {
+        lastCommitDurationMillis = clock.getMonotonicMillis() - lastIssueMillis;
         stepStartMillis = backlogBytesByTimestamp.isEmpty() ? lastIssueMillis : stepStartMillis;
         backlogBytesByTimestamp.remove(lastCatchUpTimestamp);
         lastCatchUpTimestamp = isCatchUpStep ? timestamp : 0;

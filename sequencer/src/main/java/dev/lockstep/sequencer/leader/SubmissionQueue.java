@@ -27,9 +27,16 @@ final class SubmissionQueue {
     /** A client has given up on a submission after this long. */
     private static final long EXPIRY_MILLIS = 30_000;
 
+    /** Leaves 10 s of the client's timeout for a refusal to reach it. */
+    private static final long OVERDUE_MILLIS = 20_000;
+
     private static final int MAX_ENTRIES_PER_TIMESTAMP = 16_384;
 
-    private record Pending(Submission submission, long receivedMillis, CompletableFuture<SubmissionResponse> result) {}
+    private record Pending(
+            Submission submission,
+            long firstReceivedMillis,
+            long receivedMillis,
+            CompletableFuture<SubmissionResponse> result) {}
 
     private final SequencerState state;
     private final Clock clock;
@@ -53,7 +60,11 @@ final class SubmissionQueue {
         session.headMap(submission.firstPendingNumber()).clear();
         Pending earlier = session.get(submission.number());
         CompletableFuture<SubmissionResponse> result = earlier == null ? new CompletableFuture<>() : earlier.result();
-        session.put(submission.number(), new Pending(submission, clock.getMonotonicMillis(), result));
+        long nowMillis = clock.getMonotonicMillis();
+        session.put(
+                submission.number(),
+                new Pending(
+                        submission, earlier == null ? nowMillis : earlier.firstReceivedMillis(), nowMillis, result));
         return result;
     }
 
@@ -94,6 +105,17 @@ final class SubmissionQueue {
             }
         }
         return selected;
+    }
+
+    /** Returns the {@linkplain Submission#withoutEntries refusals} of the overdue submissions that are next in their sessions. */
+    List<Submission> selectOverdueRefusals() {
+        long overdueMillis = clock.getMonotonicMillis() - OVERDUE_MILLIS;
+        return sessions.values().stream()
+                .filter(this::isReady)
+                .map(session -> session.firstEntry().getValue())
+                .filter(pending -> pending.firstReceivedMillis() < overdueMillis)
+                .map(pending -> pending.submission().withoutEntries())
+                .toList();
     }
 
     /** Answers the submissions that are now applied, and forgets the abandoned ones. */

@@ -32,6 +32,9 @@ public final class TimestampIssuer {
     /** Bounds the delay after one very large catalog change, so that the next does not time out. */
     private static final int MAX_CATALOG_CHARGE_BYTES = 512 << 10;
 
+    /** A catch-up within this distance of the clock has few steps left, so overdue submissions keep waiting. */
+    private static final long CATCH_UP_END_MILLIS = 600_000;
+
     private record PendingChange(CatalogChange change, CompletableFuture<CatalogChangeResponse> result) {}
 
     private final Environment environment;
@@ -163,7 +166,8 @@ public final class TimestampIssuer {
                 catalogBudget.getAdmissionMillis() <= nowMillis ? Pacer.NEVER : catalogBudget.getAdmissionMillis());
 
         if (dueMillis <= nowMillis && isCatchUpStep) {
-            issueTimestamp(timestamp, wallMillis, List.of(), null);
+            boolean isNearEnd = wallMillis - timestamp <= CATCH_UP_END_MILLIS;
+            issueTimestamp(timestamp, wallMillis, isNearEnd ? List.of() : submissions.selectOverdueRefusals(), null);
         } else if (dueMillis <= nowMillis) {
             selectWork(
                     timestamp,
@@ -178,7 +182,7 @@ public final class TimestampIssuer {
     private long chooseTimestamp(long wallMillis, long nowMillis) {
         long latestTimestamp = state.getLatestTimestamp();
         long pacedTimestamp =
-                Pacer.chooseTimestamp(latestTimestamp, wallMillis, nowMillis - pacer.getLastIssueMillis());
+                pacer.chooseTimestamp(latestTimestamp, wallMillis, nowMillis - pacer.getLastIssueMillis());
         return state.getHistory().chooseTimestamp(latestTimestamp, pacedTimestamp, wallMillis);
     }
 

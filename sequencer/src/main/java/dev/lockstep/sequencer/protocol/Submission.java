@@ -15,4 +15,9 @@ public record Submission(
     public long getSizeBytes() {
         return entries.stream().mapToLong(InputEntry::getSizeBytes).sum();
     }
+
+    /** Returns this submission without its entries. Logged in its place, it uses up the number, so that no copy can apply. */
+    public Submission withoutEntries() {
+        return new Submission(sessionId, number, firstPendingNumber, catalogVersion, List.of());
+    }
 }
