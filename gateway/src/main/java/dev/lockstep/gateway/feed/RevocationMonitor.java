@@ -1,5 +1,7 @@
 package dev.lockstep.gateway.feed;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Equivalence;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
@@ -32,7 +34,7 @@ final class RevocationMonitor {
                 checkNotRevoked(entry.getValue(), catalog);
                 return false;
             } catch (LockstepException refusal) {
-                entry.getKey().get().handleRevocation(refusal);
+                requireNonNull(entry.getKey().get()).handleRevocation(refusal);
                 return true;
             }
         });
