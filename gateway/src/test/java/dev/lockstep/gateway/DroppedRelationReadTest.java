@@ -3,11 +3,15 @@ package dev.lockstep.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.ImmutableListMultimap;
+import com.google.common.collect.ImmutableMap;
 import dev.lockstep.client.LockstepClient;
 import dev.lockstep.client.QueryOptions;
 import dev.lockstep.core.DataType;
 import dev.lockstep.expression.Expression.Literal;
+import dev.lockstep.gateway.ingest.DroppedTables;
 import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.catalog.CatalogView;
 import dev.lockstep.query.RowCursor;
 import dev.lockstep.query.SqlSession;
 import dev.lockstep.query.StatementResult;
@@ -439,5 +443,45 @@ class DroppedRelationReadTest {
 
     private long execute(String sql) {
         return client.execute(sql.replace("@", name)).timestamp();
+    }
+
+    @Test
+    @KnownBug(id = "R6", failure = "the dropped view of an earlier release")
+    void restoresADroppedViewThatAnEarlierReleaseHadBound() {
+        execute("CREATE VIEW @ AS SELECT 1 AS rate");
+        CatalogView view = (CatalogView) TestCluster.getShared()
+                .gateways
+                .getFirst()
+                .fetchStrictSnapshot()
+                .join()
+                .catalog()
+                .getRelation(name);
+
+        assertThat(isRestored(view, CatalogView.BINDING_REVISION)).isTrue();
+        assertThat(isRestored(view, CatalogView.BINDING_REVISION - 1))
+                .as("the dropped view of an earlier release")
+                .isTrue();
+    }
+
+    private static boolean isRestored(CatalogView view, int bindingRevision) {
+        CatalogView stored = new CatalogView(
+                view.id(),
+                view.name(),
+                view.columns(),
+                view.materialized(),
+                view.plan(),
+                view.ordering(),
+                view.queryText(),
+                view.dependencyIds(),
+                view.historyRetention(),
+                bindingRevision,
+                view.zone());
+        DroppedTables dropped = new DroppedTables(
+                2,
+                2,
+                ImmutableMap.of(),
+                ImmutableListMultimap.of(),
+                List.of(new DroppedTables.ViewEntry(() -> new Catalog.RelationEntry(stored, 1), 2)));
+        return dropped.restoreRelations(Catalog.EMPTY, 1).findRelation(view.id()) != null;
     }
 }

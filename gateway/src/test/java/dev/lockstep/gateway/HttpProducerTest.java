@@ -498,4 +498,18 @@ class HttpProducerTest {
         }
         assertThat(readIds()).as("the refused transaction is applied").containsExactly(1L);
     }
+
+    @Test
+    @KnownBug(id = "W11", failure = "the refused transaction is applied")
+    void doesNotApplyACopyThatAProxyForwardsOnARecentlyUsedConnection() throws IOException {
+        TestHttpClient producer = createUser();
+        assertThat(producer.post(createPath(1), createLine(1)).getError()).isEqualTo("403 permission_denied");
+        grantWrite();
+        try (HttpSocket forwarded = openAcceptedSocket(producer)) {
+            forwarded.sendRequest(createPath(1), createLine(1), CLOSE_HEADER);
+            forwarded.readRemaining();
+        }
+
+        assertThat(readIds()).as("the refused transaction is applied").isEmpty();
+    }
 }

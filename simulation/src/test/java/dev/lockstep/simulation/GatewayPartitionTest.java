@@ -60,4 +60,22 @@ class GatewayPartitionTest {
             simulation.runUntilComplete(gateway.acquireSnapshot(BOUNDED), TIMEOUT);
         }
     }
+
+    @Test
+    void authorizesAReadAlthoughEachConfirmationIsSlowerThanTheCatalogsMaxAge() {
+        try (SimulatedCluster _ = engine.getCluster()) {
+            simulation.runFor(Duration.ofSeconds(1));
+            Gateway gateway = engine.pickGateway();
+            simulation.runUntil(gateway::isServing, TIMEOUT);
+            listAddresses(NodeRole.GATEWAY)
+                    .forEach(address -> simulation.getNetwork().setExtraDelay(address, Duration.ofSeconds(3)));
+            simulation.runFor(Duration.ofSeconds(20));
+
+            CompletableFuture<Void> confirmation = gateway.awaitRecentCatalog();
+            assertThat(confirmation).isNotDone();
+            simulation.runFor(Duration.ofSeconds(30));
+
+            assertThat(confirmation).isCompleted();
+        }
+    }
 }

@@ -70,12 +70,16 @@ public final class CatalogCache {
         return clock.getMonotonicMillis() - confirmationMillis;
     }
 
-    /** Completes once the catalog's age is at most {@link #MAX_AGE_MILLIS}, however long that takes. */
+    /** Completes once the catalog is confirmed as of at most {@link #MAX_AGE_MILLIS} before this call, however long that takes. */
     public CompletableFuture<Void> awaitRecentCatalog() {
+        return awaitConfirmation(clock.getMonotonicMillis() - MAX_AGE_MILLIS);
+    }
+
+    private CompletableFuture<Void> awaitConfirmation(long minStartMillis) {
         CompletableFuture<Void> confirmation = nextConfirmation;
-        return getAgeMillis() <= MAX_AGE_MILLIS
+        return confirmationMillis >= minStartMillis
                 ? CompletableFuture.completedFuture(null)
-                : confirmation.thenCompose(_ -> awaitRecentCatalog());
+                : confirmation.thenCompose(_ -> awaitConfirmation(minStartMillis));
     }
 
     /** Returns the catalog of the published timestamp, or throws STALENESS_EXCEEDED if only later ones are known. */

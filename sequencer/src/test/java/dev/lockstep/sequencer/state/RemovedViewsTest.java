@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.lockstep.core.CatalogDifference;
 import dev.lockstep.sequencer.RemovedCatalogEntry;
 import dev.lockstep.sequencer.StoredCatalog;
+import dev.lockstep.testing.KnownBug;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
@@ -48,5 +49,19 @@ class RemovedViewsTest {
         assertThat(history.listRemovedViews(8))
                 .extracting(RemovedCatalogEntry::timestamp)
                 .containsExactly(10L);
+    }
+
+    @Test
+    @KnownBug(id = "R6", failure = "the drops whose definitions are kept")
+    void keepsASmallDefinitionThatLargeOnesFollow() {
+        createAndDropView(100);
+        for (int count = 0; count < 4; count++) {
+            createAndDropView(1 << 20);
+        }
+
+        assertThat(history.listRemovedViews(0))
+                .extracting(RemovedCatalogEntry::timestamp)
+                .as("the drops whose definitions are kept")
+                .contains(2L);
     }
 }
