@@ -1,0 +1,11 @@
+# R107: a `CASE` in an outer join guards no subquery over both sides
+
+**Found by** an independent model-run test on real clusters.
+
+**How it showed.** `l LEFT JOIN d ON CASE WHEN l.cap <> 0 THEN d.id IN (SELECT ... WHERE amount / l.cap > 0.5) END` reports `22012`. Build 5d6bf181 returned rows.
+
+**Cause.** The subquery joins the nullable side, where the guard restricts only that side's columns.
+
+**Not fixed.** `RowSource.joinGuarded` could read the other side through aliases, as for an enclosing query. That was not attempted.
+
+**Test.** None.
