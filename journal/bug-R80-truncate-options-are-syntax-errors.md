@@ -4,6 +4,6 @@
 
 **Cause.** The parser did not know these options, so valid PostgreSQL got `42601`.
 
-**Fix.** They are accepted, like `CASCADE` and `UPDATE ONLY`. No table has child tables or sequences, so they have no effect, as in PostgreSQL for such a table.
+**Fix.** They and `TRUNCATE name *` are accepted, like `CASCADE` and `UPDATE ONLY`. No table has child tables or sequences, so they have no effect, as in PostgreSQL for such a table.
 
 **Test.** `SqlSessionTest.truncatesWithTheOptionsThatHaveNoEffectHere`.

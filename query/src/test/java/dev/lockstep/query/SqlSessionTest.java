@@ -81,6 +81,7 @@ final class SqlSessionTest {
 
     @Test
     void truncatesWithTheOptionsThatHaveNoEffectHere() {
+        run("TRUNCATE accounts * CASCADE");
         run("TRUNCATE ONLY accounts RESTART IDENTITY CASCADE");
         run("TRUNCATE TABLE accounts CONTINUE IDENTITY");
         assertThat(run("SELECT count(*) FROM accounts")).containsExactly("0");

@@ -69,8 +69,12 @@ final class WriteParser {
     StatementSyntax parseTruncate() {
         tokens.accept("table");
         List<String> tableNames = tokens.parseList(() -> {
-            tokens.accept("only");
-            return tokens.expectRelationName();
+            boolean excludesChildTables = tokens.accept("only");
+            String name = tokens.expectRelationName();
+            if (!excludesChildTables) {
+                tokens.accept("*");
+            }
+            return name;
         });
         // No table has child tables, sequences or foreign keys, so the options have no effect.
         if (tokens.acceptAny("restart", "continue")) {
