@@ -11,7 +11,11 @@ was rejected: it has rows that the query removes, and their errors would show. B
 
 **Cost.** A guard is computed twice.
 
-**Not fixed.** The guard of a later `WHEN` reads the earlier conditions, so a chain of such subqueries still adds up: 24 fit, and 52 did in 5d6bf181.
+**Stored views.** A view with 50 such `WHEN` conditions reported `0A000` after the upgrade. If the rebinding exceeds a limit, it is now repeated with the guards of 5d6bf181, only for subqueries that can fail on a value
+of the outer query. Such a view can report an error that its `CASE` should hide, as it did before. `ViewUpgradeTest.keepsAViewThatTheNewGuardsWouldMakeTooDeep` covers it. A chain of subqueries that do fail
+on outer values was deep in both builds; their limits were not compared.
+
+**Not fixed for new statements.** The guard of a later `WHEN` reads the earlier conditions, so a chain of such subqueries still adds up: 24 fit, and 52 did in 5d6bf181.
 A higher limit was not tried, because every later DDL statement plans all views on a session's small stack. `plansManyBranchesWhoseConditionsAreSubqueries` is expected to fail.
 
 **Test.** `GuardedSubqueryDepthTest`.

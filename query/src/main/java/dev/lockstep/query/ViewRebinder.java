@@ -19,9 +19,11 @@ import dev.lockstep.plan.catalog.ConnectorTable;
 import dev.lockstep.plan.logical.LogicalPlan;
 import dev.lockstep.sql.binder.Binder;
 import dev.lockstep.sql.parser.SqlParser;
+import dev.lockstep.sql.statement.BoundStatement;
 import dev.lockstep.sql.statement.Statement.ChangeCatalog;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -115,10 +117,22 @@ final class ViewRebinder {
                                         .map(column -> ViewRebuilds.quoteName(column.name()))
                                         .collect(Collectors.joining(", ", "(", ")")),
                         view.queryText());
-        ChangeCatalog change = (ChangeCatalog) LenientBinding.callLeniently(
-                        () -> Binder.bind(catalog, SqlParser.parse(sql).getFirst(), List.of(), zone))
-                .statement();
+        ChangeCatalog change = (ChangeCatalog)
+                bindWithinLimits(() -> Binder.bind(catalog, SqlParser.parse(sql).getFirst(), List.of(), zone))
+                        .statement();
         return (CatalogView) requireNonNull(change.catalog()).getRelation(TEMPORARY_NAME);
+    }
+
+    /** The guards that this release adds can make a plan too deep. They only hide errors, so the view has the same rows without them. */
+    private static BoundStatement bindWithinLimits(Supplier<BoundStatement> binder) {
+        try {
+            return LenientBinding.callLeniently(binder);
+        } catch (LockstepException failure) {
+            if (failure.getCode() != ErrorCode.LIMIT_EXCEEDED) {
+                throw failure;
+            }
+            return LenientBinding.callWithReducedGuards(binder);
+        }
     }
 
     private static LogicalPlan createFailingPlan(List<DataType> types) {

@@ -14,11 +14,14 @@ import dev.lockstep.plan.catalog.ConnectorTable;
 import dev.lockstep.testing.KnownBug;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Stands in for an earlier binder by storing the plan of one query with the text of another. */
 final class ViewUpgradeTest {
@@ -247,6 +250,25 @@ final class ViewUpgradeTest {
         Catalog catalog = backend.getCachedCatalog();
         assertThat(catalog.getCreationVersion(catalog.getRelation("v1").id())).isEqualTo(catalog.getVersion());
         assertThat(runScript(session, "TABLE v1")).containsExactly("100.50");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"IN", "NOT IN"})
+    void keepsAViewThatTheNewGuardsWouldMakeTooDeep(String operator) {
+        String branch =
+                "WHEN id %s (SELECT reference::integer FROM tags WHERE owner = t.id AND position = %2$d) THEN %2$d";
+        String branches = IntStream.range(0, 30)
+                .mapToObj(index -> branch.formatted(operator, index))
+                .collect(Collectors.joining(" "));
+        runScript(session, """
+                CREATE TABLE tags (position integer PRIMARY KEY, owner integer, reference text);
+                INSERT INTO tags SELECT n, 1, CASE WHEN (n = 28) = %b THEN '1' ELSE '2' END FROM generate_series(0, 29) n""".formatted(operator.equals("IN")));
+        runScript(session, "CREATE MATERIALIZED VIEW v AS SELECT position FROM t, tags");
+        storeOldView("v", "SELECT CASE %s END FROM t WHERE id = 1".formatted(branches));
+
+        upgradeViews();
+
+        assertThat(runScript(session, "TABLE v")).containsExactly("28");
     }
 
     private void storeOldView(String name, String queryText) {

@@ -8,11 +8,21 @@ import java.util.function.Supplier;
  */
 public final class LenientBinding {
     private static final ScopedValue<Boolean> IS_ENABLED = ScopedValue.newInstance();
+    private static final ScopedValue<Boolean> HAS_REDUCED_GUARDS = ScopedValue.newInstance();
 
     private LenientBinding() {}
 
     public static <T> T callLeniently(Supplier<T> binder) {
         return ScopedValue.where(IS_ENABLED, true).call(binder::get);
+    }
+
+    /** Also guards only the subqueries that can fail on a value of the outer query, as build 5d6bf181 did. Such plans are less deep. */
+    public static <T> T callWithReducedGuards(Supplier<T> binder) {
+        return ScopedValue.where(HAS_REDUCED_GUARDS, true).call(() -> callLeniently(binder));
+    }
+
+    public static boolean hasReducedGuards() {
+        return HAS_REDUCED_GUARDS.isBound();
     }
 
     public static boolean isEnabled() {

@@ -7,6 +7,7 @@ import dev.lockstep.expression.Expression.ColumnReference;
 import dev.lockstep.expression.Expression.When;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.expression.ScalarFunction;
+import dev.lockstep.expression.binding.LenientBinding;
 import dev.lockstep.plan.logical.JoinKind;
 import dev.lockstep.plan.logical.LogicalPlan;
 import dev.lockstep.plan.logical.LogicalPlans;
@@ -80,6 +81,9 @@ final class SubqueryGuard {
 
     private Expression guardSubquery(
             ColumnReference reference, LogicalPlan plan, Function<LogicalPlan, VariableDefinition> define) {
+        if (LenientBinding.hasReducedGuards() && !canFailOnOuterValue(plan)) {
+            return reference;
+        }
         if (Variables.collect(plan).isEmpty()) {
             return deferErrors(
                     reference, plan, rows -> scope.context().createVariable(define.apply(rows), reference.type()));
@@ -164,6 +168,16 @@ final class SubqueryGuard {
                 LogicalPlans.listNodes(plan instanceof LogicalPlan.Project project ? project.input() : plan).stream()
                         .flatMap(node -> LogicalPlans.getExpressions(node).stream());
         return Stream.concat(aliasedValues, expressions).anyMatch(Expressions::isFallible);
+    }
+
+    private boolean canFailOnOuterValue(LogicalPlan plan) {
+        return LogicalPlans.listNodes(plan).stream()
+                .flatMap(node -> LogicalPlans.getExpressions(node).stream())
+                .anyMatch(expression -> Variables.collect(List.of(expression)).stream()
+                        .filter(this::isOwnVariable)
+                        .anyMatch(variable -> Expressions.isFallible(expression)
+                                || (scope.context().getDefinition(variable) instanceof Alias alias
+                                        && Expressions.isFallible(alias.value()))));
     }
 
     private boolean isOwnVariable(ColumnReference reference) {
