@@ -14,3 +14,5 @@ That does not help a view whose plan is corrected, since no binding equals it. W
 **Cost.** One more binding for each zoned view. Catalog changes still wait for the rebinding, and a corrected view with a zoned series or folded condition still takes about 0.1 s.
 
 **Tests.** `ZoneInferenceTest.triesALikelyZoneBeforeTheOthers` and `stopsAtTheFirstMatchIfTheZoneFoldsNoCondition`.
+
+**Still open.** `ZoneInferenceTest.bindsACorrectedViewWithAFoldedConditionInFewZones` is expected to fail; it counts bindings instead of seconds.

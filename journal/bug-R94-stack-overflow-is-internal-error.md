@@ -11,3 +11,5 @@
 **Cost.** None. Near the limit, a new gateway may still refuse what an older one accepts.
 
 **Test.** `StackOverflowTest`.
+
+**Still open.** `InterpretedStackDepthTest` is expected to fail. It runs the statement in a JVM without the JIT compiler.

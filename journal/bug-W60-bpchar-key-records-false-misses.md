@@ -14,3 +14,9 @@
 **Test.** `ParameterTypesTest.recordsOnlyTheAbsentCompositeBpcharKey`, of which both cases failed before the fix.
 
 **Still open.** The key without padding is recorded as missed if only a padded one matches. `ParameterTypesTest.recordsNoMissedUpdateIfOnlyAPaddedKeyMatches` is the expected failure.
+
+**A failed attempt.** The gateway predicted the update's row count, and recorded the key only if that was 0. The test above passed, but an autocommitted increment then got `40001` when a padded key was inserted
+concurrently, and plain increments must never conflict. It was undone; `incrementsByABpcharKeyWithoutConflictingWithAnInsert` shows that case. A prediction that the workers do not check would lose the record of a real miss
+after a concurrent delete.
+
+**What is left to try.** The paddings of one key hash to different shards, so an exact fix needs the shards to exchange, for each key, whether any has found it, under a new kind of change so that older logs replay as they did.

@@ -214,6 +214,19 @@ final class ParameterTypesTest {
     }
 
     @Test
+    void incrementsByABpcharKeyWithoutConflictingWithAnInsert() throws SQLException {
+        server.executeScript("CREATE TABLE rates (base varchar PRIMARY KEY, rate integer)");
+        try (Connection connection = server.connect("");
+                PreparedStatement statement =
+                        connection.prepareStatement("UPDATE rates SET rate = rate + 1 WHERE base = ?")) {
+            server.runBeforeCommit(() -> server.executeScript("INSERT INTO rates VALUES ('EUR ', 0)"));
+            statement.setObject(1, "EUR", Types.CHAR);
+            assertThat(statement.executeUpdate()).isOne();
+        }
+        assertThat(server.queryRows("SELECT rate FROM rates")).containsExactly("1");
+    }
+
+    @Test
     @KnownBug(id = "W60", failure = "the missed updates of a key that matched")
     void recordsNoMissedUpdateIfOnlyAPaddedKeyMatches() throws SQLException {
         server.executeScript(

@@ -9,6 +9,7 @@ import dev.lockstep.plan.catalog.CatalogView;
 import dev.lockstep.sql.binder.Binder;
 import dev.lockstep.sql.parser.SqlParser;
 import dev.lockstep.sql.statement.Statement.ChangeCatalog;
+import dev.lockstep.testing.KnownBug;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;
@@ -81,6 +82,28 @@ final class ZoneInferenceTest {
 
         assertThat(found.zone()).isEqualTo(likelyZone);
         assertThat(triedZones).containsExactly(SqlTimeZone.UTC, likelyZone);
+    }
+
+    /** The text's {@code min} stands for a correction. */
+    @Test
+    @KnownBug(id = "R85", failure = "the binding count of one corrected view")
+    void bindsACorrectedViewWithAFoldedConditionInFewZones() {
+        Scripts.runScript(backend.openSession(), "CREATE TABLE t (amount numeric)");
+        SqlTimeZone likelyZone = TimeZoneNames.getZone("Europe/Rome");
+        String query = "SELECT %s(amount) FROM t WHERE extract(year FROM timestamptz '2026-01-04 23:00+00') = 2026";
+        CatalogView stored = bindView("MATERIALIZED VIEW", query.formatted("max"), likelyZone);
+        List<SqlTimeZone> triedZones = new ArrayList<>();
+
+        new ZoneInference(stored.plan(), List.of(likelyZone), zone -> {
+                    triedZones.add(zone);
+                    return bindView("MATERIALIZED VIEW", query.formatted("min"), zone);
+                })
+                .findBinding(ZoneInference.dependsOnlyOnTimes(
+                        () -> bindView("VIEW", query.formatted("min"), SqlTimeZone.UTC)));
+
+        assertThat(triedZones.size())
+                .as("the binding count of one corrected view")
+                .isLessThan(CHECKED_BINDING_COUNT);
     }
 
     private CatalogView bindCalendar(SqlTimeZone zone) {

@@ -1,0 +1,67 @@
+package dev.lockstep.query;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lockstep.testing.KnownBug;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A new gateway interprets its code, whose stack frames are larger. A child JVM with {@code -Xint} stays in that state. */
+final class InterpretedStackDepthTest {
+    private static final int ARGUMENT_COUNT = 985;
+    private static final long LARGE_STACK_BYTES = 16 << 20;
+
+    @Test
+    @KnownBug(id = "R94", failure = "the output of the interpreted JVM.*outcome=(54000|stack overflow)")
+    void acceptsAnExpressionWithinTheLimitsBeforeCompilation() throws IOException {
+        assertThat(runDeepWrite(Thread.ofPlatform().stackSize(LARGE_STACK_BYTES)))
+                .isEqualTo("ok");
+
+        List<String> command = new ArrayList<>();
+        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
+        command.addAll(List.of(
+                "-Xint",
+                "-cp",
+                System.getProperty("java.class.path"),
+                getClass().getName()));
+        Process child = new ProcessBuilder(command).redirectErrorStream(true).start();
+
+        assertThat(new String(child.getInputStream().readAllBytes(), UTF_8))
+                .as("the output of the interpreted JVM")
+                .contains("outcome=ok");
+    }
+
+    static void main() {
+        IO.println("outcome=" + runDeepWrite(Thread.ofVirtual()));
+    }
+
+    private static String runDeepWrite(Thread.Builder threadBuilder) {
+        String arguments = IntStream.range(0, ARGUMENT_COUNT)
+                .mapToObj(index -> "id + " + index)
+                .collect(joining(", "));
+        String write = "DELETE FROM items WHERE id > 0 AND greatest(%s) / 2 < 0".formatted(arguments);
+        try (EmbeddedBackend backend = new EmbeddedBackend(1)) {
+            SqlSession session = backend.openSession();
+            Scripts.runScript(session, "CREATE TABLE items (id integer PRIMARY KEY); INSERT INTO items VALUES (1)");
+            return CompletableFuture.supplyAsync(
+                            () -> {
+                                try {
+                                    return Scripts.findOutcome(session, write);
+                                } catch (StackOverflowError _) {
+                                    return "stack overflow";
+                                }
+                            },
+                            threadBuilder::start)
+                    .join();
+        }
+    }
+}
