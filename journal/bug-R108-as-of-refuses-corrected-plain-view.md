@@ -1,11 +1,13 @@
-# R108: `AS OF` refuses a plain view that an upgrade corrected
+# R108: `AS OF` refused a plain view that the upgrade had corrected
 
-**Found by** a model-run review of the upgrade, and confirmed in a test of the gateway.
+**Found by** a lead of an independent model-run test of upgrades.
 
-**How it shows.** A read at a timestamp before the upgrade gets `42P01`.
+**How it showed.** A read of such a view at a timestamp before the rebinding got `42P01`, "was created after".
 
-**Cause.** `SnapshotBinder` does not find the corrected view at that timestamp.
+**Cause.** The upgrade resets the creation version of each corrected view, and the read took that version for the view's creation.
 
-**Not fixed.** A fix was drafted, but there was no time to check it, so it is not included.
+**Fix.** It uses the view's first version. `CREATE OR REPLACE` assigns a new id, so a replacement still counts as new.
 
-**Test.** None.
+**Cost.** None.
+
+**Test.** `PendingUpgradeTest.servesNoViewWithAnOldBinding`.

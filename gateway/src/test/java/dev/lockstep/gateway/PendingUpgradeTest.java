@@ -28,6 +28,9 @@ class PendingUpgradeTest {
                 CREATE VIEW %1$s_plain AS SELECT max(id) AS id FROM %1$s;
                 CREATE VIEW %1$s_reader AS SELECT id FROM %1$s_plain;
                 CREATE MATERIALIZED VIEW %1$s_stored AS SELECT max(id) AS id FROM %1$s""".formatted(table));
+        String timestamp = runQuery("SELECT id FROM " + table + "_plain")
+                .body()
+                .replaceFirst("(?s).*?\"timestamp\":\\D*(\\d+).*", "$1");
         storeOldViews(List.of(table + "_plain", table + "_stored"), "SELECT min(id) FROM " + table);
         try {
             for (String suffix : List.of("_plain", "_reader", "_stored", "_stored WHERE id = 777")) {
@@ -48,6 +51,12 @@ class PendingUpgradeTest {
         for (String suffix : List.of("_plain", "_reader", "_stored")) {
             assertThat(runQuery("SELECT id FROM " + table + suffix).body()).contains("[111]");
         }
+        assertThat(http.post(
+                                "/v1/query",
+                                "{\"queries\": [\"TABLE %s_plain\"], \"as_of\": %s}".formatted(table, timestamp))
+                        .body())
+                .as("the corrected plain view at a timestamp before the upgrade")
+                .contains("[111]");
     }
 
     private TestHttpClient.Reply runQuery(String query) {

@@ -137,7 +137,7 @@ record SnapshotBinder(
             if (snapshot.catalog().findRelation(grant.relationId()) instanceof CatalogView view
                     && !view.materialized()
                     && !waiter.await(backend.isCatalogCommitted(
-                            snapshot.catalog().getCreationVersion(view.id()), snapshot.timestamp()))) {
+                            snapshot.catalog().getFirstVersion(view.id()), snapshot.timestamp()))) {
                 throw LockstepException.format(
                         ErrorCode.UNDEFINED_TABLE,
                         "view \"%s\" was created after timestamp=%d",
