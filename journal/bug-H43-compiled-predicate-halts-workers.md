@@ -13,3 +13,5 @@ fallible above 308 digits. The other marks stay, because they let the planner mo
 **Cost.** A few bytes of bytecode for each call.
 
 **Tests.** `KernelCompilerTest.yieldsTheErrorOfAnyCall` and `yieldsTheErrorOfANumericBeyondTheRangeOfDouble`.
+
+**Still open.** `ExtremeValueErrorTest.reportsNoStepLimitForARowThatAJoinDrops` is expected to fail.

@@ -255,10 +255,10 @@ final class ViewUpgradeTest {
     @ParameterizedTest
     @ValueSource(strings = {"IN", "NOT IN"})
     void keepsAViewThatTheNewGuardsWouldMakeTooDeep(String operator) {
-        String branch =
-                "WHEN id %s (SELECT reference::integer FROM tags WHERE owner = t.id AND position = %2$d) THEN %2$d";
         String branches = IntStream.range(0, 30)
-                .mapToObj(index -> branch.formatted(operator, index))
+                .mapToObj(index ->
+                        "WHEN id %s (SELECT reference::integer FROM tags WHERE owner = t.id AND position = %2$d) THEN %2$d"
+                                .formatted(operator, index))
                 .collect(Collectors.joining(" "));
         runScript(session, """
                 CREATE TABLE tags (position integer PRIMARY KEY, owner integer, reference text);
