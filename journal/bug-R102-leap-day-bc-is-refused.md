@@ -8,4 +8,4 @@
 
 **Not fixed.** Logged writes replay with the current functions, so a fix needs a new semantics revision. That was not attempted.
 
-**Test.** None.
+**Test.** `ScalarAgreementTest.acceptsTheLeapDayOfAYearBeforeTheCommonEra` is expected to fail.

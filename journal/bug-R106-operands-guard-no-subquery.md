@@ -8,4 +8,4 @@
 
 **Not fixed.** Guarding these operands would change many plans, and make chains of them too deep, as in R93. That was not attempted.
 
-**Test.** None.
+**Test.** `NestedGuardTest.guardsASubqueryByAnEarlierOperand` is expected to fail.

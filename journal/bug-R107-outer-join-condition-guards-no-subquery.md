@@ -8,4 +8,4 @@
 
 **Not fixed.** `RowSource.joinGuarded` could read the other side through aliases, as for an enclosing query. That was not attempted.
 
-**Test.** None.
+**Test.** `NestedGuardTest.guardsASubqueryOverBothSidesOfAnOuterJoin` is expected to fail.

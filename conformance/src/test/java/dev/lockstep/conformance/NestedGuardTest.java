@@ -110,11 +110,42 @@ class NestedGuardTest {
                 "CASE WHEN id > 2 THEN (WITH c AS (SELECT id FROM t WHERE id / divisor > 0 ORDER BY id LIMIT 1) SELECT id FROM c) END");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "b.id IN (SELECT c.id FROM t c WHERE c.id / a.divisor > 1)",
+                "b.id NOT IN (SELECT c.id FROM t c WHERE c.id / a.divisor > 1)",
+                "EXISTS (SELECT FROM (SELECT id FROM t WHERE id / a.divisor > 1 ORDER BY id LIMIT 1) c WHERE c.id = b.id)"
+            })
+    @KnownBug(id = "R107", failure = "expected Succeeded.*actual Failed\\[sqlState=22012")
+    void guardsASubqueryOverBothSidesOfAnOuterJoin(String condition) {
+        for (String join : List.of("t a LEFT JOIN t b", "t b RIGHT JOIN t a")) {
+            compareView("SELECT a.id, b.id AS match_id FROM %s ON CASE WHEN a.divisor <> 0 THEN %s END"
+                    .formatted(join, condition));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "coalesce(id, (SELECT count(*) FROM t c WHERE c.id / t.divisor > 0))",
+                "divisor = 0 OR EXISTS (SELECT FROM t c WHERE c.id / t.divisor > 0)",
+                "divisor <> 0 AND EXISTS (SELECT FROM t c WHERE c.id / t.divisor > 0)"
+            })
+    @KnownBug(id = "R106", failure = "expected Succeeded.*actual Failed\\[sqlState=22012")
+    void guardsASubqueryByAnEarlierOperand(String expression) {
+        compareGuardedView(expression);
+    }
+
     private static void compareGuardedView(String expression) {
+        compareView("SELECT %s AS result FROM t".formatted(expression));
+    }
+
+    private static void compareView(String query) {
         try (ViewComparison comparison = new ViewComparison(2)) {
             comparison.execute(
                     "CREATE TABLE t (id integer PRIMARY KEY, divisor integer); INSERT INTO t VALUES (1, 0), (2, 1)");
-            comparison.createView("SELECT %s AS result FROM t".formatted(expression));
+            comparison.createView(query);
             comparison.compareViews("at its creation");
             for (String change : List.of("INSERT INTO t VALUES (3, 1)", "UPDATE t SET divisor = 1")) {
                 comparison.execute(change);
