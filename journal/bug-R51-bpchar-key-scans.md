@@ -16,6 +16,6 @@ an update and records its absent keys.
 So was a list of paddings that the gateway reads ahead, because a concurrent insert would make an autocommitted update conflict.
 
 **Cost.** Such a write reaches every shard, and the first one after a worker's start reads the table's keys once. Each deleted row with a `varchar` key has its last byte examined.
-The set takes heap for each distinct combination of length and padding, and shrinks only at a restart. The key without padding is recorded as missed even if a padded one matches.
+The set takes heap for each distinct combination of length and padding, and shrinks only at a restart.
 
 **Test.** `ParameterTypesTest.updatesManyBpcharKeysOfAnUnboundedColumn`, which failed before; `recordsAnAbsentBpcharKey`, `updatesEveryPaddingOfABpcharKey` and `TrimmedKeyWriteTest`, which compares such writes with scans.

@@ -13,10 +13,15 @@
 
 **Test.** `ParameterTypesTest.recordsOnlyTheAbsentCompositeBpcharKey`, of which both cases failed before the fix.
 
-**Still open.** The key without padding is recorded as missed if only a padded one matches. `ParameterTypesTest.recordsNoMissedUpdateIfOnlyAPaddedKeyMatches` is the expected failure.
+**A second case.** The key without padding was recorded as missed if only a padded one matched, because the paddings of one key hash to different shards.
 
 **A failed attempt.** The gateway predicted the update's row count, and recorded the key only if that was 0. The test above passed, but an autocommitted increment then got `40001` when a padded key was inserted
 concurrently, and plain increments must never conflict. It was undone; `incrementsByABpcharKeyWithoutConflictingWithAnInsert` shows that case. A prediction that the workers do not check would lose the record of a real miss
 after a concurrent delete.
 
-**What is left to try.** The paddings of one key hash to different shards, so an exact fix needs the shards to exchange, for each key, whether any has found it, under a new kind of change so that older logs replay as they did.
+**Its fix.** A change of the new kind `PROBE_PADDED_KEY` goes to every shard. Each adds the probes that found a row to its vote, and at the commit one shard records those that none found. A key's `varchar` operands still match
+exactly, and conditions on other columns do not count. Older logs have no such change, and replay as they did.
+
+**Its cost.** Such an update looks its keys up twice on every shard, and a vote has one more byte, plus a bit for each probe.
+
+**Its tests.** `ParameterTypesTest.recordsNoMissedUpdateIfOnlyAPaddedKeyMatches` and `TrimmedKeyWriteTest.recordsExactlyTheAbsentKeys`, which both failed before.

@@ -23,7 +23,12 @@ public enum ChangeKind {
     /** An {@link #UPDATE_BY_RULE} of every row that has the key after its varchar columns lose their trailing spaces. It records no missed update. */
     UPDATE_BY_TRIMMED_KEY,
     /** A {@link #DELETE_BY_RULE} of the same rows. */
-    DELETE_BY_TRIMMED_KEY;
+    DELETE_BY_TRIMMED_KEY,
+    /**
+     * Words: the primary key. Changes no row, but records a missed update if no shard has the key. The columns that the rule's
+     * predicate references match with any trailing spaces. A statement that has this kind has no other.
+     */
+    PROBE_PADDED_KEY;
 
     public boolean isInsert() {
         return this == INSERT || this == INSERT_ON_CONFLICT;
@@ -38,9 +43,9 @@ public enum ChangeKind {
         return this == UPDATE_BY_TRIMMED_KEY || this == DELETE_BY_TRIMMED_KEY;
     }
 
-    /** Returns whether the change may affect any number of rows, on any shard. */
+    /** Returns whether the change may match any number of rows, on any shard. */
     public boolean isMultiRow() {
-        return isBroadcast() || hasTrimmedKey();
+        return isBroadcast() || hasTrimmedKey() || this == PROBE_PADDED_KEY;
     }
 
     public boolean isDelete() {

@@ -100,6 +100,10 @@ public final class ChangeShape {
         return createWithRule(ChangeKind.DELETE_BY_TRIMMED_KEY, table, new RowRule(List.of(), predicate));
     }
 
+    public static ChangeShape forPaddedKeyProbe(TableDefinition table, RowRule rule) {
+        return createWithRule(ChangeKind.PROBE_PADDED_KEY, table, rule);
+    }
+
     public static ChangeShape forTruncate(TableDefinition table) {
         return createWithRule(ChangeKind.TRUNCATE, table, new RowRule(List.of(), Expressions.TRUE));
     }

@@ -46,7 +46,11 @@ public final class ValueChecker {
      */
     public static ValueChecker forChange(ChangeKind kind, TableDefinition table, int columnIndex) {
         return new ValueChecker(
-                table, columnIndex, kind == ChangeKind.UPDATE_BY_RULE || kind == ChangeKind.UPDATE_BY_TRIMMED_KEY);
+                table,
+                columnIndex,
+                kind == ChangeKind.UPDATE_BY_RULE
+                        || kind == ChangeKind.UPDATE_BY_TRIMMED_KEY
+                        || kind == ChangeKind.PROBE_PADDED_KEY);
     }
 
     private ValueChecker(TableDefinition table, int columnIndex, boolean allowsAnyKey) {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lockstep.sql.system.PostgresType;
-import dev.lockstep.testing.KnownBug;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -227,7 +226,6 @@ final class ParameterTypesTest {
     }
 
     @Test
-    @KnownBug(id = "W60", failure = "the missed updates of a key that matched")
     void recordsNoMissedUpdateIfOnlyAPaddedKeyMatches() throws SQLException {
         server.executeScript(
                 "CREATE TABLE rates (base varchar PRIMARY KEY, rate integer); INSERT INTO rates VALUES ('EUR ', 0)");

@@ -23,12 +23,16 @@ final class InterceptedSessions {
 
     /** Returns the only chunk of a script's transaction, without committing it. */
     static ChangeSegment captureCommit(EmbeddedBackend backend, String script) {
+        return captureCommit(backend, session -> Scripts.runScript(session, script));
+    }
+
+    static ChangeSegment captureCommit(EmbeddedBackend backend, Consumer<SqlSession> transaction) {
         AtomicReference<ChangeSegment> captured = new AtomicReference<>();
         SqlSession session = openSession(backend, chunk -> {
             captured.set(chunk);
             throw new IllegalStateException("captured");
         });
-        assertThatThrownBy(() -> Scripts.runScript(session, script)).hasMessage("captured");
+        assertThatThrownBy(() -> transaction.accept(session)).hasMessage("captured");
         return captured.get();
     }
 

@@ -123,7 +123,8 @@ final class KeyedChangeApplier {
                     continue;
                 }
                 int row = areBlockRowsStale ? rows.find(loadKey(index - from)) : blockRows[index - from];
-                if (row == RowTable.ABSENT) {
+                // Only the probes that no shard has found are applied.
+                if (row == RowTable.ABSENT || group.kind() == ChangeKind.PROBE_PADDED_KEY) {
                     recordMissedChange(group, sourceRow, context);
                 } else if (group.kind() == ChangeKind.UPDATE) {
                     updatedRows[updateCount] = row;

@@ -2,9 +2,12 @@ package dev.lockstep.dataflow.table;
 
 import dev.lockstep.change.ChangeList;
 import dev.lockstep.core.ByteReader;
+import dev.lockstep.core.ByteWriter;
 import dev.lockstep.core.ColumnCodec;
 import dev.lockstep.core.ValuePool;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * One shard's share of a segment or statement, as {@link ChangeRouter} writes it:
@@ -36,6 +39,24 @@ public record RoutedChanges(
 
     private static Supplier<ByteReader> toSource(ByteReader slice) {
         return () -> new ByteReader(slice.getArray(), slice.getPosition(), slice.getRemaining());
+    }
+
+    /** Returns the changes whose indexes {@code isSelected} accepts. They are selected when they are decoded. */
+    public RoutedChanges selectChanges(IntPredicate isSelected) {
+        return new RoutedChanges(order, hasPermanentOverflows, editsKeylessTable, () -> {
+            ColumnCodec codec = new ColumnCodec();
+            ValuePool pool = new ValuePool();
+            ChangeList changes = new ChangeList();
+            appendTo(changes, codec, pool);
+            int[] indexes = IntStream.range(0, changes.getChangeCount())
+                    .filter(isSelected)
+                    .toArray();
+            ChangeList selection = new ChangeList();
+            selection.appendSelection(changes, changes.computeRows(), indexes, indexes.length);
+            ByteWriter writer = new ByteWriter();
+            selection.encode(codec, pool, writer);
+            return new ByteReader(writer.toByteArray());
+        });
     }
 
     /** Decodes the changes. It may be called repeatedly. */

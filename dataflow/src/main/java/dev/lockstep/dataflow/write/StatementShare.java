@@ -1,5 +1,6 @@
 package dev.lockstep.dataflow.write;
 
+import dev.lockstep.change.ChangeKind;
 import dev.lockstep.change.ChangeShape;
 import dev.lockstep.change.StatementChanges;
 import dev.lockstep.core.ByteReader;
@@ -14,9 +15,9 @@ import java.util.function.UnaryOperator;
  * One shard's changes of one statement, from one chunk of a conditional transaction.
  *
  * @param order the chunk's rank among all segments of the timestamp
- * @param readsRows see {@link dev.lockstep.change.ChangeKind#readsRows}
+ * @param kind the kind of the first change
  */
-record StatementShare(int order, int statementIndex, int tableId, boolean readsRows, RoutedChanges changes) {
+record StatementShare(int order, int statementIndex, int tableId, ChangeKind kind, RoutedChanges changes) {
     static final Comparator<StatementShare> LOG_ORDER =
             Comparator.comparingInt(StatementShare::order).thenComparingInt(StatementShare::statementIndex);
 
@@ -26,7 +27,7 @@ record StatementShare(int order, int statementIndex, int tableId, boolean readsR
         return writer.writeVarint(order)
                 .writeVarint(statement.statementIndex())
                 .writeVarint(shape.getTableId())
-                .writeBoolean(shape.getKind().readsRows());
+                .writeEnum(shape.getKind());
     }
 
     /** Consumes the rest of {@code reader}, whose array must stay unchanged. */
@@ -37,7 +38,7 @@ record StatementShare(int order, int statementIndex, int tableId, boolean readsR
                     reader.readVarintAsInt(),
                     reader.readVarintAsInt(),
                     reader.readVarintAsInt(),
-                    reader.readBoolean(),
+                    reader.readEnum(ChangeKind.class),
                     retainer.apply(RoutedChanges.readFrom(reader))));
         }
         return shares;

@@ -1,5 +1,6 @@
 package dev.lockstep.dataflow.write;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import dev.lockstep.change.ChangeKind;
@@ -11,11 +12,14 @@ import dev.lockstep.core.Batch;
 import dev.lockstep.core.HeapPoolMemory;
 import dev.lockstep.core.PoolMemory;
 import dev.lockstep.core.TableDefinition;
+import dev.lockstep.core.TextWords;
+import dev.lockstep.core.TypeKind;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Words;
 import dev.lockstep.core.WorkBudget;
 import dev.lockstep.dataflow.table.KeyNormalizer;
 import dev.lockstep.dataflow.write.InputMeter.Clause;
+import dev.lockstep.expression.Expressions;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -24,6 +28,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /**
  * Evaluates statements on one table without changing it. Workers use it to vote, and gateways to answer the statements of
@@ -91,20 +97,16 @@ public final class TableOverlay {
         return store.getSizeBytes() + pool.getSizeBytes();
     }
 
-    /** Evaluates consecutive statements of a transaction, whose handles are in {@code changePool}, with one lookup. */
+    /** Evaluates consecutive statements of a transaction, whose handles are in {@code changePool}, with one lookup. Key probes affect no outcome, and are skipped. */
     public void addStatements(
             TransactionEvaluation transaction, List<StatementChanges> statements, ValuePool changePool) {
         if (!keepsValues && !table.hasPrimaryKey()) {
             return;
         }
-        int[] entries = table.hasPrimaryKey() ? openEntries(collectKeys(statements, false, changePool)) : null;
-        Batch trimmedKeys = collectKeys(statements, true, changePool);
-        if (!trimmedKeys.isEmpty()) {
-            storedRows.lookUpTrimmedKeys(trimmedKeys, pool, this::holdNewRows);
-        }
-        // An evaluation may sweep the pool, and with it the keys.
-        int[][] paddedEntries = new int[trimmedKeys.getRowCount()][];
-        Arrays.setAll(paddedEntries, index -> store.findPaddedEntries(trimmedKeys.copyRow(index)));
+        int[] entries = table.hasPrimaryKey()
+                ? openEntries(collectKeys(statements, kind -> !kind.isMultiRow(), changePool))
+                : null;
+        int[][] paddedEntries = openPaddedEntries(collectKeys(statements, ChangeKind::hasTrimmedKey, changePool));
         int trimmedKeyCount = 0;
         int keyCount = 0;
         for (StatementChanges statement : statements) {
@@ -119,7 +121,7 @@ public final class TableOverlay {
                             ? rules.getLast().scanIndex + 1
                             : 0;
                     rules.add(new Rule(transaction, statement.statementIndex(), scanIndex, group.shape(), evaluator));
-                } else if (!transaction.exceedsLimit()) {
+                } else if (!transaction.exceedsLimit() && group.shape().getKind() != ChangeKind.PROBE_PADDED_KEY) {
                     int[] changedEntries = group.shape().getKind().hasTrimmedKey()
                             ? paddedEntries[trimmedKeyCount++]
                             : new int[] {entries == null ? store.addEntry() : entries[keyCount++]};
@@ -133,6 +135,41 @@ public final class TableOverlay {
                     }
                 }
             }
+        }
+    }
+
+    /** Adds to {@code transaction}, for each {@link ChangeKind#PROBE_PADDED_KEY} of {@code statement}, whether a row has its key. */
+    void probeKeys(TransactionEvaluation transaction, StatementChanges statement, ValuePool changePool) {
+        Batch keys = collectKeys(List.of(statement), _ -> true, changePool);
+        int[] varcharIndexes = IntStream.range(0, keyColumns.length)
+                .filter(index -> table.columns().get(keyColumns[index]).type().kind() == TypeKind.VARCHAR)
+                .toArray();
+        for (int keyIndex : varcharIndexes) {
+            long[] words = keys.getColumn(keyIndex);
+            for (int index = 0; index < keys.getRowCount(); index++) {
+                words[index] = TextWords.fromString(
+                        CharMatcher.is(' ').trimTrailingFrom(TextWords.toString(words[index], pool)), pool);
+            }
+        }
+        int[][] paddedEntries = openPaddedEntries(keys);
+        for (int index = statement.from(); index < statement.to(); index++) {
+            ChangeList.Group group = statement.getGroup(index);
+            BitSet paddedColumns =
+                    Expressions.getReferencedColumns(group.shape().getRule().predicate());
+            boolean isFound = false;
+            for (int entry : paddedEntries[index - statement.from()]) {
+                store.loadRow(entry, row);
+                applyNewRules();
+                row.beginRead(transaction);
+                loadChangeWords(group, statement.rows()[index], changePool);
+                isFound |= row.isPresent
+                        && Arrays.stream(varcharIndexes)
+                                .allMatch(keyIndex -> paddedColumns.get(keyColumns[keyIndex])
+                                        || row.words[keyColumns[keyIndex]] == changeWords[keyIndex]);
+                store.storeRow(entry, row);
+                finishRow();
+            }
+            transaction.addProbe(isFound);
         }
     }
 
@@ -274,14 +311,15 @@ public final class TableOverlay {
         return evaluator;
     }
 
-    /** Returns the normalized key of each change that has a trimmed one, or of each that has an exact one. */
-    private Batch collectKeys(List<StatementChanges> statements, boolean areTrimmed, ValuePool changePool) {
+    /** Returns the normalized key of each change whose kind {@code isSelected} accepts. */
+    private Batch collectKeys(
+            List<StatementChanges> statements, Predicate<ChangeKind> isSelected, ValuePool changePool) {
         Batch keys = new Batch(keyColumns.length);
         for (StatementChanges statement : statements) {
             for (int index = statement.from(); index < statement.to(); index++) {
                 ChangeList.Group group = statement.getGroup(index);
                 ChangeKind kind = group.shape().getKind();
-                if (!kind.isBroadcast() && kind.hasTrimmedKey() == areTrimmed) {
+                if (isSelected.test(kind)) {
                     int keyRow = keys.addRow(1);
                     for (int column = 0; column < keyColumns.length; column++) {
                         long word = group.words()
@@ -297,6 +335,16 @@ public final class TableOverlay {
             keyNormalizer.normalizeKeys(keys.getColumns(), keys.getRowCount(), pool);
         }
         return keys;
+    }
+
+    /** Returns the entries of each trimmed key. It resolves all keys at once, because an evaluation may sweep the pool, and with it the keys. */
+    private int[][] openPaddedEntries(Batch trimmedKeys) {
+        if (!trimmedKeys.isEmpty()) {
+            storedRows.lookUpTrimmedKeys(trimmedKeys, pool, this::holdNewRows);
+        }
+        int[][] entries = new int[trimmedKeys.getRowCount()][];
+        Arrays.setAll(entries, index -> store.findPaddedEntries(trimmedKeys.copyRow(index)));
+        return entries;
     }
 
     /** Returns the entry of each key, after loading the stored rows of the keys that had none. */

@@ -5,6 +5,7 @@ import dev.lockstep.core.ByteReader;
 import dev.lockstep.core.ByteWriter;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
+import java.util.BitSet;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,11 @@ import org.jspecify.annotations.Nullable;
 public final class TransactionEvaluation {
     private final RowCountOffsets offsets = new RowCountOffsets();
     private final long maxGrowthBytes;
+
+    /** The indexes of the key probes that found a row. Every shard gets all probes, so the indexes agree. */
+    private final BitSet foundProbes = new BitSet(0);
+
+    private int probeCount;
     private long growthBytes;
     private @Nullable WriteFailure failure;
     private boolean isDiscarded;
@@ -76,6 +82,18 @@ public final class TransactionEvaluation {
                         .formatted(maxGrowthBytes));
     }
 
+    void addProbe(boolean isFound) {
+        foundProbes.set(probeCount++, isFound);
+    }
+
+    int getProbeCount() {
+        return probeCount;
+    }
+
+    boolean isKeyFound(int probeIndex) {
+        return foundProbes.get(probeIndex);
+    }
+
     long getGrowthBytes() {
         return growthBytes;
     }
@@ -115,6 +133,7 @@ public final class TransactionEvaluation {
     boolean isEmpty() {
         return failure == null
                 && growthBytes == 0
+                && foundProbes.isEmpty()
                 && input.getUnitsByCounter().isEmpty()
                 && (digests == null || digests.isEmpty())
                 && offsets.offsetsByStatement().isEmpty();
@@ -123,6 +142,7 @@ public final class TransactionEvaluation {
     void writeVote(ByteWriter writer) {
         offsets.writeTo(writer);
         input.writeVote(writer);
+        writer.writeBytes(foundProbes.toByteArray());
         writer.writeVarint(growthBytes).writeNullable(failure, WriteFailure::writeTo);
         if (digests != null) {
             digests.writeVote(writer);
@@ -133,6 +153,7 @@ public final class TransactionEvaluation {
     void addVote(ByteReader reader) {
         offsets.addOffsets(RowCountOffsets.readFrom(reader));
         input.addVote(reader);
+        foundProbes.or(BitSet.valueOf(reader.readBytes()));
         growthBytes += reader.readVarint();
         WriteFailure other = reader.readNullable(WriteFailure::readFrom);
         if (other != null) {

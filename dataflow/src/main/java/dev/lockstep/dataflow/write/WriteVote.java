@@ -2,6 +2,7 @@ package dev.lockstep.dataflow.write;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.lockstep.change.ChangeKind;
 import dev.lockstep.change.ChangeList;
 import dev.lockstep.change.ChangeSegment;
 import dev.lockstep.change.CommitConditions;
@@ -58,14 +59,22 @@ public final class WriteVote {
         final long id;
         final int order;
         final CommitConditions conditions;
+
+        /** Whether this shard routed the last chunk, and so records the probes that no shard has found. */
+        final boolean isRoutedLocally;
+
         final List<StatementShare> shares = new ArrayList<>();
         TransactionEvaluation evaluation;
+
+        /** For each share of key probes, the number of the transaction's probes that precede it. */
+        final Map<StatementShare, Integer> probeOffsets = new HashMap<>();
 
         /** The reason for which the transaction aborts, or is assumed to. */
         @Nullable
         WriteFailure failure;
 
-        Transaction(long id, int order, CommitConditions conditions) {
+        Transaction(long id, int order, CommitConditions conditions, boolean isRoutedLocally) {
+            this.isRoutedLocally = isRoutedLocally;
             this.id = id;
             this.order = order;
             this.conditions = conditions;
@@ -143,7 +152,7 @@ public final class WriteVote {
         });
         CommitConditions conditions = header.conditions();
         if (conditions != null) {
-            transactions.add(new Transaction(id, order, conditions));
+            transactions.add(new Transaction(id, order, conditions, true));
             outbox.broadcastSection(
                     shardIndex,
                     Section.WRITE_TRANSACTION,
@@ -161,7 +170,8 @@ public final class WriteVote {
                 transactions.add(new Transaction(
                         body.readLong(),
                         body.readVarintAsInt(),
-                        CommitConditions.readFrom(body, body.readVarintAsInt())));
+                        CommitConditions.readFrom(body, body.readVarintAsInt()),
+                        false));
             default -> {
                 while (body.hasRemaining()) {
                     transactions.get(body.readVarintAsInt()).evaluation.addVote(body);
@@ -203,7 +213,15 @@ public final class WriteVote {
     }
 
     private void commitTransaction(Transaction transaction) {
-        transaction.shares.forEach(share -> tables.addChanges(share.changes()));
+        for (StatementShare share : transaction.shares) {
+            if (share.kind() != ChangeKind.PROBE_PADDED_KEY) {
+                tables.addChanges(share.changes());
+            } else if (transaction.isRoutedLocally) {
+                int offset = requireNonNull(transaction.probeOffsets.get(share));
+                tables.addChanges(
+                        share.changes().selectChanges(index -> !transaction.evaluation.isKeyFound(offset + index)));
+            }
+        }
         if (transaction.conditions.locks() != null) {
             lockHistory.recordCommit(transaction.conditions.locks(), timestamp);
         }
@@ -243,12 +261,15 @@ public final class WriteVote {
             }
             for (StatementShare share : transaction.shares) {
                 share.changes().appendTo(changes, codec, changePool);
-                requireNonNull(overlays.get(share.tableId()))
-                        .addStatements(
-                                evaluation,
-                                StatementChanges.splitChanges(
-                                        changes, share.statementIndex(), List.of(changes.getChangeCount())),
-                                changePool);
+                TableOverlay overlay = requireNonNull(overlays.get(share.tableId()));
+                List<StatementChanges> statements = StatementChanges.splitChanges(
+                        changes, share.statementIndex(), List.of(changes.getChangeCount()));
+                if (share.kind() == ChangeKind.PROBE_PADDED_KEY) {
+                    transaction.probeOffsets.put(share, evaluation.getProbeCount());
+                    overlay.probeKeys(evaluation, statements.getFirst(), changePool);
+                } else {
+                    overlay.addStatements(evaluation, statements, changePool);
+                }
                 changes.clear();
                 changePool.sweep();
             }
@@ -261,7 +282,8 @@ public final class WriteVote {
 
     private Map<Integer, TableOverlay> createOverlays(PoolMemory memory) {
         Map<Integer, Boolean> readsRowsByTable = new HashMap<>();
-        shares.forEach(share -> readsRowsByTable.merge(share.tableId(), share.readsRows(), Boolean::logicalOr));
+        shares.forEach(
+                share -> readsRowsByTable.merge(share.tableId(), share.kind().readsRows(), Boolean::logicalOr));
         Map<Integer, TableOverlay> overlays = new TreeMap<>();
         boolean isFirstVersion = transactions.stream()
                 .allMatch(transaction -> transaction.conditions.formatVersion() == CommitConditions.FIRST_VERSION);

@@ -22,8 +22,13 @@ import dev.lockstep.sql.statement.Statement;
 import dev.lockstep.sql.statement.Statement.Assignment;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Turns INSERT, UPDATE, DELETE and TRUNCATE into changes.
@@ -161,31 +166,77 @@ public record WriteTranslator(PendingWrites writes, LongSupplier nowTimestamp) {
         if (equalities.isEmpty()) {
             return false;
         }
-        addChange(table, createUnmatchedShape(table, assignments, Expressions.and(equalities)), words);
+        addChange(
+                table,
+                ChangeShape.forUpdateByRule(table, createReportingRule(assignments, Expressions.and(equalities))),
+                words);
         return true;
     }
 
-    /** Adds a statement that changes no row, but records those of {@code keys} that are absent as missed updates. */
+    /** Adds statements that change no row, but record those of {@code keys} that are absent as missed updates. */
     private void reportAbsentKeys(TableDefinition table, List<List<Literal>> keys, List<Assignment> assignments) {
+        Map<List<Integer>, List<List<Literal>>> keysByPaddedColumns = new LinkedHashMap<>();
         writes.beginStatement(table, "UPDATE");
-        ChangeShape shape = createUnmatchedShape(table, assignments, Expressions.FALSE);
-        for (List<Literal> key : keys) {
-            if (!tryAddInexactKey(table, key, assignments)) {
-                addChange(table, shape, key);
+        ChangeShape exactShape =
+                ChangeShape.forUpdateByRule(table, createReportingRule(assignments, Expressions.FALSE));
+        for (List<Literal> key : removeRepeatedKeys(table, keys)) {
+            if (tryAddInexactKey(table, key, assignments)) {
+                continue;
+            }
+            List<Integer> paddedColumns = listPaddedColumns(table, key);
+            if (paddedColumns.isEmpty()) {
+                addChange(table, exactShape, key);
+            } else {
+                keysByPaddedColumns
+                        .computeIfAbsent(paddedColumns, _ -> new ArrayList<>())
+                        .add(key);
             }
         }
         writes.endStatement();
+
+        writes.beginStatement(table, "UPDATE");
+        keysByPaddedColumns.forEach((columns, paddedKeys) -> {
+            Expression predicate = Expressions.and(columns.stream()
+                    .map(column -> Expressions.isNull(new Expression.ColumnReference(
+                            column, table.columns().get(column).type())))
+                    .toList());
+            ChangeShape shape = ChangeShape.forPaddedKeyProbe(table, createReportingRule(assignments, predicate));
+            paddedKeys.forEach(key -> addChange(table, shape, key));
+        });
+        writes.endStatement();
     }
 
-    /** No row matches {@code predicate}, so only the assigned columns matter. */
-    private static ChangeShape createUnmatchedShape(
-            TableDefinition table, List<Assignment> assignments, Expression predicate) {
+    /** Omits a key if another has the same values and a subset of its bpchar columns, and so is absent whenever it is. */
+    private static List<List<Literal>> removeRepeatedKeys(TableDefinition table, List<List<Literal>> keys) {
+        Function<List<Literal>, List<?>> listValues =
+                key -> key.stream().map(Literal::value).toList();
+        Map<List<?>, List<List<Literal>>> keysByValues = keys.stream().collect(Collectors.groupingBy(listValues));
+        return keys.stream()
+                .filter(key -> keysByValues.getOrDefault(listValues.apply(key), List.of()).stream()
+                        .noneMatch(other -> !other.equals(key)
+                                && isProperSubset(listPaddedColumns(table, other), listPaddedColumns(table, key))))
+                .toList();
+    }
+
+    private static boolean isProperSubset(List<Integer> subset, List<Integer> superset) {
+        return subset.size() < superset.size() && superset.containsAll(subset);
+    }
+
+    private static List<Integer> listPaddedColumns(TableDefinition table, List<Literal> key) {
+        return IntStream.range(0, key.size())
+                .filter(index -> key.get(index).type().isPaddedText())
+                .mapToObj(table.primaryKey()::get)
+                .toList();
+    }
+
+    /** Returns a rule that changes no row, so only its assigned columns matter. */
+    private static RowRule createReportingRule(List<Assignment> assignments, Expression predicate) {
         List<RowRule.Assignment> columns = assignments.stream()
                 .map(assignment -> new RowRule.Assignment(
                         assignment.columnIndex(),
                         new Literal(null, assignment.value().type())))
                 .toList();
-        return ChangeShape.forUpdateByRule(table, new RowRule(columns, predicate));
+        return new RowRule(columns, predicate);
     }
 
     /** Adds an update that only sets constants and adds amounts, which workers apply without evaluating a rule. */

@@ -124,7 +124,9 @@ final class KeyExtractor {
                     && arguments.get(1 - side) instanceof Literal(String text, DataType _)) {
                 isExact = false;
                 omitsPaddedKeys = true;
-                return reduceEquality(List.of(column, new Literal(text, DataType.TEXT)));
+                return reduceEquality(List.of(column, new Literal(text, DataType.TEXT))) == null
+                        ? null
+                        : Set.of(Map.of(column.index(), new Literal(text, DataType.PADDED_TEXT)));
             }
             if (stripWideningCasts(arguments.get(side)) instanceof ColumnReference column
                     && primaryKey.contains(column.index())) {
@@ -175,13 +177,13 @@ final class KeyExtractor {
         return combinedKeys;
     }
 
-    /** Returns the value of a column that equals both operands, or null. One without trailing spaces may stem from a bpchar. */
+    /** Returns the value of a column that equals both operands, or null. A bpchar has no trailing spaces, and matches any. */
     private @Nullable Literal findCommonValue(Literal left, Literal right) {
-        if (omitsPaddedKeys && left.value() instanceof String leftText && right.value() instanceof String rightText) {
-            if (leftText.equals(KeySelection.trimPadding(rightText))) {
+        if (left.value() instanceof String leftText && right.value() instanceof String rightText) {
+            if (left.type().isPaddedText() && leftText.equals(KeySelection.trimPadding(rightText))) {
                 return right;
             }
-            if (rightText.equals(KeySelection.trimPadding(leftText))) {
+            if (right.type().isPaddedText() && rightText.equals(KeySelection.trimPadding(leftText))) {
                 return left;
             }
         }

@@ -66,7 +66,7 @@ public sealed interface Statement {
     /**
      * The primary keys that a predicate names. No row with another key satisfies it, unless {@code omitsPaddedKeys}.
      *
-     * @param keys distinct keys, each with its values in key order
+     * @param keys distinct keys, each with its values in key order; a value of type bpchar matches with any trailing spaces
      * @param isExact whether every row with one of {@code keys} satisfies the predicate
      * @param omitsPaddedKeys whether {@code keys} with trailing spaces can satisfy it too
      */
