@@ -6,6 +6,9 @@
 
 **Cause.** `IsoDateTimeParser` validates the day for a year AD before it sees the suffix.
 
-**Not fixed.** Logged writes replay with the current functions, so a fix needs a new semantics revision. That was not attempted.
+**Fix.** Constants, parameters, files and connectors pass such a text to the general parser. The `Cast` node keeps its result, because the logged writes of earlier releases replay with it. The input check
+that the binder puts below every cast, and that no earlier release logged, respells the text so that the cast accepts it.
 
-**Test.** `ScalarAgreementTest.acceptsTheLeapDayOfAYearBeforeTheCommonEra` is expected to fail.
+**Cost.** A cast from text to a date, timestamp or interval copies the text twice more.
+
+**Tests.** `ScriptTest` with `leap-days-bc.sql`, and `LeapDayInputTest`.

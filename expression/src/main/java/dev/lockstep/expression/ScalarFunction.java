@@ -128,7 +128,7 @@ public enum ScalarFunction {
     FORMAT_IN_ZONE,
     /** The text operand of a cast to a number or boolean; fails if {@code TextInput.hasValidCharacters} is false. */
     CHECK_INPUT,
-    /** The same for a cast to a date, timestamp or interval, which has another error code. */
+    /** The same for a cast to a date, timestamp or interval, which has another error code and applies {@code TextInput.normalizeDateSpelling}. */
     CHECK_DATETIME_INPUT,
     /** The same for a cast to a date or timestamp, which also fails where {@code TextInput.checkDateSpelling} does. */
     CHECK_DATE_INPUT,

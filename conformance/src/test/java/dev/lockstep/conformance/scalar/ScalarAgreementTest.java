@@ -131,12 +131,6 @@ class ScalarAgreementTest {
         rejectsExactlyWhatPostgresRejects("'2024-01-01 10:00 MSK'::timestamptz");
     }
 
-    @Test
-    @KnownBug(id = "R102", failure = "the failure of .*0001-02-29 BC")
-    void acceptsTheLeapDayOfAYearBeforeTheCommonEra() throws SQLException {
-        rejectsExactlyWhatPostgresRejects("'0001-02-29 BC'::date");
-    }
-
     private static void compareCases(String subject, Function<ScalarCaseGenerator, ScalarCase> generate)
             throws SQLException {
         Assumptions.assumeTrue(subject.matches(SUBJECTS));

@@ -93,7 +93,7 @@ public final class SessionZones {
         // This zone moves a local time toward 1970, and so never out of range.
         SqlTimeZone otherZone = word > 0 ? EASTERN_ZONE : WESTERN_ZONE;
         return TextInput.parse(bytes, 0, bytes.length, DataType.TIMESTAMPTZ, otherZone, pool) != word
-                ? new Cast(new Literal(text, DataType.UNKNOWN), DataType.TIMESTAMPTZ)
+                ? new Cast(new Literal(TextInput.normalizeDateSpelling(text), DataType.UNKNOWN), DataType.TIMESTAMPTZ)
                 : new Literal(Values.toObject(word, DataType.TIMESTAMPTZ, pool), DataType.TIMESTAMPTZ);
     }
 

@@ -82,13 +82,16 @@ public final class Casts {
 
     @SqlFunction(value = ScalarFunction.CHECK_DATETIME_INPUT, types = "text -> text")
     public static long checkDateTimeInput(long text, ValuePool pool) {
-        return checkCharacters(text, ErrorCode.INVALID_DATETIME_FORMAT, pool);
+        String spelling = TextWords.toString(checkCharacters(text, ErrorCode.INVALID_DATETIME_FORMAT, pool), pool);
+        String normalized = TextInput.normalizeDateSpelling(spelling);
+        return normalized.equals(spelling) ? text : TextWords.fromString(normalized, pool);
     }
 
     @SqlFunction(value = ScalarFunction.CHECK_DATE_INPUT, types = "text -> text")
     public static long checkDateInput(long text, ValuePool pool) {
-        TextInput.checkDateSpelling(TextWords.toString(checkDateTimeInput(text, pool), pool));
-        return text;
+        long checked = checkDateTimeInput(text, pool);
+        TextInput.checkDateSpelling(TextWords.toString(text, pool));
+        return checked;
     }
 
     private static long checkCharacters(long text, ErrorCode code, ValuePool pool) {

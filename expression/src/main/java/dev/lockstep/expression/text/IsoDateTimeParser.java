@@ -1,11 +1,15 @@
 package dev.lockstep.expression.text;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Ascii;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.TypeKind;
 import dev.lockstep.core.Words;
 import dev.lockstep.expression.value.DateTimes;
 import dev.lockstep.expression.value.FixedPoint;
 import dev.lockstep.expression.value.SqlTimeZone;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** The fast path for {@code YYYY-MM-DD[( |T)HH:MM:SS[.ffffff][Z|(+|-)HH[:MM]]]}. */
@@ -14,6 +18,7 @@ final class IsoDateTimeParser {
     private static final int DATE_TIME_LENGTH = 19;
     private static final int MAX_FRACTION_DIGITS = 6;
     private static final int INVALID = -1;
+    private static final byte[] LEAP_DAY = "-02-29".getBytes(UTF_8);
 
     private IsoDateTimeParser() {}
 
@@ -40,6 +45,13 @@ final class IsoDateTimeParser {
         return length < DATE_TIME_LENGTH
                 ? Words.NULL
                 : tryAddTime(midnight, bytes, offset + DATE_LENGTH, offset + length, defaultZone);
+    }
+
+    /** Returns whether the text is February 29 of a year BC, which {@link #tryParse} refuses, as it checks the day for the year AD. */
+    static boolean isLeapDayBeforeCommonEra(byte[] bytes, int offset, int length) {
+        return length > DATE_LENGTH
+                && Arrays.equals(bytes, offset + 4, offset + DATE_LENGTH, LEAP_DAY, 0, LEAP_DAY.length)
+                && Ascii.toLowerCase(new String(bytes, offset, length, UTF_8)).contains("bc");
     }
 
     /** {@code defaultZone} is null for a timestamp without a zone, which ignores a written offset. */

@@ -42,7 +42,18 @@ public final class TextInput {
         if (!type.isText() && !hasValidCharacters(bytes, offset, length)) {
             throw createSyntaxError(getSyntaxErrorCode(type), type, new String(bytes, offset, length, UTF_8));
         }
-        return parseUnchecked(bytes, offset, length, type, zone, pool);
+        return !type.isText() && IsoDateTimeParser.isLeapDayBeforeCommonEra(bytes, offset, length)
+                ? parseGeneral(new String(bytes, offset, length, UTF_8), type, zone, pool)
+                : parseUnchecked(bytes, offset, length, type, zone, pool);
+    }
+
+    /**
+     * Returns a spelling of {@code text} that {@link #parseUnchecked} accepts if {@code parse} does. For the outcomes of logged writes,
+     * that method refuses February 29 of a year BC in ISO form, but not after a space.
+     */
+    public static String normalizeDateSpelling(String text) {
+        byte[] bytes = text.getBytes(UTF_8);
+        return IsoDateTimeParser.isLeapDayBeforeCommonEra(bytes, 0, bytes.length) ? " " + text : text;
     }
 
     /** Like {@code parse}, but for the text of a SQL parameter, which is as strict about dates as a constant. */
