@@ -6,6 +6,8 @@
 
 **Cause.** The subquery joins the nullable side, where the guard restricts only that side's columns.
 
-**Not fixed.** `RowSource.joinGuarded` could read the other side through aliases, as for an enclosing query. That was not attempted.
+**Fix.** `RowSource.joinGuarded` reads the other side's columns through aliases, as for an enclosing query, so the guard restricts them too. The upgrade rebuilds the views whose plan changes.
 
-**Test.** `NestedGuardTest.guardsASubqueryOverBothSidesOfAnOuterJoin` is expected to fail.
+**Cost.** The subquery's bindings have one more column for each such alias.
+
+**Test.** `NestedGuardTest.guardsASubqueryOverBothSidesOfAnOuterJoin`, which failed before.

@@ -115,9 +115,11 @@ class NestedGuardTest {
             strings = {
                 "b.id IN (SELECT c.id FROM t c WHERE c.id / a.divisor > 1)",
                 "b.id NOT IN (SELECT c.id FROM t c WHERE c.id / a.divisor > 1)",
+                "a.id + b.id IN (SELECT c.id FROM t c WHERE c.id / a.divisor > 1)",
+                "CASE WHEN b.id > 1 THEN b.id IN (SELECT c.id FROM t c WHERE c.id / a.divisor > 1) END",
+                "CASE WHEN b.id > 1 THEN b.id = (SELECT count(*) FROM t c WHERE c.id / a.divisor > 0) END",
                 "EXISTS (SELECT FROM (SELECT id FROM t WHERE id / a.divisor > 1 ORDER BY id LIMIT 1) c WHERE c.id = b.id)"
             })
-    @KnownBug(id = "R107", failure = "expected Succeeded.*actual Failed\\[sqlState=22012")
     void guardsASubqueryOverBothSidesOfAnOuterJoin(String condition) {
         for (String join : List.of("t a LEFT JOIN t b", "t b RIGHT JOIN t a")) {
             compareView("SELECT a.id, b.id AS match_id FROM %s ON CASE WHEN a.divisor <> 0 THEN %s END"

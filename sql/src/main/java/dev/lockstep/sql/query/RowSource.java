@@ -232,8 +232,12 @@ final class RowSource {
         Expression isReached =
                 new Expression.Case(List.of(new Expression.When(fails, Expressions.FALSE)), guard, DataType.BOOLEAN);
         VariableDefinition definition = context.getDefinition(guarded.subquery());
-        LogicalPlan subplan =
-                definition instanceof SubqueryValue subquery ? subquery.plan() : ((Existence) definition).plan();
+        // The guard restricts only this source's columns, so the other side of an outer join is read through aliases.
+        LogicalPlan subplan = SubqueryGuard.aliasVariables(
+                definition instanceof SubqueryValue subquery ? subquery.plan() : ((Existence) definition).plan(),
+                this::isColumnOfOtherSource,
+                context,
+                level);
         List<Expression> bindings = lowerAll(List.copyOf(Variables.collect(subplan)));
         if (!Stream.concat(Stream.of(guard), bindings.stream()).allMatch(this::isComputableFromGuardSource)) {
             guardSource = plan;
@@ -248,6 +252,13 @@ final class RowSource {
                         guardColumns.get(guard),
                         new Filter(markedSource, Plans.getColumns(markedSource).getLast()));
         return definition instanceof SubqueryValue ? join.joinValue() : join.markExistence();
+    }
+
+    private boolean isColumnOfOtherSource(ColumnReference variable) {
+        return !isGrouped
+                && context.getDefinition(variable) instanceof InputColumn column
+                && column.level() == level
+                && !hasVariable(variable);
     }
 
     private boolean isComputableFromGuardSource(Expression lowered) {

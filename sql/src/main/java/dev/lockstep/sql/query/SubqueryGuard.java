@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -113,23 +114,32 @@ final class SubqueryGuard {
                 || LogicalPlans.listNodes(plan).stream().anyMatch(this::breaksTiesOfEnclosingQuery)) {
             return reference;
         }
+        if (variables.stream().allMatch(this::isOwnVariable)) {
+            return createGuarded(guard.get(), reference);
+        }
+        LogicalPlan aliased =
+                aliasVariables(plan, variable -> !isOwnVariable(variable), scope.context(), scope.level());
+        return createGuarded(guard.get(), scope.context().createVariable(define.apply(aliased), reference.type()));
+    }
+
+    /** Returns {@code plan} with an {@link Alias} of {@code level} for each variable that {@code needsAlias} accepts. */
+    static LogicalPlan aliasVariables(
+            LogicalPlan plan, Predicate<ColumnReference> needsAlias, BindingContext context, QueryLevel level) {
         Map<ColumnReference, Expression> aliases = new HashMap<>();
-        for (ColumnReference variable : variables) {
-            if (!isOwnVariable(variable)) {
-                aliases.put(
-                        variable, scope.context().createVariable(new Alias(scope.level(), variable), variable.type()));
+        for (ColumnReference variable : Variables.collect(plan)) {
+            if (needsAlias.test(variable)) {
+                aliases.put(variable, context.createVariable(new Alias(level, variable), variable.type()));
             }
         }
         if (aliases.isEmpty()) {
-            return createGuarded(guard.get(), reference);
+            return plan;
         }
-        LogicalPlan aliased = LogicalPlans.transform(
+        return LogicalPlans.transform(
                 plan,
                 node -> LogicalPlans.mapExpressions(
                         node,
                         expression -> Variables.replaceReferences(
                                 expression, variable -> aliases.getOrDefault(variable, variable))));
-        return createGuarded(guard.get(), scope.context().createVariable(define.apply(aliased), reference.type()));
     }
 
     /** Returns the value of an uncorrelated subquery, which is an error value if one of its conditions fails. {@code bindValue} gets its other rows. */
