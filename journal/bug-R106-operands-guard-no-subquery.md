@@ -6,6 +6,12 @@
 
 **Cause.** Only `CASE` and `FILTER` apply `SubqueryGuard`.
 
-**Not fixed.** Guarding these operands would change many plans, and make chains of them too deep, as in R93. That was not attempted.
+**Fix.** `OperandGuards` applies it to their later operands. An earlier operand that is an error does not skip the subquery, whose value may discard that error. The outermost conjunction of a filter is exempt,
+so its subqueries remain semi joins. A guarded subquery that is a group key reads that key, also below a `CASE`, which used to evaluate it again.
 
-**Test.** `NestedGuardTest.guardsASubqueryByAnEarlierOperand` is expected to fail.
+**Still open.** A statement that is refused with these guards is bound without them, so that the binder refuses nothing that it accepted before. Such are a plan beyond the limit of depth, and a `FULL JOIN` whose guard makes a subquery read both sides.
+`NestedGuardTest.guardsASubqueryByTheOtherSideOfAFullJoin` is the expected failure. The limits of [R27](bug-R27-guard-of-subquery-fails.md) apply too, and so does the rule that a join cannot guard its own key, which the output column of a correlated `IN` subquery is.
+
+**Cost.** That of a `CASE`, for a subquery that can fail: a correlated one joins its distinct bindings, and an uncorrelated one reads its input twice. The upgrade rebuilds such views.
+
+**Tests.** `NestedGuardTest.guardsASubqueryByAnEarlierOperand`, which failed before; `ScriptTest` with `operand-guards.sql`; `GuardedSubqueryDepthTest`.

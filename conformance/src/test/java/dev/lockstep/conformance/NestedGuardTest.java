@@ -134,9 +134,16 @@ class NestedGuardTest {
                 "divisor = 0 OR EXISTS (SELECT FROM t c WHERE c.id / t.divisor > 0)",
                 "divisor <> 0 AND EXISTS (SELECT FROM t c WHERE c.id / t.divisor > 0)"
             })
-    @KnownBug(id = "R106", failure = "expected Succeeded.*actual Failed\\[sqlState=22012")
     void guardsASubqueryByAnEarlierOperand(String expression) {
         compareGuardedView(expression);
+    }
+
+    @Test
+    @KnownBug(id = "R106", failure = "expected Succeeded.*actual Failed\\[sqlState=22012")
+    void guardsASubqueryByTheOtherSideOfAFullJoin() {
+        compareView("""
+                SELECT a.id FROM t a FULL JOIN t b
+                ON a.id = b.id AND (a.divisor = 0 OR EXISTS (SELECT FROM t c WHERE c.id / b.divisor > 0))""");
     }
 
     private static void compareGuardedView(String expression) {

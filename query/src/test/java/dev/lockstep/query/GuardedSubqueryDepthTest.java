@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.testing.KnownBug;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -54,6 +55,45 @@ final class GuardedSubqueryDepthTest {
 
         assertThat(runScript(session, "SELECT CASE %s END FROM orders".formatted(branches)))
                 .containsExactly("0", "0");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {8, 40})
+    void plansManyOperandsThatAreSubqueries(int operandCount) {
+        for (String subquery : List.of(REFERENCES, "(SELECT id FROM tags WHERE reference::integer < 100 + %1$d)")) {
+            String operands = IntStream.range(0, operandCount)
+                    .mapToObj(index -> ("id IN " + subquery).formatted(index))
+                    .collect(joining(" OR "));
+            for (String query : List.of(
+                    "SELECT id FROM orders WHERE %s", "SELECT id FROM orders WHERE id < 0 OR (id > 0 AND (%s))")) {
+                runScript(session, "CREATE MATERIALIZED VIEW matches AS " + query.formatted(operands));
+                assertThat(runScript(session, "TABLE matches")).containsExactlyInAnyOrder("1", "2");
+                runScript(session, "DROP MATERIALIZED VIEW matches");
+            }
+        }
+    }
+
+    @Test
+    void guardsEachSubqueryOfANestedCaseOnce() {
+        String branches = IntStream.range(0, 8)
+                .mapToObj(index -> ("WHEN id IN " + REFERENCES + " THEN %1$d").formatted(index))
+                .collect(joining(" "));
+
+        assertThat(runScript(session, "SELECT CASE WHEN id > 0 THEN CASE %s END END FROM orders".formatted(branches)))
+                .containsExactly("0", "0");
+    }
+
+    /** The expected rows are those of PostgreSQL 18; version 15 evaluates the subquery again. */
+    @ParameterizedTest
+    @ValueSource(strings = {"count(*) > 9 OR %s", "CASE WHEN count(*) < 9 THEN %s END"})
+    void readsAGuardedSubqueryFromItsGroupKey(String expression) {
+        String key = "EXISTS (SELECT FROM tags WHERE tags.id * 2 > orders.branch)";
+
+        assertThat(runScript(
+                        session,
+                        "SELECT (%s) IS NULL FROM orders WHERE id = 1 GROUP BY ROLLUP (branch, %s)"
+                                .formatted(expression.formatted(key), key)))
+                .containsExactlyInAnyOrder("false", "true", "true");
     }
 
     @Test

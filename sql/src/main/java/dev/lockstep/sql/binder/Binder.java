@@ -1,6 +1,8 @@
 package dev.lockstep.sql.binder;
 
 import dev.lockstep.core.DataType;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.Literal;
 import dev.lockstep.expression.Expression.Parameter;
@@ -42,11 +44,16 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Resolves a parsed statement against a catalog. Binding is a pure function and takes microseconds for a write. */
 public final class Binder {
+    private static final Set<ErrorCode> GUARD_FAILURES =
+            Set.of(ErrorCode.LIMIT_EXCEEDED, ErrorCode.FEATURE_NOT_SUPPORTED, ErrorCode.GROUPING_ERROR);
+
     private final BindingContext context;
     private final AccessRequirements access = new AccessRequirements();
 
@@ -65,13 +72,25 @@ public final class Binder {
      */
     public static BoundStatement bind(
             Catalog catalog, ParsedStatement parsed, List<Literal> parameterValues, SqlTimeZone zone) {
-        return new Binder(
-                        catalog,
-                        parameterValues.stream()
-                                .map(Constants::fromParameterValue)
-                                .toList(),
-                        zone)
-                .bindTopLevel(parsed);
+        List<Expression> parameters =
+                parameterValues.stream().map(Constants::fromParameterValue).toList();
+        return runBinder(catalog, parameters, zone, binder -> binder.bindTopLevel(parsed));
+    }
+
+    /** Applies {@code action} to a new binder. Guards of operands only hide errors, so a statement that is refused with them, as for its depth, is bound without. */
+    private static <T> T runBinder(
+            Catalog catalog, List<Expression> parameters, SqlTimeZone zone, Function<Binder, T> action) {
+        Binder guarded = new Binder(catalog, parameters, zone);
+        try {
+            return action.apply(guarded);
+        } catch (LockstepException failure) {
+            if (!guarded.context.getOperandGuards().hasAppliedGuard() || !GUARD_FAILURES.contains(failure.getCode())) {
+                throw failure;
+            }
+            Binder unguarded = new Binder(catalog, parameters, zone);
+            unguarded.context.getOperandGuards().disableGuards();
+            return action.apply(unguarded);
+        }
     }
 
     /** Returns the AS OF of a query, a cursor or a COPY TO without resolving its relations, or null if it has none. */
@@ -96,16 +115,17 @@ public final class Binder {
                 Collections.nCopies(Math.max(0, parsed.parameterCount() - declaredTypes.size()), DataType.UNKNOWN));
         List<DataType> types = !paddedTypes.contains(DataType.UNKNOWN)
                 ? paddedTypes
-                : ParameterUses.inferTypes(paddedTypes, separatedIndexes -> {
-                    Binder inference = new Binder(catalog, createParameters(paddedTypes), SqlTimeZone.UTC);
-                    inference.context.getParameterUses().separateUses(separatedIndexes);
-                    inference.bindTopLevel(parsed);
-                    return inference.context.getParameterUses();
-                });
+                : ParameterUses.inferTypes(
+                        paddedTypes,
+                        separatedIndexes ->
+                                runBinder(catalog, createParameters(paddedTypes), SqlTimeZone.UTC, inference -> {
+                                    inference.context.getParameterUses().separateUses(separatedIndexes);
+                                    inference.bindTopLevel(parsed);
+                                    return inference.context.getParameterUses();
+                                }));
         return new StatementDescription(
                 types,
-                new Binder(catalog, createParameters(types), SqlTimeZone.UTC)
-                        .bindTopLevel(parsed)
+                runBinder(catalog, createParameters(types), SqlTimeZone.UTC, binder -> binder.bindTopLevel(parsed))
                         .statement()
                         .getResultColumns());
     }

@@ -41,6 +41,7 @@ public final class BindingContext {
     private final Catalog catalog;
     private final Set<LogicalPlan> sharedNodes = Sets.newIdentityHashSet();
     private final Set<SelectSyntax> selectsSortedByOutputs = Sets.newIdentityHashSet();
+    private final OperandGuards operandGuards = new OperandGuards();
     private final List<Expression> resolvedColumns = new ArrayList<>();
     private final List<Expression> parameters;
     private final ParameterUses parameterUses;
@@ -95,6 +96,10 @@ public final class BindingContext {
 
     public boolean readsSystemView() {
         return readsSystemView;
+    }
+
+    public OperandGuards getOperandGuards() {
+        return operandGuards;
     }
 
     public ParameterUses getParameterUses() {

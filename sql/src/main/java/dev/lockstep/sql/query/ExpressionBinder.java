@@ -92,11 +92,17 @@ final class ExpressionBinder {
             }
             case OperatorCall call -> bindOperator(call);
             case Conjunction conjunction ->
-                new And(conjunction.operands().stream()
-                        .map(scope::bindCondition)
-                        .toList());
+                guardOperands(
+                        syntax,
+                        new And(conjunction.operands().stream()
+                                .map(scope::bindCondition)
+                                .toList()));
             case Disjunction disjunction ->
-                new Or(disjunction.operands().stream().map(scope::bindCondition).toList());
+                guardOperands(
+                        syntax,
+                        new Or(disjunction.operands().stream()
+                                .map(scope::bindCondition)
+                                .toList()));
             case Negation negation ->
                 new Expression.Call(
                         ScalarFunction.NOT, List.of(scope.bindCondition(negation.operand())), DataType.BOOLEAN);
@@ -256,7 +262,15 @@ final class ExpressionBinder {
         } else if (call.name().equals("grouping")) {
             return new AggregateBinder(scope).bindGrouping(scope.bindAll(call.arguments()));
         }
-        return SqlLimits.checkExpressionSize(bindScalarFunction(call.name(), scope.bindAll(call.arguments())));
+        Expression bound =
+                SqlLimits.checkExpressionSize(bindScalarFunction(call.name(), scope.bindAll(call.arguments())));
+        return bound instanceof Expression.Coalesce && call.name().equals("coalesce")
+                ? guardOperands(call, bound)
+                : bound;
+    }
+
+    private Expression guardOperands(ExpressionSyntax syntax, Expression bound) {
+        return scope.context().getOperandGuards().guardOperands(syntax, bound, scope);
     }
 
     private Expression bindScalarFunction(String name, List<Expression> arguments) {

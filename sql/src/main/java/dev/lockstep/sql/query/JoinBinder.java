@@ -41,7 +41,7 @@ final class JoinBinder {
     FromItem bindJoin(JoinedTable join) {
         if (join.condition() != null) {
             return new FromItem(
-                    joinRows(join.type(), scope.withNamespace(namespace).bindCondition(join.condition())), namespace);
+                    joinRows(join.type(), scope.withNamespace(namespace).bindFilter(join.condition())), namespace);
         }
         return bindUsing(join.type(), join.natural() ? findCommonNames() : join.usingColumns());
     }

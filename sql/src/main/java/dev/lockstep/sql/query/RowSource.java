@@ -282,6 +282,12 @@ final class RowSource {
                 appendVariables(prepareJoin(subquery.plan()).join(subquery.joinKind()), List.of(variable));
             case Existence existence ->
                 appendVariables(prepareJoin(existence.plan()).markExistence(), List.of(variable));
+            case Guarded guarded
+            when isGrouped && hasVariable(guarded.subquery()) -> {
+                // The subquery is a group key, which some grouping sets may omit.
+                Expression key = lower(guarded.subquery());
+                appendVariables(Plans.appendColumns(plan, List.of(key)), List.of(variable));
+            }
             case Guarded guarded -> appendVariables(joinGuarded(guarded), List.of(variable));
             case InputColumn column -> {
                 if (isGrouped) {

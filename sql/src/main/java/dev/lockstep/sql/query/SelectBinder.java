@@ -67,7 +67,7 @@ final class SelectBinder {
         int useCountBeforeWhere = parameterUses.getUseCount();
         level.setClause(Clause.WHERE);
         if (select.where() != null) {
-            rows.filter(scope.bindCondition(select.where()));
+            rows.filter(scope.bindFilter(select.where()));
         }
         if (select.grouping() != null
                 || select.distinct()
@@ -78,7 +78,7 @@ final class SelectBinder {
             level.recordSpellings();
         }
         level.setClause(Clause.HAVING);
-        List<Expression> having = select.having() == null ? List.of() : List.of(scope.bindCondition(select.having()));
+        List<Expression> having = select.having() == null ? List.of() : List.of(scope.bindFilter(select.having()));
         level.setClause(Clause.SELECT_LIST);
         select.windows()
                 .forEach((name, window) ->

@@ -40,6 +40,7 @@ final class SubqueryBinder {
 
     SubqueryBinder(Scope scope) {
         scope.level().getClause().checkAllowsSubqueries();
+        scope.context().getOperandGuards().recordSubquery();
         this.scope = scope;
     }
 

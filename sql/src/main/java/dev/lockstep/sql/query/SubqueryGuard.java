@@ -35,6 +35,9 @@ final class SubqueryGuard {
     private final Scope scope;
     private final Supplier<Expression> guard;
 
+    /** An inner guard repeats the variables of earlier conditions, so replacing each occurrence would create exponentially many. */
+    private final Map<ColumnReference, Expression> replacements = new HashMap<>();
+
     private SubqueryGuard(Scope scope, Supplier<Expression> guard) {
         this.scope = scope;
         this.guard = guard;
@@ -57,13 +60,27 @@ final class SubqueryGuard {
                                 .toList(),
                         condition,
                         DataType.BOOLEAN);
-        return Variables.replaceReferences(result, new SubqueryGuard(scope, isReached)::guardVariable);
+        return guardExpression(isReached, result, scope);
+    }
+
+    /** Guards an expression that is evaluated only where {@code guard} is true. */
+    static Expression guardExpression(Supplier<Expression> guard, Expression expression, Scope scope) {
+        return Variables.replaceReferences(expression, new SubqueryGuard(scope, guard)::guardVariable);
     }
 
     private Expression guardVariable(ColumnReference reference) {
         if (!isOwnVariable(reference)) {
             return reference;
         }
+        Expression replacement = replacements.get(reference);
+        if (replacement == null) {
+            replacement = createReplacement(reference);
+            replacements.put(reference, replacement);
+        }
+        return replacement;
+    }
+
+    private Expression createReplacement(ColumnReference reference) {
         return switch (scope.context().getDefinition(reference)) {
             case SubqueryValue subquery ->
                 guardSubquery(
