@@ -18,3 +18,5 @@
 |---|---|---|---|
 | `CREATE DATABASE ... OID` with the former OID | At a divergence, the source saves the `xmin` of the `pg_database` row, read on the verified connection. Another one is a gap. | [R99](bug-R99-altered-database-is-a-gap.md) | `stopsAfterARestoreOfTheDatabaseUnderItsFormerOid` |
 | Any restore, for a source that has awaited its snapshot since before the upgrade | An automatic snapshot without a saved verification is a gap. | Such a source needs `RESNAPSHOT` also without a restore. So does one that the upgrade interrupts in a large transaction. | `stopsAfterARestoreWhileItAwaitsASnapshotSinceBeforeTheUpgrade` |
+
+**Check.** In an independent model-run test of the second fix on real processes, a restore under the former OID was a gap also after `VACUUM FULL pg_database`, while that vacuum, a comment or a parameter alone was none; the upgrade was not tested.

@@ -11,3 +11,5 @@
 **Cost.** One query for each attempt. A source that has reached the wrong database needs `RESNAPSHOT` also after the names are restored, as it does after reaching another server.
 
 **Test.** `UpstreamFailureTest.stopsAfterACopyOfTheDatabaseHasTakenItsName`.
+
+**Check.** In an independent model-run test on real processes, the renames were a gap that kept the rows, also while the source awaited a snapshot, and a source that `ALTER SOURCE` pointed at its renamed database continued.

@@ -15,3 +15,5 @@
 **Second fix.** The first one adopted the tables of a cursor without a hash, and so missed a replacement during the upgrade. Such a cursor now describes no table. Comparing the `xmin` of the
 table's catalog row with the cursor's was rejected by reasoning: transaction ids are not in commit order, and a dump creates both anew. In an upgrade of real processes from 5d6bf181, the table had all 101 rows only with this fix.
 The test is `SinkWriterTest.takesASnapshotIfATableIsReplacedDuringTheUpgrade`.
+
+**Check.** In an independent model-run upgrade of real processes from 5d6bf181, a table that was replaced by an empty, indexed copy and one that got a unique index both had all rows afterward.

@@ -12,3 +12,5 @@ transaction, so it cannot commit between that snapshot's `DELETE` and its hash. 
 **Cost.** Such a restore causes two snapshots, and readers may see the dump's rows until the second. Dropping or creating the index causes one too. A restore without the index, such as `--data-only`, is a write by another client, which the docs forbid.
 
 **Test.** `SinkWriterTest.deletesTheRowsThatARestoreLoadsAfterItsSnapshot`.
+
+**Check.** In an independent model-run test on real processes, the table equaled its view after `pg_restore --clean`, also with `--jobs` or `--single-transaction`, but a restore into a new database in which the sink had already created its table showed W83.
