@@ -9,6 +9,9 @@ exited with `OutOfMemoryError` in their 1 GB heaps, and again at the next start.
 rows stay together for 32 levels, and 32 copies were live at once. No limit counts them. The left side of a join with a unique right side and the input of `min` and `max` are stored this way.
 
 **Fix.** The larger child keeps the parent's array, and the smaller one gets an array of its own size, so the live copies add up to less than the bucket. It costs a byte for each row and level.
-Nothing stored changes. The bucket itself, of some thousands of rows, is still copied to the heap without being counted.
+Nothing stored changes.
+
+**A sibling.** The bucket itself is copied to a buffer that each shard keeps, which took 77 MB for 10,000 rows of 1,200 columns. The limits on a bucket's rows are now divided by the number of
+128-column parts of a row, up to 8. Such tables have more buckets and smaller packed blocks. Test: `StateHeapTest.rewritesWideRowsInSmallBuckets`.
 
 **Test.** `StateHeapTest.splitsTheBucketOfALargeGroupWithoutACopyForEachLevel`, which allocated 627 MB for 19 MB of rows before the fix.

@@ -1,11 +1,14 @@
-# H56: the paddings of varchar keys take uncounted heap
+# H56: the paddings of varchar keys took uncounted heap
 
-**Found by** a model-run reading of the lookup by a `bpchar` key. It is shown in a unit test, and was not run on a cluster.
+**Found by** a model-run reading of the lookup by a `bpchar` key.
 
-**How it shows.** `KeyPaddings` has an entry for each combination of trimmed lengths and trailing spaces, and never drops one. One padded column of width 30 has 30 entries, three have 27,000, and five can have one for each row.
+**How it showed.** `KeyPaddings` has an entry for each combination of trimmed lengths and trailing spaces, and never drops one. One padded column of width 30 has 30 entries, three have 27,000, and five can have one for each row.
 
-**Cause.** The entries let a lookup try only the paddings that occur. They are in no memory account.
+**Cause.** The entries let a lookup try only the paddings that occur. They were objects on the heap, in no memory account.
 
-**Not fixed,** and not attempted. The operators' account does not fit, since it suspends a view and a table has none. Beyond a limit the lookup would have to scan the table, and yield the keys in the same order on every replica.
+**Fix.** They are a hash table in native memory under `--memory-budget`, which is freed once a dropped table is no longer readable. A lookup yields the same keys in the same order, so logged writes replay
+as before. The operators' account did not fit, since it suspends a view and a table has none.
 
-**Test.** `KeyPaddingsHeapTest` is expected to fail.
+**Cost.** A combination takes 16 bytes for each varchar column and up to 80 more, until its table is dropped or the worker restarts, like the memory of deleted rows (H21).
+
+**Test.** `KeyPaddingsHeapTest`. It counted the entries of the former map, and now measures the heap and checks every lookup.

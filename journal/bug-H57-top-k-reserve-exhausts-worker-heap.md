@@ -13,6 +13,10 @@ constant time. The selected rows do not depend on the capacity, so replicas with
 
 **A sibling.** A block of `SortedRows` kept its array of 128 rows until its last row was deleted. It now shrinks when it is less than half full.
 
+**Another sibling.** The sorted rows of a window or a `string_agg` repeat each duplicate, but only distinct rows were charged. A partition of 20 million equal rows took 160 MB, uncounted.
+Duplicates now cost 4 bytes each while cached, and 8 are checked before a list grows, so such a view is suspended instead. Tests: `RetainedHeapTest.chargesTheDuplicatesOfACachedWindowPartition` and
+`suspendsAWindowWhoseDuplicatesExceedTheHeapLimit`.
+
 **Cost.** With little room, the partition is scanned more often: up to 1,024 stored rows are read for each deleted one, instead of 8. Reserves now take part of the half of `max_operator_heap` that caches may use.
 
 **Test.** `RetainedHeapTest.keepsTheReserveOfATopKViewWithinItsCharge`. Its engine had no heap limit and now has one of 400 MB, since the bound follows from it. It also checks the charge and its release.

@@ -26,7 +26,11 @@ import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.plan.catalog.ViewGroups;
 import dev.lockstep.plan.logical.AggregateCall;
 import dev.lockstep.plan.logical.AggregateFunction;
+import dev.lockstep.plan.logical.JoinKind;
 import dev.lockstep.plan.logical.SortKey;
+import dev.lockstep.plan.logical.WindowCall;
+import dev.lockstep.plan.logical.WindowFrame;
+import dev.lockstep.plan.logical.WindowFunction;
 import dev.lockstep.plan.physical.Operator;
 import dev.lockstep.plan.physical.PhysicalNode;
 import dev.lockstep.plan.physical.PhysicalPlanBuilder;
@@ -272,6 +276,49 @@ final class RetainedHeapTest {
             Batch delta = step().deltas().getFirst().decodeRows(new ValuePool());
             assertThat(delta.copyRow(delta.getWeight(0) > 0 ? 0 : 1)).containsExactly(firstId, firstId / 500);
         }
+    }
+
+    @Test
+    void chargesTheDuplicatesOfACachedWindowPartition() {
+        TableDefinition table = addTable(1, 1, false);
+        addWindowOverCrossJoin(table);
+        start();
+        insertRows(table, 1000, row -> row % 20);
+        step();
+        step();
+        assertThat(budget.getHeap().getUsedBytes()).isGreaterThanOrEqualTo(3 << 20);
+
+        deleteAllRows(table);
+        step();
+        step();
+        assertThat(budget.getHeap().getUsedBytes()).isZero();
+    }
+
+    @Test
+    void suspendsAWindowWhoseDuplicatesExceedTheHeapLimit(@TempDir Path directory) {
+        limitOperatorHeap(8 << 20, directory);
+        TableDefinition table = addTable(1, 1, false);
+        addWindowOverCrossJoin(table);
+        start();
+        insertRows(table, 2000, _ -> 0);
+
+        assertThat(engine.step(++timestamp, segments, null).getFirst().errors())
+                .singleElement()
+                .asString()
+                .contains("max_operator_heap");
+    }
+
+    private void addWindowOverCrossJoin(TableDefinition table) {
+        PhysicalNode rows = plan.add(new Operator.Exchange(List.of()), plan.addScan(table, List.of(0)));
+        Operator.Join join = new Operator.Join(
+                JoinKind.INNER, List.of(), List.of(), Expressions.TRUE, List.of(0), Operator.RightAccess.MULTIMAP);
+        WindowCall first =
+                new WindowCall(WindowFunction.FIRST_VALUE, List.of(number(0)), WindowFrame.DEFAULT, DataType.BIGINT);
+        addView(
+                0,
+                plan.add(
+                        new Operator.Window(List.of(), List.of(new SortKey(number(0), false, false)), List.of(first)),
+                        plan.add(join, rows, rows)));
     }
 
     private void limitOperatorHeap(long limitBytes, Path spillDirectory) {

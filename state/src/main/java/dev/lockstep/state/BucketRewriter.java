@@ -18,8 +18,16 @@ final class BucketRewriter {
     private static final long MAX_SMALL_TABLE_BYTES = 128 << 20;
     private static final int SMALL_TABLE_SLACK_FACTOR = 3;
 
+    /** A bucket is rewritten on the heap, so its limits are divided for rows of more words than this. */
+    private static final int MAX_UNSCALED_WIDTH = 128;
+
+    private static final int MAX_ROW_LIMIT_DIVISOR = 8;
+
     private final TableLayout layout;
     private final int width;
+    private final int maxBucketRows;
+    private final int minPackedRows;
+    private final int maxPackedRows;
     private final ProbeBuffers buffers;
     private final BucketTrie trie;
     private final BucketPages pages;
@@ -39,6 +47,10 @@ final class BucketRewriter {
             BucketMarks marks) {
         this.layout = layout;
         this.width = layout.getWidth();
+        int divisor = Math.clamp(Math.ceilDiv(width, MAX_UNSCALED_WIDTH), 1, MAX_ROW_LIMIT_DIVISOR);
+        this.maxBucketRows = MAX_BUCKET_ROWS / divisor;
+        this.minPackedRows = MIN_PACKED_ROWS / divisor;
+        this.maxPackedRows = MAX_PACKED_ROWS / divisor;
         this.buffers = buffers;
         this.trie = trie;
         this.pages = pages;
@@ -55,7 +67,7 @@ final class BucketRewriter {
     /** Splits an empty table for {@code rowCount} rows of a checkpoint. */
     void beginLoad(int rowCount) {
         isLoading = rowCount >= MIN_LARGE_TABLE_ROWS;
-        while ((long) trie.getLeaves().size() * (isLoading ? MAX_PACKED_ROWS : MAX_BUCKET_ROWS) * 3 / 4 < rowCount) {
+        while ((long) trie.getLeaves().size() * (isLoading ? maxPackedRows : maxBucketRows) * 3 / 4 < rowCount) {
             List.copyOf(trie.getLeaves()).forEach(trie::splitLeaf);
         }
         int expectedCount = rowCount / trie.getLeaves().size();
@@ -79,7 +91,7 @@ final class BucketRewriter {
         boolean hasBlocks = bucket.packedRowCount > 0;
         if (hasBlocks
                 && bucket.packedRowCount + ends[0] < bucket.mergeCount
-                && ends[ends.length - 1] - ends[0] <= MAX_BUCKET_ROWS) {
+                && ends[ends.length - 1] - ends[0] <= maxBucketRows) {
             fillLeaf(bucket, words, ends);
             return;
         }
@@ -131,12 +143,12 @@ final class BucketRewriter {
     private void storeRows(Bucket bucket, long[] words, int[] ends, int maxRowCount) {
         int count = ends[ends.length - 1];
         int packedCount = countPackableRows(ends);
-        boolean isSplit = count - packedCount > MAX_BUCKET_ROWS
-                || packedCount > MAX_PACKED_ROWS
+        boolean isSplit = count - packedCount > maxBucketRows
+                || packedCount > maxPackedRows
                 || (count > maxRowCount && hasSeveralGroups(words, count));
         if (!isSplit || bucket.depth == Long.SIZE) {
             bucket.lookupCount = 0;
-            bucket.mergeCount = addSlack(bucket, Math.max(packedCount, MAX_BUCKET_ROWS), 1);
+            bucket.mergeCount = addSlack(bucket, Math.max(packedCount, maxBucketRows), 1);
             fillLeaf(bucket, words, ends);
             return;
         }
@@ -180,7 +192,7 @@ final class BucketRewriter {
 
     private int countPackableRows(int[] ends) {
         boolean isLarge = isLoading || pages.getRowCount() >= MIN_LARGE_TABLE_ROWS - packed.getRowCount();
-        return isLarge && ends[0] >= MIN_PACKED_ROWS ? ends[0] : 0;
+        return isLarge && ends[0] >= minPackedRows ? ends[0] : 0;
     }
 
     private int selectChild(Bucket bucket, long[] words, int offset) {
@@ -193,7 +205,7 @@ final class BucketRewriter {
     /** A small table spends memory on more slack, which makes rewrites rarer. */
     private int computeRewriteCount(Bucket bucket, int rowCount) {
         if (isLoading || bucket.packedRowCount > 0) {
-            return addSlack(bucket, Math.max(rowCount, MIN_PACKED_ROWS), 1);
+            return addSlack(bucket, Math.max(rowCount, minPackedRows), 1);
         }
         return addSlack(bucket, rowCount, pages.getSizeBytes() < MAX_SMALL_TABLE_BYTES ? SMALL_TABLE_SLACK_FACTOR : 1);
     }

@@ -148,6 +148,22 @@ final class StateHeapTest {
     }
 
     @Test
+    void rewritesWideRowsInSmallBuckets() {
+        int width = 1_200;
+        openStore(Long.MAX_VALUE, Long.MAX_VALUE);
+        DeltaTable table =
+                store.openDeltaTable("t", TableLayout.of(width - 1, 1).withGroupWidth(1));
+        long[][] columns = new long[width][];
+        Arrays.fill(columns, LongStream.range(0, BLOCK_ROW_COUNT).toArray());
+        long initialBytes = measureLiveBytes();
+
+        table.appendRows(columns, BLOCK_ROW_COUNT);
+
+        assertThat(measureLiveBytes() - initialBytes).isLessThan(24 << 20);
+        assertThat(table.getRowCount()).isEqualTo(BLOCK_ROW_COUNT);
+    }
+
+    @Test
     @KnownBug(id = "H3", failure = "the heap of the buckets")
     void keepsTheBucketsOfAGrowingJoinWithinTheHeapLimit() {
         openStore(Long.MAX_VALUE, 32 << 10);

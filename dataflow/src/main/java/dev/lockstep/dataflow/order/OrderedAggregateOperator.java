@@ -101,6 +101,13 @@ public final class OrderedAggregateOperator extends DeferringPartitionOperator<O
     }
 
     @Override
+    long estimateExtraBytes(Partition partition, Group group) {
+        return group.sortedRows.isEmpty()
+                ? 0
+                : calls.size() * group.sortedRows.getFirst().estimateDuplicateBytes(partition);
+    }
+
+    @Override
     Group createSummary(Partition partition) {
         return new Group();
     }
@@ -117,7 +124,7 @@ public final class OrderedAggregateOperator extends DeferringPartitionOperator<O
 
     @Override
     void updateSummary(Partition partition, Group group) {
-        group.sortedRows.forEach(rows -> rows.applyChanges(rows.sortChanges(partition)));
+        group.sortedRows.forEach(rows -> rows.applyChanges(partition, rows.sortChanges(partition)));
         if (getLimit(partition) == UNLIMITED) {
             addRow(group.oldRow, -1);
             addRow(computeRow(partition, group), 1);

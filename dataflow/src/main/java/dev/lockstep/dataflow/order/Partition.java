@@ -4,6 +4,8 @@ import com.google.common.math.LongMath;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.WorkBudget;
 import dev.lockstep.dataflow.runtime.Arrangement;
+import dev.lockstep.dataflow.runtime.HeapLedger;
+import dev.lockstep.dataflow.runtime.OperatorStoppedException;
 import dev.lockstep.dataflow.runtime.ResourceLimitException;
 import dev.lockstep.state.RowTable;
 import java.util.ArrayList;
@@ -15,7 +17,11 @@ import org.jspecify.annotations.Nullable;
 
 /** One partition of a {@link PartitionOperator}, with the changes that the current timestamp makes to it. */
 final class Partition implements RowSource {
+    /** A reference in a list of rows, and one in the array that it is copied from. */
+    private static final long PEAK_BYTES_PER_DUPLICATE = 2 * SortedPartition.REFERENCE_BYTES;
+
     private final Arrangement state;
+    private final HeapLedger.Charge summaryCharge;
     private final Key key;
     private final Batch delta;
     private final int[] deltaRows;
@@ -39,8 +45,16 @@ final class Partition implements RowSource {
     }
 
     /** The partition's changes are the rows {@code deltaRows[from..to)} of {@code delta}. */
-    Partition(Arrangement state, Key key, Batch delta, int[] deltaRows, int from, int to) {
+    Partition(
+            Arrangement state,
+            HeapLedger.Charge summaryCharge,
+            Key key,
+            Batch delta,
+            int[] deltaRows,
+            int from,
+            int to) {
         this.state = state;
+        this.summaryCharge = summaryCharge;
         this.key = key;
         this.delta = delta;
         this.deltaRows = deltaRows;
@@ -101,14 +115,25 @@ final class Partition implements RowSource {
         return rows;
     }
 
-    static void appendCopies(List<long[]> rows, long[] row, long count) {
+    void appendCopies(List<long[]> rows, long[] row, long count) {
         if (count > PartitionOperator.MAX_EXPANDED_ROWS - rows.size()) {
             throw new ResourceLimitException(
                     "max_partition_rows",
                     PartitionOperator.MAX_EXPANDED_ROWS,
                     LongMath.saturatedAdd(count, rows.size()));
         }
+        if (count > 1) {
+            checkHeapRoom(Math.max(count, rows.size() + count - size) * PEAK_BYTES_PER_DUPLICATE);
+        }
         WorkBudget.chargeCurrent(count + WorkBudget.UNITS_PER_ROW);
         rows.addAll(Collections.nCopies((int) count, row));
+    }
+
+    /** Stops the operator if {@code sizeBytes} more would fail it. A list that it keeps is charged with its summary. */
+    private void checkHeapRoom(long sizeBytes) {
+        if (!summaryCharge.tryAddBytes(sizeBytes)) {
+            throw new OperatorStoppedException();
+        }
+        summaryCharge.addBytes(-sizeBytes);
     }
 }

@@ -85,7 +85,7 @@ abstract class PartitionOperator<S> extends StreamOperator {
         return SUMMARY_OVERHEAD_BYTES + rowCount * getRowBytes();
     }
 
-    /** Returns the heap of a summary that its partition's size does not determine. Only {@link #updateSummary} may change it. */
+    /** Returns the heap of a summary that its partition's size does not determine. */
     long estimateExtraBytes(Partition partition, S summary) {
         return 0;
     }
@@ -136,7 +136,7 @@ abstract class PartitionOperator<S> extends StreamOperator {
 
     /** Passes a partition without changes, and its summary, to {@code visitor}. */
     final void visitPartition(Partition.Key key, BiConsumer<Partition, S> visitor) {
-        Partition partition = new Partition(state, key, delta, new int[0], 0, 0);
+        Partition partition = new Partition(state, cacheCharge, key, delta, new int[0], 0, 0);
         partition.setFirstRow(state.getTable().findGroup(key.words()));
         S summary = takeSummary(partition);
         cacheSummary(partition, summary, estimateTotalBytes(partition, summary));
@@ -231,8 +231,8 @@ abstract class PartitionOperator<S> extends StreamOperator {
         List<Partition> partitions = new ArrayList<>(ends.length);
         for (int index = 0, from = firstIndex; index < ends.length; from = ends[index++]) {
             keys.appendRow(deltaKeys, rows[from], 1);
-            partitions.add(
-                    new Partition(state, new Partition.Key(keys.copyRow(index)), delta, rows, from, ends[index]));
+            partitions.add(new Partition(
+                    state, cacheCharge, new Partition.Key(keys.copyRow(index)), delta, rows, from, ends[index]));
         }
         state.prefetchRows(locatePartitions(keys, partitions), ends.length, MIN_CACHED_ROWS);
         List<S> summaries = new ArrayList<>(ends.length);

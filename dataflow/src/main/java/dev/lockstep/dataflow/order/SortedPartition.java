@@ -11,6 +11,7 @@ import java.util.function.IntPredicate;
 
 /** A window partition's rows in order, duplicates repeated, with the searches that frames need. */
 final class SortedPartition {
+    static final long REFERENCE_BYTES = 4;
     private static final long SEARCH_UNITS = 8 * WorkBudget.UNITS_PER_ROW;
 
     private final RowOrdering ordering;
@@ -35,6 +36,11 @@ final class SortedPartition {
 
     int getSize() {
         return rows.size();
+    }
+
+    /** Returns the heap that the repetitions of the rows of {@code partition} take. */
+    long estimateDuplicateBytes(Partition partition) {
+        return (rows.size() - partition.getSize()) * REFERENCE_BYTES;
     }
 
     long[] getRow(int index) {
@@ -107,7 +113,7 @@ final class SortedPartition {
     }
 
     /** Applies sorted changes by rewriting the rows from the first change on. */
-    void applyChanges(List<Change> changes) {
+    void applyChanges(Partition partition, List<Change> changes) {
         int[] indexes = changes.stream()
                 .mapToInt(change -> findRowEnd(change.row()) - (int) Math.max(0, -change.weight()))
                 .toArray();
@@ -119,7 +125,7 @@ final class SortedPartition {
             Change change = changes.get(position);
             rows.addAll(tail.subList(copiedCount, indexes[position] - first));
             copiedCount = indexes[position] - first + (int) Math.max(0, -change.weight());
-            Partition.appendCopies(rows, change.row(), Math.max(0, change.weight()));
+            partition.appendCopies(rows, change.row(), Math.max(0, change.weight()));
         }
         rows.addAll(tail.subList(copiedCount, tail.size()));
         prefixes.values().removeIf(prefix -> prefix.length() > first);

@@ -73,6 +73,11 @@ public final class WindowOperator extends DeferringPartitionOperator<SortedParti
     }
 
     @Override
+    long estimateExtraBytes(Partition partition, SortedPartition rows) {
+        return rows.estimateDuplicateBytes(partition);
+    }
+
+    @Override
     void updateSummary(Partition partition, SortedPartition rows) {
         List<SortedPartition.Change> changes = rows.sortChanges(partition);
         int limit = getLimit(partition);
@@ -83,7 +88,7 @@ public final class WindowOperator extends DeferringPartitionOperator<SortedParti
         for (Range range : ranges) {
             addResults(rows, range.from(), Math.min(range.to(), limit), -1);
         }
-        rows.applyChanges(changes);
+        rows.applyChanges(partition, changes);
         int shift = 0;
         for (Range range : ranges) {
             addResults(rows, range.from() + shift, Math.min(range.to() + shift + range.growth(), limit), 1);

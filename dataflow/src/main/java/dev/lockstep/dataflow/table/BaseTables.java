@@ -276,7 +276,11 @@ public final class BaseTables {
 
     private void forgetDroppedTables() {
         while (!droppedTables.isEmpty() && droppedTables.firstEntry().getValue().timestamp() < store.getDropHorizon()) {
-            creationTimestamps.remove(droppedTables.pollFirstEntry().getKey());
+            Map.Entry<Integer, DroppedTable> expired = droppedTables.pollFirstEntry();
+            creationTimestamps.remove(expired.getKey());
+            if (expired.getValue().table() instanceof KeyedTable keyedTable) {
+                keyedTable.freePaddings();
+            }
         }
     }
 

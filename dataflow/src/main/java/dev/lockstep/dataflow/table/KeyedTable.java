@@ -49,7 +49,7 @@ public final class KeyedTable extends BaseTable {
         rows.allowPatches();
         keyNormalizer = new KeyNormalizer(definition);
         overflowSums = new OverflowSums(store, definition.id(), rows);
-        paddings = new KeyPaddings(definition, store.getPool());
+        paddings = new KeyPaddings(definition, store.getPool(), store::createWordArray);
     }
 
     /** Returns the stored rows, which the caller must not modify. */
@@ -141,6 +141,11 @@ public final class KeyedTable extends BaseTable {
         if (!hasStoredPaddings && paddings.hasVarcharColumn()) {
             addPadding(row);
         }
+    }
+
+    /** Must be called once a dropped table is no longer readable. */
+    void freePaddings() {
+        paddings.freeMemory();
     }
 
     OverflowSums getOverflowSums() {

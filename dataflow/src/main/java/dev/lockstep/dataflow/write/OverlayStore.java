@@ -62,7 +62,7 @@ final class OverlayStore {
                 IntStream.range(0, keepsValues ? table.columns().size() : 0).filter(column -> !key.contains(column));
         tableColumns = Ints.concat(Ints.toArray(key), others.toArray());
         valueWidth = tableColumns.length - keyWidth;
-        paddings = new KeyPaddings(table, pool);
+        paddings = new KeyPaddings(table, pool, () -> new WordArray(memory));
         words = new WordArray(memory);
         slots = new WordArray(memory);
         slots.ensureCapacity(slotCount);
