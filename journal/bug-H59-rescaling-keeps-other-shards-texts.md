@@ -1,12 +1,16 @@
-# H59: a rescaling keeps the memory of other shards' texts
+# H59: a rescaling kept the memory of other shards' texts
 
 **Found by** an independent model-run test of the operator's tools.
 
-**How it shows.** At the spill limit, growth from 2 to 6 workers leaves about 150 MB on each, and writes stay refused; a restart brings each to 49 MB. After a change from 1 to 12
-threads, growth from 2 to 4 workers turns 109 MB into 1,320 MB on each. Build 5d6bf181 has this too.
+**How it showed.** Workers went from 1 to 12 threads and then from 2 to 4. A table with texts of 1 KB grew from 109 MB to 1,320 MB on each worker, and all inserts were refused from then on.
 
-**Cause.** `RowLoader` interns other shards' values before it drops their rows, and the holes that remain in the slabs count as state.
+**Cause.** `RowLoader` interned all values of a block before it dropped other shards' rows. Own and foreign values alternated in the pool's slabs, which are freed only when they are empty.
 
-**Not fixed.** A fix was drafted, but there was no time to check it, so it is not included.
+**Fix.** Such blocks are decoded into a staging pool with its own pages. Only the values of the shard's rows are copied, and the staging pool is freed after the source's last part. Nothing stored changes.
 
-**Test.** None.
+**Cost.** A shard's own long values are held twice until their table is restored, and a repeated one is hashed once for each part.
+
+**Not fixed.** A later block may refer to any earlier value of 128 bytes or more, so the staging pool keeps all of them until the table's end. Dropping them needs a second read of their part, which was not attempted.
+The case above therefore still fails: it peaked at 1,016 MB, and 20 of 186 writes were refused.
+
+**Tests.** `ValueMemoryTest.keepsOnlyItsOwnValuesAfterARescaledRestore`, and the expected failure `holdsOnlyItsOwnLongValuesDuringARescaledRestore`.

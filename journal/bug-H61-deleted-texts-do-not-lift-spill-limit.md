@@ -1,12 +1,13 @@
-# H61: deleted texts do not lift the spill limit
+# H61: deleting rows with texts did not lift the spill limit
 
 **Found by** an independent model-run test of the operator's tools.
 
-**How it shows.** After a scattered `DELETE` of 95% of the rows, a `COPY` of 15 MB into the same table is still refused 85 s later. A restart frees the memory, and so does a
-`DELETE` of consecutive rows. Build 5d6bf181 has this too.
+**How it showed.** At the spill limit, a `DELETE` removed 19 of every 20 rows with a text of 1 KB. 85 s later the state was as large as before, and a `COPY` into that table was refused until a restart.
 
-**Cause.** `StateStore` does not count the free blocks of the value pool as reusable.
+**Cause.** Only the free rows of tables counted as reusable. The value pool returns a slab or a page only with its last value, and the gaps counted as state.
 
-**Not fixed.** A fix was drafted, but there was no time to check it, so it is not included.
+**Fix.** The free blocks and ranges between the pool's values count as reusable too. Nothing stored changes.
 
-**Test.** None.
+**Cost.** A gap serves only values of a fitting size, so other data can take the spill file beyond the limit by that much, as in [H21](bug-H21-spill-limit.md). The pool's entries and index are not counted as free.
+
+**Test.** `ValueMemoryTest.countsTheSpaceOfDeletedValuesAsFreeUntilItIsReused`.

@@ -32,9 +32,10 @@ public final class SharedValues {
 
     private int valueCount;
 
-    public SharedValues(StateStore store) {
+    /** The values are in {@code pool}, and the instance's own memory is that of {@code store}. */
+    public SharedValues(StateStore store, ValuePool pool) {
         this.store = store;
-        this.pool = store.getPool();
+        this.pool = pool;
         this.handles = store.createWordArray();
     }
 

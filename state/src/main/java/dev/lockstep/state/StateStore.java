@@ -2,7 +2,6 @@ package dev.lockstep.state;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import dev.lockstep.core.PoolMemory;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.WordArray;
 import dev.lockstep.state.chunk.ChunkLog;
@@ -43,7 +42,7 @@ public final class StateStore implements AutoCloseable {
     private final Allocator allocator;
     private final Cleaner.Cleanable cleanable;
     private final boolean ownsPool;
-    private final PoolMemory poolMemory;
+    private final NativePoolMemory poolMemory;
     private final BlockHeap undoHeap;
     private final BlockHeap chunkHeap;
     private final BlockHeap bufferHeap;
@@ -358,7 +357,7 @@ public final class StateStore implements AutoCloseable {
     }
 
     private void reclaimRemovedRows() {
-        long reusableBytes = 0;
+        long reusableBytes = poolMemory.getReusableBytes();
         for (RowTable table : tables.values()) {
             table.shrinkIfEmpty();
             reusableBytes += table.getReusableBytes();

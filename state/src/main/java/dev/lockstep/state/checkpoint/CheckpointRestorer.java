@@ -104,7 +104,7 @@ public final class CheckpointRestorer {
             requiredParts.add(part, reader -> {
                 rowLoader.loadPart(reader, part.timestamp());
                 if (isLast) {
-                    rowLoader.releaseValues();
+                    rowLoader.finishLoad();
                 }
             });
         }

@@ -7,6 +7,7 @@ import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.Hashing;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.ValuePool;
+import dev.lockstep.core.Words;
 import dev.lockstep.state.DeltaTable;
 import dev.lockstep.state.Partitioning;
 import dev.lockstep.state.RowBlock;
@@ -15,8 +16,10 @@ import dev.lockstep.state.SharedValues;
 import dev.lockstep.state.StateStore;
 import dev.lockstep.state.TableLayout;
 import dev.lockstep.state.checkpoint.CheckpointManifest.Table;
+import dev.lockstep.state.memory.NativePoolMemory;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -33,6 +36,15 @@ final class RowLoader {
     private final ShardRange range;
     private final int sourceShardCount;
     private final boolean isRescaled;
+    private final boolean containsSource;
+    private final NativePoolMemory stagingMemory;
+
+    /** Holds the values of blocks with other shards' rows. Freeing them in the store's pool would leave its pages partly used. */
+    private final ValuePool stagingPool;
+
+    /** By a handle of {@link #stagingPool}, that of {@link #pool}. It lasts for one part, during which neither is swept. */
+    private final Long2LongOpenHashMap importedHandles = new Long2LongOpenHashMap();
+
     private final ColumnCodec codec = new ColumnCodec();
     private final Map<String, Table> loadedTables = new HashMap<>();
     private final Map<Integer, Batch> batchByWidth = new HashMap<>();
@@ -51,6 +63,9 @@ final class RowLoader {
         this.range = range;
         this.sourceShardCount = source.range().count();
         this.isRescaled = !source.range().equals(range);
+        this.containsSource = range.containsRange(source.range());
+        this.stagingMemory = new NativePoolMemory(store.getAllocator());
+        this.stagingPool = new ValuePool(stagingMemory);
         for (Table entry : source.tables()) {
             if (entry.isDeltaTable()) {
                 store.openDeltaTable(entry.name(), entry.layout());
@@ -108,11 +123,21 @@ final class RowLoader {
                 loadRowBlock(entry, block, partTimestamp == entry.fullTimestamp());
             }
         }
+        importedHandles.clear();
+        stagingPool.sweep();
     }
 
     /** Call it after the last part. */
-    void releaseValues() {
+    void finishLoad() {
+        releaseValues();
+        importedHandles.trim();
+        stagingPool.detachMemory();
+        stagingMemory.freeAll();
+    }
+
+    private void releaseValues() {
         sharedValues.values().forEach(SharedValues::clear);
+        sharedValues.clear();
     }
 
     private void loadDeltaBlock(Table entry, RowBlock block) {
@@ -164,18 +189,32 @@ final class RowLoader {
         int width = block.kind().listColumns(layout, block.columnMask()).length;
         Batch batch = batchByWidth.computeIfAbsent(width, Batch::new);
         batch.ensureCapacity(block.rowCount());
+        boolean hasForeignRows = !containsSource && layout.partitioning().kind() == Partitioning.Kind.HASHED;
+        ValuePool blockPool = hasForeignRows ? stagingPool : pool;
         ByteReader reader = new ByteReader(block.bytes());
         for (long[] words : batch.getColumns()) {
-            codec.decode(reader, words, 0, block.rowCount(), pool);
+            codec.decode(reader, words, 0, block.rowCount(), blockPool);
         }
         sharedValues
-                .computeIfAbsent(block.kind(), _ -> new SharedValues(store))
+                .computeIfAbsent(block.kind(), _ -> new SharedValues(store, blockPool))
                 .restoreValues(reader, batch.getColumns());
         batch.setRowCount(block.rowCount());
-        if (isRescaled && layout.partitioning().kind() == Partitioning.Kind.HASHED) {
+        if (hasForeignRows) {
             keepOwnRows(batch, layout.partitioning());
+            importValues(batch);
         }
         return batch;
+    }
+
+    private void importValues(Batch batch) {
+        for (long[] words : batch.getColumns()) {
+            for (int row = 0; row < batch.getRowCount(); row++) {
+                if (Words.isHandle(words[row])) {
+                    words[row] = importedHandles.computeIfAbsent(
+                            words[row], (long handle) -> pool.importWord(handle, stagingPool));
+                }
+            }
+        }
     }
 
     /** A key is absent if its row was inserted after the base, or if only the writer's replica had it. */
@@ -216,7 +255,7 @@ final class RowLoader {
         for (int index = 0; index < rowCount; index++) {
             long hash = Hashing.SEED;
             for (int column : partitioning.columns()) {
-                hash = Hashing.combine(hash, pool.hash(batch.getWord(column, index)));
+                hash = Hashing.combine(hash, stagingPool.hash(batch.getWord(column, index)));
             }
             if (range.contains(hash)) {
                 batch.appendRow(batch, index, 1);

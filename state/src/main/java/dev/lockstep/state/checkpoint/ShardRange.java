@@ -22,4 +22,10 @@ public record ShardRange(int index, int count) {
     private long getFirstPrefix(int shardIndex) {
         return Math.ceilDiv((long) shardIndex << Integer.SIZE, count);
     }
+
+    /** Returns whether this range contains every hash of {@code other}. */
+    boolean containsRange(ShardRange other) {
+        return (long) index * other.count <= (long) other.index * count
+                && (other.index + 1L) * count <= (index + 1L) * other.count;
+    }
 }

@@ -28,6 +28,16 @@ public final class BlockHeap {
         }
     }
 
+    /** Returns the bytes that the budget counts and that later blocks can take, in part only those of one size. */
+    long getFreeBytes() {
+        return smallBlocks.getFreeBytes() + largeBlocks.getFreeBytes();
+    }
+
+    void freeAll() {
+        smallBlocks.freeAll();
+        largeBlocks.freeAll();
+    }
+
     /** Copies bytes into a new block, and returns its address. */
     public long storeBytes(byte[] bytes, int offset, int length) {
         long address = allocate(length);

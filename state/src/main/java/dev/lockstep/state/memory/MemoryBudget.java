@@ -106,7 +106,7 @@ public final class MemoryBudget implements AutoCloseable {
         return Math.max(0, getResidentBytes() + getSpilledBytes() - getReusableBytes());
     }
 
-    /** Returns the bytes that removed rows have left to the later rows of their tables, as of about a second ago. */
+    /** Returns the bytes that removed rows have left to the later rows of their tables, and freed values to later values, as of about a second ago. */
     public long getReusableBytes() {
         return reusableBytes.get();
     }

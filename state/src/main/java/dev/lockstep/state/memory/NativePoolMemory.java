@@ -13,6 +13,17 @@ public final class NativePoolMemory implements PoolMemory {
         values = new BlockHeap(allocator, MemoryUse.VALUES, Residency.WARM);
     }
 
+    /** Returns the free bytes between the stored values. */
+    public long getReusableBytes() {
+        return values.getFreeBytes();
+    }
+
+    /** Frees all tables and values. */
+    public void freeAll() {
+        tables.freeAll();
+        values.freeAll();
+    }
+
     @Override
     public long allocateTable(int sizeBytes) {
         long address = tables.allocate(sizeBytes);

@@ -36,6 +36,7 @@ public final class RangeAllocator {
     private final Long2LongMap freeSizeByEnd = new Long2LongOpenHashMap();
     private final LongSet smallAddresses = new LongOpenHashSet();
     private long smallBytes;
+    private long freeBytes;
 
     private record FreeRange(long sizeBytes, long address) implements Comparable<FreeRange> {
         @Override
@@ -69,6 +70,7 @@ public final class RangeAllocator {
         FreeRange range = freeRanges.ceiling(new FreeRange(sizeBytes, 0));
         if (range == null) {
             range = new FreeRange(PAGE_BYTES, addRegion(PAGE_BYTES));
+            addFreeRange(range.address(), range.sizeBytes());
         }
         removeFreeRange(range.address(), range.sizeBytes());
         addFreeRange(range.address() + sizeBytes, range.sizeBytes() - sizeBytes);
@@ -101,6 +103,11 @@ public final class RangeAllocator {
         }
     }
 
+    /** Returns the size of the free ranges in pages that are partly used. */
+    long getFreeBytes() {
+        return freeBytes;
+    }
+
     /** Frees all ranges. */
     public void freeAll() {
         smallAddresses.forEach((long address) -> allocator.free(address));
@@ -111,6 +118,7 @@ public final class RangeAllocator {
         spareRegions.clear();
         regionByAddress.clear();
         freeRanges.clear();
+        freeBytes = 0;
         freeSizeByStart.clear();
         freeSizeByEnd.clear();
     }
@@ -133,6 +141,7 @@ public final class RangeAllocator {
 
     private void addFreeRange(long address, long sizeBytes) {
         if (sizeBytes > 0) {
+            freeBytes += sizeBytes;
             freeRanges.add(new FreeRange(sizeBytes, address));
             freeSizeByStart.put(address, sizeBytes);
             freeSizeByEnd.put(address + sizeBytes, sizeBytes);
@@ -141,6 +150,7 @@ public final class RangeAllocator {
 
     private void removeFreeRange(long address, long sizeBytes) {
         if (sizeBytes > 0) {
+            freeBytes -= sizeBytes;
             freeRanges.remove(new FreeRange(sizeBytes, address));
             freeSizeByStart.remove(address);
             freeSizeByEnd.remove(address + sizeBytes);

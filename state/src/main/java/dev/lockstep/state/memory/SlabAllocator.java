@@ -2,6 +2,7 @@ package dev.lockstep.state.memory;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,8 @@ final class SlabAllocator {
 
     /** By block size in words, the head of the list of slabs that have a free block. */
     private final @Nullable Slab[] openSlabs = new Slab[MAX_BLOCK_BYTES / Long.BYTES + 1];
+
+    private long freeBlockBytes;
 
     private static final class Slab {
         final long address;
@@ -73,9 +76,11 @@ final class SlabAllocator {
         if (slab == null) {
             slab = new Slab(ranges.allocate(SLAB_BYTES), blockBytes);
             slabByAddress.put(slab.address, slab);
+            freeBlockBytes += (long) slab.capacity * blockBytes;
             linkSlab(slab);
         }
         long address = slab.takeBlock();
+        freeBlockBytes -= blockBytes;
         if (slab.usedCount == slab.capacity) {
             unlinkSlab(slab);
         }
@@ -88,11 +93,25 @@ final class SlabAllocator {
             linkSlab(slab);
         }
         slab.returnBlock(address);
+        freeBlockBytes += slab.blockBytes;
         if (slab.usedCount == 0) {
             unlinkSlab(slab);
             slabByAddress.remove(slab.address);
+            freeBlockBytes -= (long) slab.capacity * slab.blockBytes;
             ranges.free(slab.address, SLAB_BYTES);
         }
+    }
+
+    /** Returns the size of the free blocks and slabs in pages that are partly used. */
+    long getFreeBytes() {
+        return freeBlockBytes + ranges.getFreeBytes();
+    }
+
+    void freeAll() {
+        ranges.freeAll();
+        slabByAddress.clear();
+        Arrays.fill(openSlabs, null);
+        freeBlockBytes = 0;
     }
 
     private void linkSlab(Slab slab) {
