@@ -6,11 +6,11 @@
 
 **Cause.** `RowLoader` interned all values of a block before it dropped other shards' rows. Own and foreign values alternated in the pool's slabs, which are freed only when they are empty.
 
-**Fix.** Such blocks are decoded into a staging pool with its own pages. Only the values of the shard's rows are copied, and the staging pool is freed after the source's last part. Nothing stored changes.
+**Fix.** `ShardRowFilter` decodes such blocks into a staging pool with its own pages, which it empties after each part, and copies only the values of the shard's rows. A row may refer to a value of
+128 bytes or more in any earlier block, so a first pass over the parts marks the ones that the shard needs. Nothing stored changes.
 
-**Cost.** A shard's own long values are held twice until their table is restored, and a repeated one is hashed once for each part.
+**An attempt that failed.** With one pass, the staging pool had to keep all long values until their table's end. The case above peaked at 1,016 MB, and 20 of 186 writes were refused.
 
-**Not fixed.** A later block may refer to any earlier value of 128 bytes or more, so the staging pool keeps all of them until the table's end. Dropping them needs a second read of their part, which was not attempted.
-The case above therefore still fails: it peaked at 1,016 MB, and 20 of 186 writes were refused.
+**Cost.** A new shard reads and decodes the keyed state of an old shard twice, unless it takes all of that shard. It keeps 8 bytes for each long value of the table that it is reading.
 
-**Tests.** `ValueMemoryTest.keepsOnlyItsOwnValuesAfterARescaledRestore`, and the expected failure `holdsOnlyItsOwnLongValuesDuringARescaledRestore`.
+**Tests.** `ValueMemoryTest.keepsOnlyItsOwnValuesAfterARescaledRestore` and `holdsOnlyItsOwnLongValuesDuringARescaledRestore`; `RescaledValueTest` checks the restored rows.

@@ -56,7 +56,7 @@ final class BlockBuffer {
     BlockBuffer(Encoder encoder, TableLayout layout, RowBlock.Kind kind, long columnMask) {
         this.encoder = encoder;
         this.pool = encoder.store().getPool();
-        this.sharedValues = new SharedValues(encoder.store(), pool);
+        this.sharedValues = new SharedValues(encoder.store());
         this.kind = kind;
         this.columnMask = columnMask;
         this.tableColumns = kind.listColumns(layout, columnMask);

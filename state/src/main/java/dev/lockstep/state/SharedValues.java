@@ -32,10 +32,14 @@ public final class SharedValues {
 
     private int valueCount;
 
-    /** The values are in {@code pool}, and the instance's own memory is that of {@code store}. */
-    public SharedValues(StateStore store, ValuePool pool) {
+    /** Receives an entry of a block. If {@code number} is new, it must read the value, which follows. */
+    public interface EntryVisitor {
+        void visitEntry(int column, int row, int number);
+    }
+
+    public SharedValues(StateStore store) {
         this.store = store;
-        this.pool = pool;
+        this.pool = store.getPool();
         this.handles = store.createWordArray();
     }
 
@@ -60,17 +64,25 @@ public final class SharedValues {
 
     /** Sets the cells of the entries that remain in {@code reader}. */
     public void restoreValues(ByteReader reader, long[][] columns) {
-        while (reader.hasRemaining()) {
-            long[] words = columns[reader.readVarintAsInt()];
-            int row = reader.readVarintAsInt();
-            int number = reader.readVarintAsInt();
-            if (number > valueCount) {
-                throw reader.createMalformedError("value number", number);
-            }
+        readEntries(reader, valueCount, (column, row, number) -> {
             if (number == valueCount) {
                 addValue(ColumnCodec.readWord(reader, pool));
             }
-            words[row] = handles.getWord(number);
+            columns[column][row] = handles.getWord(number);
+        });
+    }
+
+    /** Visits the entries that remain in {@code reader}, for a block that follows {@code earlierValueCount} values. */
+    public static void readEntries(ByteReader reader, int earlierValueCount, EntryVisitor visitor) {
+        for (int nextNumber = earlierValueCount; reader.hasRemaining(); ) {
+            int column = reader.readVarintAsInt();
+            int row = reader.readVarintAsInt();
+            int number = reader.readVarintAsInt();
+            if (number > nextNumber) {
+                throw reader.createMalformedError("value number", number);
+            }
+            nextNumber = Math.max(nextNumber, number + 1);
+            visitor.visitEntry(column, row, number);
         }
     }
 

@@ -7,7 +7,6 @@ import dev.lockstep.state.checkpoint.CheckpointRestorer;
 import dev.lockstep.state.checkpoint.CheckpointWriter;
 import dev.lockstep.state.checkpoint.ShardRange;
 import dev.lockstep.state.memory.MemoryBudget;
-import dev.lockstep.testing.KnownBug;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
@@ -67,7 +66,6 @@ final class ValueMemoryTest {
     }
 
     @Test
-    @KnownBug(id = "H59", failure = "the peak memory of the restore")
     void holdsOnlyItsOwnLongValuesDuringARescaledRestore() {
         insertRows(1000);
 

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.ObjLongConsumer;
+import java.util.function.Predicate;
 
 /**
  * Fills an empty store with one shard's share of a checkpoint that was written by any number of shards. Each shard
@@ -57,6 +58,7 @@ public final class CheckpointRestorer {
         return !sources.getFirst().range().equals(range);
     }
 
+    /** A part that also has other shards' rows is listed twice. */
     public List<Part> getParts() {
         return requiredParts.getParts();
     }
@@ -96,24 +98,36 @@ public final class CheckpointRestorer {
 
     private void planSource(CheckpointManifest source) {
         RowLoader rowLoader = new RowLoader(store, range, source, source.equals(sources.getFirst()));
-        List<Part> parts = new ArrayList<>(source.rowParts());
-        source.tables().stream().filter(rowLoader::isLoaded).forEach(table -> parts.addAll(table.parts()));
-        for (int index = 0; index < parts.size(); index++) {
-            Part part = parts.get(index);
-            boolean isLast = index == parts.size() - 1;
-            requiredParts.add(part, reader -> {
-                rowLoader.loadPart(reader, part.timestamp());
-                if (isLast) {
-                    rowLoader.finishLoad();
-                }
-            });
+        if (source.tables().stream().anyMatch(rowLoader::hasForeignRows)) {
+            planRowPass(source, rowLoader::hasForeignRows, rowLoader::scanPart, rowLoader::finishScan);
         }
+        planRowPass(source, rowLoader::isLoaded, rowLoader::loadPart, rowLoader::finishLoad);
         for (CheckpointManifest.Log log : source.logs()) {
             if (isRescaled()) {
                 planRescaledLog(log, source.range());
             } else {
                 planLog(log);
             }
+        }
+    }
+
+    /** Queues the shared parts and those of the selected tables. {@code partConsumer} also takes the part's timestamp. */
+    private void planRowPass(
+            CheckpointManifest source,
+            Predicate<CheckpointManifest.Table> isSelected,
+            ObjLongConsumer<ByteReader> partConsumer,
+            Runnable completionListener) {
+        List<Part> parts = new ArrayList<>(source.rowParts());
+        source.tables().stream().filter(isSelected).forEach(table -> parts.addAll(table.parts()));
+        for (int index = 0; index < parts.size(); index++) {
+            Part part = parts.get(index);
+            boolean isLast = index == parts.size() - 1;
+            requiredParts.add(part, reader -> {
+                partConsumer.accept(reader, part.timestamp());
+                if (isLast) {
+                    completionListener.run();
+                }
+            });
         }
     }
 

@@ -4,10 +4,8 @@ import dev.lockstep.core.Batch;
 import dev.lockstep.core.ByteReader;
 import dev.lockstep.core.ColumnCodec;
 import dev.lockstep.core.ErrorCode;
-import dev.lockstep.core.Hashing;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.ValuePool;
-import dev.lockstep.core.Words;
 import dev.lockstep.state.DeltaTable;
 import dev.lockstep.state.Partitioning;
 import dev.lockstep.state.RowBlock;
@@ -16,16 +14,15 @@ import dev.lockstep.state.SharedValues;
 import dev.lockstep.state.StateStore;
 import dev.lockstep.state.TableLayout;
 import dev.lockstep.state.checkpoint.CheckpointManifest.Table;
-import dev.lockstep.state.memory.NativePoolMemory;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 
 /** Applies the row parts of one source shard to the tables of one target shard. */
 final class RowLoader {
@@ -37,14 +34,7 @@ final class RowLoader {
     private final int sourceShardCount;
     private final boolean isRescaled;
     private final boolean containsSource;
-    private final NativePoolMemory stagingMemory;
-
-    /** Holds the values of blocks with other shards' rows. Freeing them in the store's pool would leave its pages partly used. */
-    private final ValuePool stagingPool;
-
-    /** By a handle of {@link #stagingPool}, that of {@link #pool}. It lasts for one part, during which neither is swept. */
-    private final Long2LongOpenHashMap importedHandles = new Long2LongOpenHashMap();
-
+    private final ShardRowFilter filter;
     private final ColumnCodec codec = new ColumnCodec();
     private final Map<String, Table> loadedTables = new HashMap<>();
     private final Map<Integer, Batch> batchByWidth = new HashMap<>();
@@ -64,8 +54,7 @@ final class RowLoader {
         this.sourceShardCount = source.range().count();
         this.isRescaled = !source.range().equals(range);
         this.containsSource = range.containsRange(source.range());
-        this.stagingMemory = new NativePoolMemory(store.getAllocator());
-        this.stagingPool = new ValuePool(stagingMemory);
+        this.filter = new ShardRowFilter(store, range);
         for (Table entry : source.tables()) {
             if (entry.isDeltaTable()) {
                 store.openDeltaTable(entry.name(), entry.layout());
@@ -104,7 +93,43 @@ final class RowLoader {
         return loadedTables.containsKey(entry.name());
     }
 
-    void loadPart(ByteReader reader, long partTimestamp) {
+    /** Returns whether a table also has other shards' rows, so that its parts must be scanned before any part is loaded. */
+    boolean hasForeignRows(Table entry) {
+        return !containsSource && entry.layout().partitioning().kind() == Partitioning.Kind.HASHED;
+    }
+
+    /** Call it in the order in which the parts are loaded. */
+    void scanPart(ByteReader partReader, long partTimestamp) {
+        readBlocks(partReader, partTimestamp, (entry, block) -> {
+            if (hasForeignRows(entry)) {
+                ByteReader reader = new ByteReader(block.bytes());
+                Batch batch = decodeColumns(entry, block, reader, filter.getStagingPool());
+                filter.scanBlock(block.kind(), entry.layout().partitioning(), batch, reader);
+            }
+        });
+    }
+
+    void finishScan() {
+        filter.finishScan();
+    }
+
+    void loadPart(ByteReader partReader, long partTimestamp) {
+        readBlocks(partReader, partTimestamp, (entry, block) -> {
+            if (entry.isDeltaTable()) {
+                loadDeltaBlock(entry, block);
+            } else {
+                loadRowBlock(entry, block, partTimestamp == entry.fullTimestamp());
+            }
+        });
+    }
+
+    /** Call it after the last part. */
+    void finishLoad() {
+        releaseValues();
+        filter.freeMemory();
+    }
+
+    private void readBlocks(ByteReader reader, long partTimestamp, BiConsumer<Table, RowBlock> consumer) {
         store.rebalanceMemory();
         while (reader.hasRemaining()) {
             Table entry = loadedTables.get(reader.readString());
@@ -117,39 +142,26 @@ final class RowLoader {
                 valueTable = entry.name();
                 valueTimestamp = partTimestamp;
             }
-            if (entry.isDeltaTable()) {
-                loadDeltaBlock(entry, block);
-            } else {
-                loadRowBlock(entry, block, partTimestamp == entry.fullTimestamp());
-            }
+            consumer.accept(entry, block);
         }
-        importedHandles.clear();
-        stagingPool.sweep();
-    }
-
-    /** Call it after the last part. */
-    void finishLoad() {
-        releaseValues();
-        importedHandles.trim();
-        stagingPool.detachMemory();
-        stagingMemory.freeAll();
+        filter.finishPart();
     }
 
     private void releaseValues() {
         sharedValues.values().forEach(SharedValues::clear);
-        sharedValues.clear();
+        filter.finishSequences();
     }
 
     private void loadDeltaBlock(Table entry, RowBlock block) {
         DeltaTable table = store.openDeltaTable(entry.name(), entry.layout());
         table.reserveRows(scaleRowCount(entry, entry.storedRowCount()));
-        Batch batch = decodeBlock(block, entry.layout());
+        Batch batch = decodeBlock(entry, block);
         table.appendRows(batch.getColumns(), batch.getRowCount());
     }
 
     private void loadRowBlock(Table entry, RowBlock block, boolean isFull) {
         RowTable table = openRowTable(entry);
-        Batch batch = decodeBlock(block, entry.layout());
+        Batch batch = decodeBlock(entry, block);
         if (rows.length < batch.getRowCount()) {
             rows = new int[2 * batch.getRowCount()];
         }
@@ -185,36 +197,28 @@ final class RowLoader {
                 Integer.MAX_VALUE, isHashed ? sourceRowCount * sourceShardCount / range.count() : sourceRowCount);
     }
 
-    private Batch decodeBlock(RowBlock block, TableLayout layout) {
-        int width = block.kind().listColumns(layout, block.columnMask()).length;
-        Batch batch = batchByWidth.computeIfAbsent(width, Batch::new);
-        batch.ensureCapacity(block.rowCount());
-        boolean hasForeignRows = !containsSource && layout.partitioning().kind() == Partitioning.Kind.HASHED;
-        ValuePool blockPool = hasForeignRows ? stagingPool : pool;
+    private Batch decodeBlock(Table entry, RowBlock block) {
         ByteReader reader = new ByteReader(block.bytes());
-        for (long[] words : batch.getColumns()) {
-            codec.decode(reader, words, 0, block.rowCount(), blockPool);
-        }
-        sharedValues
-                .computeIfAbsent(block.kind(), _ -> new SharedValues(store, blockPool))
-                .restoreValues(reader, batch.getColumns());
-        batch.setRowCount(block.rowCount());
-        if (hasForeignRows) {
-            keepOwnRows(batch, layout.partitioning());
-            importValues(batch);
+        Batch batch = decodeColumns(entry, block, reader, hasForeignRows(entry) ? filter.getStagingPool() : pool);
+        if (hasForeignRows(entry)) {
+            filter.filterBlock(block.kind(), entry.layout().partitioning(), batch, reader);
+        } else {
+            sharedValues
+                    .computeIfAbsent(block.kind(), _ -> new SharedValues(store))
+                    .restoreValues(reader, batch.getColumns());
         }
         return batch;
     }
 
-    private void importValues(Batch batch) {
+    private Batch decodeColumns(Table entry, RowBlock block, ByteReader reader, ValuePool targetPool) {
+        int width = block.kind().listColumns(entry.layout(), block.columnMask()).length;
+        Batch batch = batchByWidth.computeIfAbsent(width, Batch::new);
+        batch.ensureCapacity(block.rowCount());
         for (long[] words : batch.getColumns()) {
-            for (int row = 0; row < batch.getRowCount(); row++) {
-                if (Words.isHandle(words[row])) {
-                    words[row] = importedHandles.computeIfAbsent(
-                            words[row], (long handle) -> pool.importWord(handle, stagingPool));
-                }
-            }
+            codec.decode(reader, words, 0, block.rowCount(), targetPool);
         }
+        batch.setRowCount(block.rowCount());
+        return batch;
     }
 
     /** A key is absent if its row was inserted after the base, or if only the writer's replica had it. */
@@ -245,20 +249,6 @@ final class RowLoader {
             for (int index = 0; index < batch.getRowCount(); index++) {
                 long addend = isAdditive ? table.get(rows[index], column) : 0;
                 table.set(rows[index], column, Math.addExact(words[index], addend));
-            }
-        }
-    }
-
-    private void keepOwnRows(Batch batch, Partitioning partitioning) {
-        int rowCount = batch.getRowCount();
-        batch.clear();
-        for (int index = 0; index < rowCount; index++) {
-            long hash = Hashing.SEED;
-            for (int column : partitioning.columns()) {
-                hash = Hashing.combine(hash, stagingPool.hash(batch.getWord(column, index)));
-            }
-            if (range.contains(hash)) {
-                batch.appendRow(batch, index, 1);
             }
         }
     }
