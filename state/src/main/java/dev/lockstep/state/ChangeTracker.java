@@ -1,5 +1,6 @@
 package dev.lockstep.state;
 
+import dev.lockstep.core.Handles;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.state.index.ProbeBuffers;
 import dev.lockstep.state.index.RowBits;
@@ -25,6 +26,11 @@ final class ChangeTracker {
     /** The rows that the capture has yet to copy, all of them unchanged since the mark. */
     private final RowBits pendingRows;
 
+    /** See {@link TableSummary#sharedValueBytes}. It misses the sums that {@link RowTable#beginUpdate} lets a caller write. */
+    private long sharedValueBytes;
+
+    private long markedSharedValueBytes;
+    private long baseSharedValueBytes;
     private boolean isTracking;
     private boolean isMarkConfirmed = true;
     private boolean allowsPatches;
@@ -43,6 +49,27 @@ final class ChangeTracker {
     /** See {@link RowTable#allowPatches}. */
     void allowPatches() {
         allowsPatches = true;
+    }
+
+    /** Counts a word that a cell gains, with {@code weight} 1, or loses, with -1. */
+    void countValue(long word, int weight) {
+        sharedValueBytes += (long) weight * SharedValues.getSharedByteCount(word, pool);
+    }
+
+    void countValues(long[] words, int from, int to) {
+        if (!Handles.areInline(words, from, to)) {
+            for (int index = from; index < to; index++) {
+                countValue(words[index], 1);
+            }
+        }
+    }
+
+    long getSharedValueBytes() {
+        return Math.max(0, sharedValueBytes);
+    }
+
+    long getBaseSharedValueBytes() {
+        return baseSharedValueBytes;
     }
 
     void markInserted(int row) {
@@ -120,6 +147,7 @@ final class ChangeTracker {
             unconfirmed.absorb(recent, rowLimit, pool);
         }
         isMarkConfirmed = false;
+        markedSharedValueBytes = getSharedValueBytes();
         if (exceedsRemovedKeyLimit(unconfirmed)) {
             requireFullCapture(unconfirmed);
         }
@@ -128,6 +156,7 @@ final class ChangeTracker {
 
     /** Makes the last mark the base. An open capture still reads the changes, and keeping too many is harmless. */
     void confirmMark() {
+        baseSharedValueBytes = markedSharedValueBytes;
         if (capture == null) {
             unconfirmed.clear(pool);
             isMarkConfirmed = true;

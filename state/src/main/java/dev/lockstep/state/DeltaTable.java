@@ -289,7 +289,7 @@ public final class DeltaTable {
     }
 
     TableSummary getSummary() {
-        return new TableSummary(name, layout, true, getRowCount());
+        return new TableSummary(name, layout, true, getRowCount(), 0, 0);
     }
 
     void mark() {

@@ -111,6 +111,7 @@ public final class RowTable {
             storage.appendRows(blockSize, rows, buffers.addresses);
             for (int column = 0; column < layout.getWidth(); column++) {
                 buffers.handles.retainAll(columns[column], from, from + blockSize, pool);
+                tracker.countValues(columns[column], from, from + blockSize);
                 Memory.scatterWords(buffers.addresses, blockSize, column, columns[column], from);
             }
             index.insertAll(hashes, rows, blockSize);
@@ -208,8 +209,8 @@ public final class RowTable {
             undoLog.logUpdate(row, column, oldWord, word);
         }
         if (!Words.isInline(Math.min(oldWord, word))) {
-            pool.retain(word);
-            pool.release(oldWord);
+            retainWord(word);
+            releaseWord(oldWord);
         }
         Memory.putWord(address, column, word);
     }
@@ -348,7 +349,8 @@ public final class RowTable {
     }
 
     TableSummary getSummary() {
-        return new TableSummary(name, layout, false, getRowCount());
+        return new TableSummary(
+                name, layout, false, getRowCount(), tracker.getSharedValueBytes(), tracker.getBaseSharedValueBytes());
     }
 
     RowStorage getStorage() {
@@ -448,7 +450,7 @@ public final class RowTable {
         long address = storage.getAddress(row);
         for (int column = 0; column < layout.keyWidth(); column++) {
             Memory.putWord(address, column, key[column]);
-            pool.retain(key[column]);
+            retainWord(key[column]);
         }
         tracker.markInserted(row);
         if (undoLog != null) {
@@ -470,8 +472,18 @@ public final class RowTable {
     private void releaseHandles(int row) {
         long address = storage.getAddress(row);
         for (int column = 0; column < layout.getWidth(); column++) {
-            pool.release(Memory.getWord(address, column));
+            releaseWord(Memory.getWord(address, column));
         }
+    }
+
+    private void retainWord(long word) {
+        pool.retain(word);
+        tracker.countValue(word, 1);
+    }
+
+    private void releaseWord(long word) {
+        pool.release(word);
+        tracker.countValue(word, -1);
     }
 
     private GroupIndex getGroups() {

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.state.checkpoint.CheckpointManifest;
+import dev.lockstep.state.checkpoint.CheckpointRestorer;
 import dev.lockstep.state.checkpoint.CheckpointWriter;
 import dev.lockstep.state.checkpoint.ShardRange;
 import dev.lockstep.state.memory.MemoryBudget;
-import dev.lockstep.testing.KnownBug;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -107,7 +107,6 @@ final class ChainGarbageTest {
     }
 
     @Test
-    @KnownBug(id = "R89", failure = "the parts after the large rows are deleted")
     void releasesThePartsOfAFewLargeRowsAmongManySmallOnes() {
         RowTable table = loadTable("rows", 100, TOTAL_BYTES / 100);
         for (int id = 100; id < 10_000; id++) {
@@ -120,6 +119,50 @@ final class ChainGarbageTest {
         assertThat(sumPartBytes(writeCheckpoint(base)))
                 .as("the parts after the large rows are deleted")
                 .isLessThan(TOTAL_BYTES / 2);
+    }
+
+    @Test
+    void rewritesAChainOnceWhileItsValuesAreShortened() {
+        RowTable table = loadTable("rows", 100, TOTAL_BYTES / 100);
+        CheckpointManifest manifest = writeCheckpoint(null);
+
+        for (int id = 0; id < 70; id++) {
+            table.set(table.find(new long[] {id}), 1, 0);
+            manifest = writeCheckpoint(manifest);
+        }
+
+        assertThat(sumPartBytes(manifest)).isLessThan(TOTAL_BYTES * 6L / 10);
+        assertThat(parts.getParts().stream().mapToLong(part -> part.length).sum())
+                .isLessThan(TOTAL_BYTES * 16L / 10);
+    }
+
+    @Test
+    void releasesThePartsOfValuesThatAreShortenedAfterARestore() {
+        loadTable("rows", 100, TOTAL_BYTES / 100);
+        CheckpointManifest base = writeCheckpoint(null);
+        try (StateStore restored = new StateStore(MemoryBudget.createUnlimited())) {
+            CheckpointRestorer restorer = new CheckpointRestorer(restored, WHOLE, List.of(base));
+            restorer.getParts().forEach(part -> restorer.acceptPart(parts.readPart(part)));
+            restored.beginStep(base.timestamp() + 1);
+            RowTable table = restored.findTable("rows");
+
+            IntStream.range(0, 70).forEach(id -> table.set(table.find(new long[] {id}), 1, 0));
+
+            CheckpointWriter writer = new CheckpointWriter(restored, WHOLE, base, new byte[0]);
+            assertThat(sumPartBytes(parts.writeCheckpoint(writer, () -> {}))).isLessThan(TOTAL_BYTES / 2);
+        }
+    }
+
+    @Test
+    void extendsAChainWhileOneLargeValueIsReplacedOften() {
+        RowTable table = loadTable("rows", 100, TOTAL_BYTES / 100);
+        CheckpointManifest base = writeCheckpoint(null);
+
+        for (int id = 1; id < 100; id++) {
+            table.set(table.find(new long[] {0}), 1, table.get(table.find(new long[] {id}), 1));
+        }
+
+        assertThat(listLocators(writeCheckpoint(base))).containsAll(listLocators(base));
     }
 
     private RowTable loadTable(String name, int rowCount, int valueBytes) {

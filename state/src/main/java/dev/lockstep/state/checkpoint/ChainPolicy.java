@@ -40,7 +40,8 @@ final class ChainPolicy {
         }
         long liveBytes = 0;
         for (TableSummary table : tables) {
-            Table baseTable = baseTables.get(table.name());
+            Table baseTable =
+                    baseTables.computeIfPresent(table.name(), (_, entry) -> entry.discountRemovedValues(table));
             if (baseTable != null && baseTable.parts().isEmpty() && !hasOwnChain(table)) {
                 liveBytes += baseTable.estimateLiveBytes(table.rowCount());
             }

@@ -7,6 +7,7 @@ import dev.lockstep.core.Hashing;
 import dev.lockstep.core.LittleEndian;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.state.TableLayout;
+import dev.lockstep.state.TableSummary;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -58,7 +59,7 @@ public record CheckpointManifest(
      *
      * @param storedRowCount the rows in its blocks that are not obsolete, superseded ones included
      * @param parts the chain of a large table, in the order it is applied; empty if the table is in the shared parts
-     * @param liveBytes the size of its blocks that are not obsolete, reduced in proportion whenever its row count has fallen
+     * @param liveBytes the size of its blocks that are not obsolete, reduced in proportion whenever its row count or its size has fallen
      */
     public record Table(
             String name,
@@ -72,6 +73,19 @@ public record CheckpointManifest(
         /** Returns {@link #liveBytes} for a table that has {@code newRowCount} rows now. */
         long estimateLiveBytes(int newRowCount) {
             return newRowCount >= rowCount ? liveBytes : (long) ((double) liveBytes * newRowCount / rowCount);
+        }
+
+        /** Reduces {@link #liveBytes} by as much as the size of {@code current} has fallen further than its row count. */
+        Table discountRemovedValues(TableSummary current) {
+            if (current.sharedValueBytes() >= current.baseSharedValueBytes() || current.rowCount() == 0) {
+                return this;
+            }
+            double rowBytes = (double) layout.getWidth() * Long.BYTES;
+            double sizeRatio = (current.rowCount() * rowBytes + current.sharedValueBytes())
+                    / (rowCount * rowBytes + current.baseSharedValueBytes());
+            double factor = Math.min(1, sizeRatio * Math.max(rowCount, current.rowCount()) / current.rowCount());
+            return new Table(name, layout, isDeltaTable, fullTimestamp, rowCount, storedRowCount, parts, (long)
+                    (liveBytes * factor));
         }
 
         private void writeTo(ByteWriter writer) {
