@@ -9,6 +9,18 @@
 **Failed attempt.** For a table with a `regclass` column, the names of all permanent relations counted as enum labels. The rename then caused a snapshot, but so did dropping a table that no value named. The same check
 rejects a finished snapshot, so by reading, a source would never become available if its upstream drops tables more often than a snapshot takes. That is worse than the stale name, and the attempt is undone.
 
-**Not fixed.** A fix must track only the names that occur in the values, also inside arrays and composite types, which needs saved state for each name. Refusing these types would stop existing sources, and the docs promise any type as `text`.
+**Fix.** `ObjectNameVerifier` tracks only the names that occur in copied values, which `ObjectNameParser` finds at any depth. Each is a position that is saved with its first row, and then holds a hash of the
+objects with that name. A name without an object, or with another one, causes a snapshot. Refusing these types would stop existing sources, and the docs promise any type as `text`.
 
-**Tests.** In `ObjectNameTest`, `copiesTheNewNameOfAReferencedTable` is the expected failure. `takesNoSnapshotAfterAnUnreferencedTableIsDropped` failed with the attempt.
+| Case | Evidence |
+|---|---|
+| A name moves to another object before the source first resolves it, or two names are swapped and swapped back | The object's catalog row is newer than the slot's `catalog_xmin`, and the name has a second [index entry](deleted-catalog-rows.md). For a table, the row of its row type counts, which `TRUNCATE` does not write. |
+| The same for a role, whose `xmin` only a superuser can read; an overload or a shadowing object that came and went | The index entry alone |
+| A rename between the snapshot's slot and its `COPY`, which prints current names | The hash is computed under the snapshot, and compared after it. |
+
+**Cost.** A source with such a column takes one snapshot at the upgrade, and runs up to three more queries for each type in each verification, and an index scan for each role that was written. A name is forgotten only at a snapshot, so
+dropping an object whose rows were deleted causes one too. [The docs](../docs/postgresql-source.md#object-names) list when the tables stay unavailable.
+
+**Limit, by reading.** A rename that is reversed before the next verification, with no write of that name meanwhile, causes no snapshot. If a segment ends between the two renames, its timestamp shows the name from before and after them.
+
+**Tests.** `ObjectNameTest`. `takesNoSnapshotAfterAnUnreferencedTableIsDropped` failed with the first attempt.

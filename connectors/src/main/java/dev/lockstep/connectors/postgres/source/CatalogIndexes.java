@@ -4,6 +4,7 @@ import static dev.lockstep.connectors.postgres.PostgresDatabase.executeUpdate;
 import static dev.lockstep.connectors.postgres.PostgresDatabase.queryRows;
 
 import dev.lockstep.connectors.runtime.ConnectorException;
+import dev.lockstep.connectors.runtime.SqlText;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -73,6 +74,30 @@ record CatalogIndexes(Connection connection) {
         return false;
     }
 
+    /**
+     * Returns false only if no object that lacks the text of object now has had it since the slot's position. Such an object has
+     * an entry with the same unqualified name.
+     *
+     * @param mayHaveNewText false if the xids of object show that it has kept its name and schema since that position
+     */
+    boolean mayHaveSharedText(ObjectNameType type, ObjectNameVerifier.NamedObject object, boolean mayHaveNewText)
+            throws SQLException {
+        String condition = type.getNameColumn() + " = " + SqlText.quoteLiteral(object.name());
+        if (mayHaveNewText || type.isRole()) {
+            return scanIndex(type.getCatalogName(), condition).entryCount > 1;
+        }
+        if (type.isAmbiguous()) {
+            return scanIndex(type.getCatalogName(), condition).countOtherEntries() > 0;
+        }
+        for (long schemaOid : object.precedingSchemaOids()) {
+            String schemaCondition = "%s AND %s = '%d'".formatted(condition, type.getSchemaColumn(), schemaOid);
+            if (scanIndex(type.getCatalogName(), schemaCondition).countOtherEntries() > 0) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Returns whether pg_publication_rel has a deleted or uncommitted row whose OID is not among oids. */
     boolean hasInvisibleMembershipExcept(List<Long> oids) throws SQLException {
         long entryCount = scanMemberships("oid >= '0' AND oid <> ALL (%s)".formatted(formatOidArray(oids)))
@@ -134,7 +159,9 @@ record CatalogIndexes(Connection connection) {
     }
 
     private Scan scanIndex(String catalogName, String condition) throws SQLException {
-        String query = "SELECT xmin FROM pg_catalog.%s WHERE %s".formatted(catalogName, condition);
+        // The column is in no index, which prevents an index-only scan.
+        String query = "SELECT %s FROM pg_catalog.%s WHERE %s"
+                .formatted(catalogName.equals("pg_roles") ? "rolsuper" : "xmin", catalogName, condition);
         // A plain index scan discards the entries that no slot needs any longer, which otherwise last until a VACUUM.
         executeUpdate(connection, "SET enable_seqscan = off; SET enable_bitmapscan = off; SET enable_indexscan = on");
         queryRows(connection, query, _ -> true);

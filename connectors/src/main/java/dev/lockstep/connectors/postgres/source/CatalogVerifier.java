@@ -79,6 +79,7 @@ final class CatalogVerifier {
     private int committedMembershipCount;
     private List<TableMapping> mappings = List.of();
     private List<String> verifiedDescriptions = List.of();
+    private @Nullable ObjectNameVerifier objectNames;
     private @Nullable Probe verifiedProbe;
     private @Nullable IntervalTimer evidenceTimer;
     private long classVersions;
@@ -122,6 +123,7 @@ final class CatalogVerifier {
 
     void addTransaction(int xid) {
         xids.add(xid);
+        getObjectNames().endTransaction();
         partitionVerifiers.values().forEach(verifier -> verifier.getWrites().endTransaction(xid));
     }
 
@@ -140,6 +142,11 @@ final class CatalogVerifier {
         if (rootOidsByPartitionOid.put(partitionOid, rootOid)) {
             mappings.forEach(this::checkPublishedRoots);
         }
+    }
+
+    /** It exists from the first verification on. */
+    ObjectNameVerifier getObjectNames() {
+        return requireNonNull(objectNames);
     }
 
     LabelVerifier getLabelVerifier(TableMapping mapping) {
@@ -196,6 +203,7 @@ final class CatalogVerifier {
                 checkFormerMemberships(mapping);
             }
         }
+        checkObjectNames(hasCommits);
         formerMemberships = indexes.filterIndexedMemberships(formerMemberships);
         partitionVerifiers.forEach((name, verifier) -> {
             if (!rewrites.hasRewrite(name)) {
@@ -234,6 +242,7 @@ final class CatalogVerifier {
         });
         // A commit that fills the segment verifies again.
         uncommittedValues = uncommittedValues.equals(values) ? Map.of() : uncommittedValues;
+        getObjectNames().commitHashes();
         if (formerMemberships.size() < committedMembershipCount) {
             committedMembershipCount = formerMemberships.size();
             Positions.putFormerMemberships(writer, formerMemberships);
@@ -276,6 +285,18 @@ final class CatalogVerifier {
         if (!getLabelVerifier(mapping).hasOnlyCurrentLabels(source, probe)) {
             throw createFailure(mapping, "was written with an enum label that may have been renamed since");
         }
+    }
+
+    private void checkObjectNames(boolean hasCommits) throws SQLException {
+        if (objectNames == null) {
+            objectNames = new ObjectNameVerifier(
+                    new ReplicationSlots(connection, database.getInstanceName()), writer, mappings);
+            if (objectNames.lacksSavedNames()) {
+                throw new DivergenceException(
+                        "an earlier release has not tracked the names in reg* and aclitem values", false);
+            }
+        }
+        objectNames.verifyNames(hasCommits);
     }
 
     private void checkPublishedRoots(TableMapping mapping) {

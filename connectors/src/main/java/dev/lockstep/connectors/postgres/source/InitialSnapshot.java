@@ -68,17 +68,21 @@ record InitialSnapshot(
         Positions.putFormerMemberships(writer, formerMemberships);
         state.hideTables(REASON, true);
         writer.commitPart();
+        ObjectNameVerifier objectNames = new ObjectNameVerifier(slots, writer, mappings);
+        objectNames.beginSnapshot();
 
         // A small table, such as exchange rates, would join with all rows of a large one at a single timestamp.
         BulkWriter bulkWriter = new BulkWriter(cluster, writer);
         mappings.reversed().forEach(mapping -> bulkWriter.clearTable(mapping.table()));
         for (TableMapping mapping : mappings) {
-            copyRows(mapping, new TableWriter(mapping, writer.getBuilder(), bulkWriter::sendIfFull));
+            copyRows(mapping, new TableWriter(mapping, writer.getBuilder(), objectNames, bulkWriter::sendIfFull));
         }
+        objectNames.endSnapshot();
         connection.setAutoCommit(true);
 
         // Queries resolve names and partitions in the current catalog, not in the snapshot's.
         new CatalogVerifier(database, connection, publication, writer).verifyCatalog(false);
+        objectNames.verifyNames(true);
         slots.dropSlotsBelow(Positions.getValue(writer, Positions.SLOT_GENERATION));
         state.revealTables();
         writer.removePosition(Positions.VERIFIED_START_TIME);

@@ -7,19 +7,12 @@ import com.google.common.collect.Table;
 import dev.lockstep.connectors.postgres.source.SourceTable.EnumColumn;
 import dev.lockstep.connectors.postgres.source.SourceTable.Label;
 import java.util.List;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /**
  * Checks one table's streamed enum values. The stream prints the name that a label had at the time, and the catalog does not
  * show whether a label that is new to the source has been renamed since.
  */
 final class LabelVerifier {
-    /** An element of an array's text format, quoted or not. */
-    private static final Pattern ELEMENT = Pattern.compile("\"((?:[^\"\\\\]|\\\\.)*)\"|[^{},\"]+", Pattern.DOTALL);
-
-    private static final Pattern ESCAPE = Pattern.compile("\\\\(.)");
-
     private final List<EnumColumn> columns;
     private final int[] columnIndexes;
 
@@ -64,15 +57,7 @@ final class LabelVerifier {
             recordLabel(column, text, xid);
             return;
         }
-        // The array's bounds may precede its first brace.
-        Matcher element = ELEMENT.matcher(text).region(Math.max(0, text.indexOf('{')), text.length());
-        while (element.find()) {
-            if (element.group(1) != null) {
-                recordLabel(column, ESCAPE.matcher(element.group(1)).replaceAll("$1"), xid);
-            } else if (!element.group().equals("NULL")) {
-                recordLabel(column, element.group(), xid);
-            }
-        }
+        NestedText.listElements(text).forEach(element -> recordLabel(column, element, xid));
     }
 
     private void recordLabel(EnumColumn column, String name, int xid) {

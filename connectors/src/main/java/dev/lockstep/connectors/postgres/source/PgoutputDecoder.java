@@ -58,7 +58,8 @@ final class PgoutputDecoder {
         RecentRows recentRows = new RecentRows(transactions, writer);
         merger = new TransactionMerger(transactions, recentRows, catalog);
         for (TableMapping mapping : catalog.getMappings()) {
-            TableWriter target = new TableWriter(mapping, writer.getBuilder(), transactions::sendIfFull);
+            TableWriter target =
+                    new TableWriter(mapping, writer.getBuilder(), catalog.getObjectNames(), transactions::sendIfFull);
             tablesByOid.put(
                     (int) mapping.source().oid(), new ReplicatedTable(cluster, writer, mapping, target, recentRows));
         }

@@ -46,6 +46,9 @@ final class Positions {
     /** The result of {@link #hashClassVersions} at the snapshot, or at the last boundary of merged transactions. */
     static final String CLASS_VERSIONS = "class_versions";
 
+    /** The 64-bit id below which the snapshot sees all transactions. Present only if {@link ObjectNameVerifier} has columns to check. */
+    static final String SNAPSHOT_HORIZON = "snapshot_horizon";
+
     /** What is saved of each {@link SourceTable}. */
     enum TableValue {
         OID,
@@ -110,6 +113,15 @@ final class Positions {
     static void putFormerMemberships(SourceWriter writer, List<Long> oids) {
         listFormerMemberships(writer).forEach(oid -> writer.removePosition(FORMER_MEMBERSHIP_PREFIX + oid));
         oids.forEach(oid -> writer.putPosition(FORMER_MEMBERSHIP_PREFIX + oid, 1));
+    }
+
+    /** Returns what precedes a copied name in its position; see {@link ObjectNameVerifier}. */
+    static String getObjectNamePrefix(ObjectNameType type) {
+        return Ascii.toLowerCase(type.name()) + " name ";
+    }
+
+    static List<String> listObjectNames(SourceWriter writer, ObjectNameType type) {
+        return findSuffixes(writer, getObjectNamePrefix(type)).toList();
     }
 
     private static Stream<String> findSuffixes(SourceWriter writer, String prefix) {

@@ -1,5 +1,7 @@
 package dev.lockstep.connectors.postgres.source;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.lockstep.change.ChangeSegmentBuilder;
 import dev.lockstep.change.ChangeShape;
 import dev.lockstep.change.ValueChecker;
@@ -14,7 +16,9 @@ import dev.lockstep.expression.text.TextOutput;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.StringJoiner;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Converts the rows of one source table, and adds their changes to the open transaction. */
@@ -31,6 +35,7 @@ final class TableWriter {
     private final ChangeSegmentBuilder builder;
     private final Runnable changeListener;
     private final List<SourceType> sourceTypes;
+    private final List<Optional<Consumer<String>>> nameParsers;
     private final ValueChecker[] checkers;
     private final ChangeShape insertShape;
     private final long[] words;
@@ -38,11 +43,16 @@ final class TableWriter {
     private @Nullable ChangeShape updateShape;
 
     /** {@code changeListener} runs after each change. */
-    TableWriter(TableMapping mapping, ChangeSegmentBuilder builder, Runnable changeListener) {
+    TableWriter(
+            TableMapping mapping,
+            ChangeSegmentBuilder builder,
+            ObjectNameVerifier objectNames,
+            Runnable changeListener) {
         this.table = mapping.table();
         this.builder = builder;
         this.changeListener = changeListener;
         sourceTypes = mapping.listBaseTypes();
+        nameParsers = objectNames.getParsers(mapping);
         words = new long[table.columns().size()];
         checkers = new ValueChecker[words.length];
         Arrays.setAll(checkers, column -> new ValueChecker(table, column));
@@ -149,6 +159,10 @@ final class TableWriter {
         Column column = table.columns().get(columnIndex);
         if (length > MAX_VALUE_BYTES && !table.primaryKey().contains(columnIndex)) {
             return ERROR_WORD;
+        }
+        Optional<Consumer<String>> nameParser = nameParsers.get(columnIndex);
+        if (text != null && nameParser.isPresent()) {
+            nameParser.get().accept(new String(text, offset, length, UTF_8));
         }
         try {
             long word = text == null

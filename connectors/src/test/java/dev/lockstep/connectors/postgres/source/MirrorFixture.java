@@ -4,10 +4,13 @@ import static dev.lockstep.connectors.ConnectorCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.lockstep.change.ChangeSegmentBuilder;
 import dev.lockstep.connectors.ConnectorCluster;
 import dev.lockstep.connectors.postgres.PostgresDatabase;
+import dev.lockstep.connectors.runtime.Drafts;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.plan.catalog.ConnectorTable;
 import dev.lockstep.testing.PostgresServer;
 import java.io.IOException;
 import java.sql.Connection;
@@ -154,6 +157,20 @@ abstract class MirrorFixture {
         executeLocally("ALTER SOURCE $t SET (user = postgres)");
     }
 
+    void deletePositions(String... positionNames) {
+        long sourceId = CLUSTER.getCatalog().findConnector(name).id();
+        ChangeSegmentBuilder builder = new ChangeSegmentBuilder();
+        for (String positionName : positionNames) {
+            Drafts.deleteRow(
+                    CLUSTER.getAccess().createDraft(ConnectorTable.POSITIONS, builder), sourceId, positionName);
+        }
+        CLUSTER.getAccess()
+                .gateway()
+                .beginTransaction()
+                .commit(builder.buildChunk())
+                .join();
+    }
+
     void waitForEquality() throws SQLException {
         waitForRows("TABLE $t", queryUpstream("TABLE $t"));
     }
@@ -162,6 +179,15 @@ abstract class MirrorFixture {
     void waitForStreaming() throws SQLException {
         waitForEquality();
         waitForState("running", "");
+    }
+
+    /** Inserts a row, and compares the tables once the mirror has it. */
+    void assertEqualityAtMarker(int markerId) throws SQLException {
+        executeUpstream("INSERT INTO $t (id) VALUES (%d)".formatted(markerId));
+        waitForRows("SELECT count(*) FROM $t WHERE id = " + markerId, List.of("1"));
+        assertThat(queryLocally("TABLE $t"))
+                .as("the rows at marker %d", markerId)
+                .containsExactlyInAnyOrderElementsOf(queryUpstream("TABLE $t"));
     }
 
     void waitForRows(String query, List<String> expectedRows) {

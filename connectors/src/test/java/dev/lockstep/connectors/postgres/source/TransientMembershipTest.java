@@ -130,13 +130,4 @@ final class TransientMembershipTest extends MirrorFixture {
         return "ALTER PUBLICATION $t ADD TABLE %1$s WHERE (id < 0); INSERT INTO $t VALUES (%2$d, 5); ALTER PUBLICATION $t DROP TABLE %1$s"
                 .formatted(tableName, id);
     }
-
-    /** Inserts a row, and compares the tables once the mirror has it. */
-    private void assertEqualityAtMarker(int markerId) throws SQLException {
-        executeUpstream("INSERT INTO $t VALUES (%d, 0)".formatted(markerId));
-        waitForRows("SELECT amount FROM $t WHERE id = " + markerId, List.of("0"));
-        assertThat(queryLocally("TABLE $t"))
-                .as("the rows at marker %d", markerId)
-                .containsExactlyInAnyOrderElementsOf(queryUpstream("TABLE $t"));
-    }
 }

@@ -4,11 +4,8 @@ import static dev.lockstep.connectors.ConnectorCluster.waitUntil;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.lockstep.change.ChangeSegmentBuilder;
 import dev.lockstep.connectors.postgres.PostgresDatabase;
-import dev.lockstep.connectors.runtime.Drafts;
 import dev.lockstep.core.ErrorCode;
-import dev.lockstep.plan.catalog.ConnectorTable;
 import dev.lockstep.testing.KnownBug;
 import java.io.IOException;
 import java.sql.Connection;
@@ -183,20 +180,6 @@ final class UpstreamFailureTest extends MirrorFixture {
 
         assertThat(waitForStatus("running|", "an earlier release")).startsWith("failed|");
         assertGapLastsUntilSnapshot("an earlier release");
-    }
-
-    private void deletePositions(String... positionNames) {
-        long sourceId = CLUSTER.getCatalog().findConnector(name).id();
-        ChangeSegmentBuilder builder = new ChangeSegmentBuilder();
-        for (String positionName : positionNames) {
-            Drafts.deleteRow(
-                    CLUSTER.getAccess().createDraft(ConnectorTable.POSITIONS, builder), sourceId, positionName);
-        }
-        CLUSTER.getAccess()
-                .gateway()
-                .beginTransaction()
-                .commit(builder.buildChunk())
-                .join();
     }
 
     @Test
