@@ -22,6 +22,18 @@ causes a snapshot.
 so each verification now forgets the OIDs without an entry. That costs one more scan while any is saved, and can err only toward a snapshot. The test is `noticesAMembershipWithTheOidOfOneThatItHasSeenVanish`,
 which writes the catalog row directly instead of consuming 4 billion OIDs.
 
-**Still open.** The old entry vanishes and its OID is assigned again between the same two verifications. That needs a disconnection, or another slot's lag, of 4 billion OIDs. The source can only count entries, and both
-have the same OID, table and publication, so nothing that it reads differs. Distrusting the saved OIDs after each pause would report the case, but then every reconnection would cause a snapshot for as long as another consumer's slot lags.
-The expected failure is `noticesAMembershipWithTheOidOfOneThatVanishedDuringTheDisconnection`.
+**Third fix, in part.** The old entry could vanish, and its OID be assigned again, during one disconnection. The OIDs are no longer saved: they hold only for the connection that took the snapshot. The cost is a snapshot at each
+reconnection while the entry lasts. The test is `noticesAMembershipWithTheOidOfOneThatVanishedDuringTheDisconnection`.
+
+**Still open.** The same between two verifications on one connection, which are about 100 ms apart except in a pause or a snapshot. Another slot must have retained the old entry for 4 billion OIDs until then.
+No reading of the catalog can fix that. The only observable of a deleted row is the number of its index entries under each key, and both memberships have the same keys in every index of `pg_publication_rel`, and with the same filter
+also of `pg_depend`. The filtered change leaves nothing in the stream. So this history looks the same as one in which the old entry has stayed, and a source must take a snapshot in both or in neither.
+
+| Option, by reasoning | Verdict |
+|---|---|
+| A snapshot in both | Sound, but the tables are unavailable for as long as any other slot lags, and on a standby until a manual `VACUUM`. `noticesEachBriefMembershipWhateverItsOid` forbids that. |
+| The OID counter of `pg_control_checkpoint()` | It is that of the last checkpoint, so an OID just ahead of it may be new or 4 billion OIDs old. |
+| Trust the entry while no slot's `catalog_xmin` advances | The entry's `xmax` is unknown, so nothing shows that a slot is what retains it. |
+| The catalog table's insert counter | It is flushed after the commit, by up to a minute, and absent on a standby. |
+
+The expected failure is `noticesAMembershipWithTheOidOfOneThatVanishedSinceTheLastVerification`.

@@ -76,7 +76,6 @@ final class CatalogVerifier {
     /** The OIDs of the memberships that were deleted before the snapshot, and whose entries every verification has found. */
     private List<Long> formerMemberships;
 
-    private int committedMembershipCount;
     private List<TableMapping> mappings = List.of();
     private List<String> verifiedDescriptions = List.of();
     private @Nullable ObjectNameVerifier objectNames;
@@ -87,14 +86,19 @@ final class CatalogVerifier {
     private long verifiedSequence;
     private long receivedLsn;
 
-    CatalogVerifier(PostgresDatabase database, Connection connection, Publication publication, SourceWriter writer) {
+    /** formerMemberships must have been listed through connection, since any number of OIDs may be assigned during a disconnection. */
+    CatalogVerifier(
+            PostgresDatabase database,
+            Connection connection,
+            Publication publication,
+            SourceWriter writer,
+            List<Long> formerMemberships) {
         this.database = database;
         this.connection = connection;
         this.publication = publication;
         this.writer = writer;
         indexes = new CatalogIndexes(connection);
-        formerMemberships = Positions.listFormerMemberships(writer);
-        committedMembershipCount = formerMemberships.size();
+        this.formerMemberships = formerMemberships;
     }
 
     /** Returns the tables as of the last verification. */
@@ -243,11 +247,6 @@ final class CatalogVerifier {
         // A commit that fills the segment verifies again.
         uncommittedValues = uncommittedValues.equals(values) ? Map.of() : uncommittedValues;
         getObjectNames().commitHashes();
-        if (formerMemberships.size() < committedMembershipCount) {
-            committedMembershipCount = formerMemberships.size();
-            Positions.putFormerMemberships(writer, formerMemberships);
-            writer.commitTransaction(Positions.LSN, Positions.getValue(writer, Positions.LSN));
-        }
     }
 
     private Probe awaitVisibility() throws SQLException {

@@ -41,7 +41,8 @@ record InitialSnapshot(
             SELECT sum(pg_relation_size(oid)), bool_and(relfilenode = pg_relation_filenode(oid)) IS NOT FALSE
             FROM pg_class WHERE oid = ?::oid OR oid = ANY (?::bigint[]::oid[])""";
 
-    void copyTables(ReplicationSlots slots) throws SQLException {
+    /** Returns the OIDs of the deleted memberships that precede the snapshot. */
+    List<Long> copyTables(ReplicationSlots slots) throws SQLException {
         // A wrong definition fails here, before it hides the tables or leaves a slot behind.
         List<Long> formerMemberships;
         try {
@@ -65,7 +66,6 @@ record InitialSnapshot(
         Positions.computeTableValues(mappings).forEach(writer::putPosition);
         writer.putPosition(
                 Positions.CLASS_VERSIONS, Positions.hashClassVersions(mappings, new CatalogIndexes(connection)));
-        Positions.putFormerMemberships(writer, formerMemberships);
         state.hideTables(REASON, true);
         writer.commitPart();
         ObjectNameVerifier objectNames = new ObjectNameVerifier(slots, writer, mappings);
@@ -81,7 +81,7 @@ record InitialSnapshot(
         connection.setAutoCommit(true);
 
         // Queries resolve names and partitions in the current catalog, not in the snapshot's.
-        new CatalogVerifier(database, connection, publication, writer).verifyCatalog(false);
+        new CatalogVerifier(database, connection, publication, writer, formerMemberships).verifyCatalog(false);
         objectNames.verifyNames(true);
         slots.dropSlotsBelow(Positions.getValue(writer, Positions.SLOT_GENERATION));
         state.revealTables();
@@ -92,6 +92,7 @@ record InitialSnapshot(
         writer.putPosition(SourceFreshness.POSITION_NAME, startTimestamp);
         writer.commitTransaction(Positions.LSN, lsn);
         writer.saveCommitted();
+        return formerMemberships;
     }
 
     /** Returns whether the snapshot replaces copied rows without an operator's request. They may be the only copy. */

@@ -32,9 +32,6 @@ final class Positions {
     /** The generation of the marker slot that was created on that server. */
     static final String MARKER_GENERATION = "marker_generation";
 
-    /** Followed by the OID of a row of pg_publication_rel that was deleted before the snapshot. The value is unused. */
-    private static final String FORMER_MEMBERSHIP_PREFIX = "former membership ";
-
     /** Followed by the name of the publication through which the transactions were applied. The value is unused. */
     private static final String PUBLICATION_PREFIX = "publication ";
 
@@ -103,16 +100,6 @@ final class Positions {
     static void putPublication(SourceWriter writer, String publicationName) {
         findPublication(writer).ifPresent(name -> writer.removePosition(PUBLICATION_PREFIX + name));
         writer.putPosition(PUBLICATION_PREFIX + publicationName, 1);
-    }
-
-    static List<Long> listFormerMemberships(SourceWriter writer) {
-        return findSuffixes(writer, FORMER_MEMBERSHIP_PREFIX).map(Long::valueOf).toList();
-    }
-
-    /** Replaces the saved OIDs of deleted memberships in the open transaction. */
-    static void putFormerMemberships(SourceWriter writer, List<Long> oids) {
-        listFormerMemberships(writer).forEach(oid -> writer.removePosition(FORMER_MEMBERSHIP_PREFIX + oid));
-        oids.forEach(oid -> writer.putPosition(FORMER_MEMBERSHIP_PREFIX + oid, 1));
     }
 
     /** Returns what precedes a copied name in its position; see {@link ObjectNameVerifier}. */

@@ -146,9 +146,9 @@ public final class PostgresSource implements Connector {
     private void mirrorTables(Connection connection, SourceWriter writer, SourceState state) throws SQLException {
         ReplicationSlots slots = new ReplicationSlots(connection, database.getInstanceName());
         Publication publication = new Publication(context, connection);
-        if (state.isSnapshotRequired()) {
-            new InitialSnapshot(database, connection, publication, writer, state).copyTables(slots);
-        }
+        List<Long> formerMemberships = state.isSnapshotRequired()
+                ? new InitialSnapshot(database, connection, publication, writer, state).copyTables(slots)
+                : List.of();
         long generation = Positions.getValue(writer, Positions.SLOT_GENERATION);
         HistoryVerifier history = null;
         try (Connection replication = database.connectForReplication()) {
@@ -169,7 +169,7 @@ public final class PostgresSource implements Connector {
             if (state.isHidden()) {
                 throw new DivergenceException("a large transaction was interrupted", false);
             }
-            CatalogVerifier catalog = new CatalogVerifier(database, connection, publication, writer);
+            CatalogVerifier catalog = new CatalogVerifier(database, connection, publication, writer, formerMemberships);
             catalog.verifyCatalog(false);
             if (Positions.findPublication(writer).isEmpty()) {
                 Positions.putPublication(writer, publication.getName());

@@ -82,7 +82,6 @@ final class TransientMembershipTest extends MirrorFixture {
     }
 
     @Test
-    @KnownBug(id = "L45", failure = "the rows at marker 101")
     void noticesAMembershipWithTheOidOfOneThatVanishedDuringTheDisconnection() throws Exception {
         startMirrorWithFormerMembership();
         disconnectSource();
@@ -95,7 +94,36 @@ final class TransientMembershipTest extends MirrorFixture {
         assertEqualityAtMarker(101);
     }
 
+    /** Runs the checks of two consecutive verifications, since a running source would see the old entry vanish. */
+    @Test
+    @KnownBug(id = "L45", failure = "whether the second verification finds a new membership")
+    void noticesAMembershipWithTheOidOfOneThatVanishedSinceTheLastVerification() throws Exception {
+        createFormerMembership();
+        try (Connection connection = server.connect(name)) {
+            CatalogIndexes indexes = new CatalogIndexes(connection);
+            List<Long> formerMemberships = indexes.listInvisibleMemberships();
+            executeUpstream("SELECT pg_drop_replication_slot('other_consumer')");
+            waitUntilMembershipVanishes();
+
+            executeUpstream(
+                    "SELECT pg_create_logical_replication_slot('source', 'pgoutput')",
+                    INSERT_MEMBERSHIP,
+                    DROP_MEMBERSHIP);
+
+            assertThat(indexes.listInvisibleMemberships()).hasSize(1);
+            assertThat(indexes.hasInvisibleMembershipExcept(formerMemberships))
+                    .as("whether the second verification finds a new membership")
+                    .isTrue();
+        }
+    }
+
     private void startMirrorWithFormerMembership() throws SQLException {
+        createFormerMembership();
+        createSource(getOptions());
+        waitForStreaming();
+    }
+
+    private void createFormerMembership() throws SQLException {
         useOwnServer();
         createTables(
                 KEYED_TABLE,
@@ -106,8 +134,6 @@ final class TransientMembershipTest extends MirrorFixture {
                 INSERT_MEMBERSHIP,
                 DROP_MEMBERSHIP,
                 "SELECT txid_current()");
-        createSource(getOptions());
-        waitForStreaming();
     }
 
     private void waitUntilMembershipVanishes() {
