@@ -7,9 +7,12 @@ import dev.lockstep.plan.catalog.CatalogView;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Applies deltas in database transactions, each of which starts with a compare-and-set of the cursor. A transaction begins only
@@ -19,10 +22,16 @@ import java.util.List;
 final class SinkWriter implements AutoCloseable {
     private static final long MAX_BUFFERED_BYTES = 16 << 20;
 
+    /** Bounds the share of time in which tables without an index are scanned. */
+    private static final int IDLE_TO_SCAN_RATIO = 20;
+
+    private static final Duration MAX_SCAN_INTERVAL = Duration.ofMinutes(1);
+
     private final Connection connection;
     private final CursorTable cursors;
     private final List<TargetTable> tables;
     private long cursor;
+    private long nextScanNanos = System.nanoTime();
 
     /** Claims the tables and reads the cursor. A missing or replaced table causes a snapshot, whose transaction creates it. */
     SinkWriter(PostgresDatabase database, Connection connection, List<CatalogView> views)
@@ -36,12 +45,12 @@ final class SinkWriter implements AutoCloseable {
                 .toList();
         cursor = cursors.claimTables();
         List<Long> tableOids = fetchTableOids();
-        boolean hasSameTables = cursors.describesTables(tableOids);
+        boolean hasSameTables = true;
         for (TargetTable table : tables) {
             hasSameTables &= table.checkExisting();
         }
-        if (hasSameTables) {
-            cursors.saveTables(tableOids);
+        if (hasSameTables && verifyTables(tableOids)) {
+            cursors.saveTables(appendChecksums(tableOids));
         } else {
             cursors.compareAndSet(cursor, CursorTable.NO_CURSOR);
             cursor = CursorTable.NO_CURSOR;
@@ -74,7 +83,8 @@ final class SinkWriter implements AutoCloseable {
 
     void commitChanges(long timestamp) throws IOException, SQLException {
         boolean isSnapshot = cursor == CursorTable.NO_CURSOR;
-        if (!isSnapshot && !cursors.describesTables(fetchTableOids())) {
+        List<Long> tableOids = fetchTableOids();
+        if (!isSnapshot && !verifyTables(tableOids)) {
             resetCursor();
             throw ConnectorException.createTransient("a table was dropped or replaced; the sink takes a new snapshot");
         }
@@ -86,7 +96,9 @@ final class SinkWriter implements AutoCloseable {
             table.writeChanges();
         }
         if (isSnapshot) {
-            cursors.saveTables(fetchTableOids());
+            cursors.saveTables(appendChecksums(fetchTableOids()));
+        } else if (!listUnindexedTables(tableOids).isEmpty()) {
+            cursors.saveTables(appendChecksums(tableOids));
         }
         connection.commit();
         cursor = timestamp;
@@ -113,17 +125,48 @@ final class SinkWriter implements AutoCloseable {
         }
     }
 
+    /** Returns whether the cursor describes the tables. Only its rows show that a restore has loaded a table without an index. */
+    private boolean verifyTables(List<Long> tableOids) throws SQLException {
+        long startNanos = System.nanoTime();
+        if (startNanos - nextScanNanos >= 0) {
+            for (TargetTable table : listUnindexedTables(tableOids)) {
+                table.loadChecksum();
+            }
+            long endNanos = System.nanoTime();
+            // A scan may have waited for a lock.
+            nextScanNanos =
+                    endNanos + Math.min(IDLE_TO_SCAN_RATIO * (endNanos - startNanos), MAX_SCAN_INTERVAL.toNanos());
+        }
+        return cursors.describesTables(appendChecksums(tableOids));
+    }
+
+    /** Returns tableOids, followed by the checksums of the tables without an index. */
+    private List<Long> appendChecksums(List<Long> tableOids) {
+        return Stream.concat(
+                        tableOids.stream(),
+                        listUnindexedTables(tableOids).stream().map(TargetTable::getChecksum))
+                .toList();
+    }
+
+    private List<TargetTable> listUnindexedTables(List<Long> tableOids) {
+        return IntStream.range(0, tables.size())
+                .filter(index -> tableOids.get(index) < 0)
+                .mapToObj(tables::get)
+                .toList();
+    }
+
     /**
-     * Returns 0 for a missing table, and the negated OID for one without an index on its row hash. The restore of a dump creates that
-     * index after it has loaded the rows, so a snapshot that precedes those rows is repeated.
+     * Returns each table's OID times the number of valid indexes on its row hash, or the negated OID without one, or 0 for a missing table.
+     * The restore of a dump creates its index after it has loaded the rows, so a snapshot that precedes those rows is repeated.
      */
     private List<Long> fetchTableOids() throws SQLException {
         return PostgresDatabase.queryRows(
                 connection,
                 """
-                SELECT to_regclass(name)::oid::bigint * CASE WHEN EXISTS (
-                    SELECT FROM pg_index JOIN pg_attribute ON attrelid = indrelid AND attnum = indkey[0]
-                    WHERE indrelid = to_regclass(name) AND attname = ? OFFSET 0) THEN 1 ELSE -1 END
+                SELECT to_regclass(name)::oid::bigint * (
+                    SELECT coalesce(nullif(count(*), 0), -1)
+                    FROM pg_index JOIN pg_attribute ON attrelid = indrelid AND attnum = indkey[0]
+                    WHERE indrelid = to_regclass(name) AND attname = ? AND indisvalid)
                 FROM unnest(?::text[]) WITH ORDINALITY AS target(name, ordinal) ORDER BY ordinal""",
                 row -> row.getLong(1),
                 TargetTable.HASH_COLUMN,

@@ -22,8 +22,10 @@ import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyIn;
@@ -46,6 +48,9 @@ final class TargetTable {
     private final ColumnCodec codec = new ColumnCodec();
     private final ValuePool pool = new ValuePool();
     private final ChangeBuffer buffer = new ChangeBuffer();
+
+    /** The sum of {@link #computeChecksum} over the written rows, modulo 2^64. Valid after a snapshot or {@link #loadChecksum}. */
+    private long checksum;
 
     TargetTable(Connection connection, String qualifiedName, List<Column> columns) {
         this.connection = connection;
@@ -76,6 +81,20 @@ final class TargetTable {
         return !existing.isEmpty();
     }
 
+    long getChecksum() {
+        return checksum;
+    }
+
+    /** Replaces the checksum with that of the table's rows, which it scans. */
+    void loadChecksum() throws SQLException {
+        checksum = queryRows(
+                        connection,
+                        "SELECT count(*) + coalesce(sum(('x' || left(%s::text, 8))::bit(32)::bigint), 0) FROM %s"
+                                .formatted(HASH_COLUMN, name),
+                        row -> row.getBigDecimal(1).longValue())
+                .getFirst();
+    }
+
     void addRows(byte[] encodedRows) {
         Batch rows = new Batch(columns.size());
         codec.decodeBatch(new ByteReader(encodedRows), rows, pool);
@@ -87,6 +106,7 @@ final class TargetTable {
 
     /** Creates the table or deletes its rows. TRUNCATE would show an empty table to the readers of earlier snapshots. */
     void prepareSnapshot() throws SQLException {
+        checksum = 0;
         if (checkExisting()) {
             executeUpdate(connection, "DELETE FROM " + name);
             return;
@@ -94,7 +114,11 @@ final class TargetTable {
         executeUpdate(connection, "CREATE TABLE %s (%s)".formatted(name, String.join(", ", listColumnDefinitions())));
         // Without a replica identity, a publication of all tables would forbid deletes.
         executeUpdate(connection, "ALTER TABLE %s REPLICA IDENTITY FULL".formatted(name));
-        executeUpdate(connection, "CREATE INDEX ON %s (%s)".formatted(name, HASH_COLUMN));
+        // No dump has an index of this name, so a restore into this table adds its own, which causes a snapshot.
+        executeUpdate(
+                connection,
+                "CREATE INDEX %1$s_%2$016x ON %3$s (%1$s)"
+                        .formatted(HASH_COLUMN, ThreadLocalRandom.current().nextLong(), name));
     }
 
     /** Deletes before it inserts, so that a unique index holds throughout if it holds afterward. */
@@ -129,6 +153,7 @@ final class TargetTable {
 
     private void deleteRows(List<Deletion> deletions) throws SQLException {
         long expectedCount = deletions.stream().mapToLong(Deletion::rowCount).sum();
+        deletions.forEach(deletion -> checksum -= deletion.rowCount * computeChecksum(deletion.hash));
         long deletedCount = executeUpdate(
                 connection,
                 """
@@ -159,7 +184,9 @@ final class TargetTable {
         ByteWriter lines = new ByteWriter();
         while (insertions.hasNext()) {
             Change change = insertions.next();
-            byte[] line = (change.row() + hashRow(change.row()) + "\n").getBytes(UTF_8);
+            String hash = hashRow(change.row());
+            checksum += change.weight() * computeChecksum(hash);
+            byte[] line = (change.row() + hash + "\n").getBytes(UTF_8);
             for (long remainingCount = change.weight(); remainingCount > 0; remainingCount--) {
                 lines.writeRaw(line);
                 if (lines.getSize() >= COPY_BUFFER_BYTES) {
@@ -189,6 +216,10 @@ final class TargetTable {
                 .replace("\t", "\\t")
                 .replace("\n", "\\n")
                 .replace("\r", "\\r");
+    }
+
+    private static long computeChecksum(String rowHash) {
+        return 1 + HexFormat.fromHexDigitsToLong(rowHash, 0, 8);
     }
 
     private static String hashRow(String row) {

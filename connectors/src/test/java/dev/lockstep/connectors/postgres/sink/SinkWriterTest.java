@@ -64,6 +64,59 @@ final class SinkWriterTest extends SinkFixture {
         waitForValue("1");
     }
 
+    /** A parallel restore truncates the table before it loads it, so the row count may stay the same. */
+    @Test
+    void deletesTheRowsThatARestoreLoadsWithoutAnIndex() throws SQLException {
+        createViewAndSink(CLUSTER, "1");
+        waitForValue("1");
+        executeInTarget("DROP TABLE $v; CREATE TABLE $v (value int, lockstep_row_hash uuid)");
+        waitForValue("1");
+
+        executeInTarget("TRUNCATE $v; INSERT INTO $v VALUES (7, md5('')::uuid)");
+
+        waitForValue("1");
+    }
+
+    @Test
+    void takesNoSnapshotForItsOwnChangesOfATableWithoutAnIndex() throws SQLException {
+        CLUSTER.execute(expandName("CREATE TABLE $v_rows (value int)"));
+        CLUSTER.execute(expandName("INSERT INTO $v_rows VALUES (1)"));
+        CLUSTER.execute(expandName("CREATE MATERIALIZED VIEW $v AS SELECT value FROM $v_rows"));
+        createSink(CLUSTER, "$v");
+        waitForValue("1");
+        executeInTarget("DROP TABLE $v; CREATE TABLE $v (value int, lockstep_row_hash uuid)");
+        waitForValue("1");
+        List<String> versions = queryTarget("SELECT xmin FROM $v");
+
+        for (int round = 0; round < 2; round++) {
+            CLUSTER.execute(expandName("ALTER SINK $v SET (user = absent)"));
+            waitForFailure(CLUSTER, "does not exist");
+            CLUSTER.execute(expandName("ALTER SINK $v SET (user = postgres)"));
+            CLUSTER.execute(expandName("INSERT INTO $v_rows VALUES (2), (2)"));
+            waitUntil(() -> assertThat(queryTarget("SELECT value FROM $v")).contains("2"));
+            CLUSTER.execute(expandName("UPDATE $v_rows SET value = 3 WHERE value = 2"));
+            waitUntil(() -> assertThat(queryTarget("SELECT value FROM $v")).doesNotContain("2"));
+        }
+
+        assertThat(queryTarget("SELECT xmin FROM $v WHERE value = 1")).isEqualTo(versions);
+    }
+
+    /** In a new database, the sink creates its table first. pg_restore continues after its own CREATE TABLE has failed. */
+    @Test
+    void deletesTheRowsThatARestoreLoadsIntoItsNewTable() throws SQLException {
+        createViewAndSink(CLUSTER, "1");
+        waitForValue("1");
+        String dumpedIndex = queryTarget("SELECT indexdef FROM pg_indexes WHERE tablename = '$v'")
+                .getFirst();
+        executeInTarget("DROP TABLE $v");
+        waitForValue("1");
+
+        executeInTarget("INSERT INTO $v VALUES (7, gen_random_uuid())");
+        executeInTarget(dumpedIndex.replace("CREATE INDEX", "CREATE INDEX IF NOT EXISTS"));
+
+        waitForValue("1");
+    }
+
     @Test
     void opensNoTransactionWhileAViewIsInError() throws SQLException {
         createLargeView();
