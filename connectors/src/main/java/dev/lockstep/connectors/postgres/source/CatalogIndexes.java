@@ -98,6 +98,12 @@ record CatalogIndexes(Connection connection) {
         return false;
     }
 
+    /** Returns false only if no other column of the table has had columnName since the slot's position. */
+    boolean mayHaveSharedName(SourceTable table, String columnName) throws SQLException {
+        String condition = "attrelid = '%d' AND attname = %s".formatted(table.oid(), SqlText.quoteLiteral(columnName));
+        return scanIndex("pg_attribute", condition).entryCount > 1;
+    }
+
     /** Returns whether pg_publication_rel has a deleted or uncommitted row whose OID is not among oids. */
     boolean hasInvisibleMembershipExcept(List<Long> oids) throws SQLException {
         long entryCount = scanMemberships("oid >= '0' AND oid <> ALL (%s)".formatted(formatOidArray(oids)))

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
 import dev.lockstep.connectors.postgres.PostgresDatabase;
@@ -15,6 +16,7 @@ import dev.lockstep.connectors.source.SourceWriter;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -48,11 +50,15 @@ final class CatalogVerifier {
     /** The least time for which the stream may deliver what shows a change of partitions to be harmless. */
     private static final Duration EVIDENCE_TIMEOUT = Duration.ofSeconds(2);
 
+    /** A row of pg_attribute, and the transaction that last wrote it. */
+    private record Attribute(String name, boolean isDropped, long xid) {}
+
     private final PostgresDatabase database;
     private final Connection connection;
     private final Publication publication;
     private final SourceWriter writer;
     private final CatalogIndexes indexes;
+    private final ReplicationSlots slots;
 
     /** What has arrived since the last verification. */
     private final Set<Integer> xids = new HashSet<>();
@@ -98,6 +104,7 @@ final class CatalogVerifier {
         this.publication = publication;
         this.writer = writer;
         indexes = new CatalogIndexes(connection);
+        slots = new ReplicationSlots(connection, database.getInstanceName());
         this.formerMemberships = formerMemberships;
     }
 
@@ -139,6 +146,11 @@ final class CatalogVerifier {
     void addRelation(String tableName, Relation relation) {
         relationsByTableName.put(tableName, relation);
         getPartitionVerifier(tableName).recordChange(relation.oid());
+    }
+
+    /** Notes a table's own description, which a partition's may follow before the next change. */
+    void addRootRelation(String tableName, Relation relation) {
+        relationsByTableName.put(tableName, relation);
     }
 
     /** Notes that a change of a partition has arrived with the OID of its root. Throws if a mirror misses it. */
@@ -274,7 +286,8 @@ final class CatalogVerifier {
     /** probe was taken after the catalog that mapping describes. */
     private void checkStreamedChanges(TableMapping mapping, Probe probe) throws SQLException {
         SourceTable source = mapping.source();
-        if (!relationsByTableName.get(source.name()).stream().allMatch(mapping::isCompatible)) {
+        if (!relationsByTableName.get(source.name()).stream().allMatch(mapping::isCompatible)
+                || mayHaveSwappedColumns(mapping)) {
             throw createFailure(
                     mapping, "was written while it had other columns, partitions or another replica identity");
         }
@@ -286,10 +299,52 @@ final class CatalogVerifier {
         }
     }
 
+    /**
+     * Returns whether a streamed description may have a copied name on a column that is not copied. The stream has no column numbers, but
+     * that takes a change of both columns, and either a dropped column or a description that is no prefix of the current one.
+     */
+    private boolean mayHaveSwappedColumns(TableMapping mapping) throws SQLException {
+        SourceTable source = mapping.source();
+        List<List<String>> descriptions = relationsByTableName.get(source.name()).stream()
+                .filter(relation -> relation.oid() == source.oid())
+                .map(relation -> Lists.transform(relation.columns(), SourceColumn::name))
+                .toList();
+        if (descriptions.isEmpty()) {
+            return false;
+        }
+        List<String> currentNames = Lists.transform(source.columns(), SourceColumn::name);
+        boolean arePrefixes =
+                descriptions.stream().allMatch(names -> Collections.indexOfSubList(currentNames, names) == 0);
+        List<String> copiedNames = TableMapping.listColumnNames(mapping.table());
+        List<Attribute> attributes = fetchChangedAttributes(source);
+        if (attributes.stream()
+                .anyMatch(other -> other.isDropped || (!arePrefixes && !copiedNames.contains(other.name)))) {
+            for (Attribute attribute : attributes) {
+                if (copiedNames.contains(attribute.name) && indexes.mayHaveSharedName(source, attribute.name)) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    /** Returns the columns that may have changed since the unverified rows were written. */
+    private List<Attribute> fetchChangedAttributes(SourceTable source) throws SQLException {
+        int horizonXid = Positions.fetchHorizonXid(writer, slots);
+        List<Attribute> attributes = PostgresDatabase.queryRows(
+                connection,
+                "SELECT attname, attisdropped, xmin::text::bigint FROM pg_attribute WHERE attrelid = ?::oid AND attnum > 0",
+                row -> new Attribute(row.getString(1), row.getBoolean(2), row.getLong(3)),
+                source.oid());
+        Probe probe = Probe.fetchProbe(connection);
+        return attributes.stream()
+                .filter(attribute -> probe.isWrittenSince(attribute.xid, horizonXid))
+                .toList();
+    }
+
     private void checkObjectNames(boolean hasCommits) throws SQLException {
         if (objectNames == null) {
-            objectNames = new ObjectNameVerifier(
-                    new ReplicationSlots(connection, database.getInstanceName()), writer, mappings);
+            objectNames = new ObjectNameVerifier(slots, writer, mappings);
             if (objectNames.lacksSavedNames()) {
                 throw new DivergenceException(
                         "an earlier release has not tracked the names in reg* and aclitem values", false);

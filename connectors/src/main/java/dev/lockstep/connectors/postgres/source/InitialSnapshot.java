@@ -66,6 +66,10 @@ record InitialSnapshot(
         Positions.computeTableValues(mappings).forEach(writer::putPosition);
         writer.putPosition(
                 Positions.CLASS_VERSIONS, Positions.hashClassVersions(mappings, new CatalogIndexes(connection)));
+        writer.putPosition(
+                Positions.SNAPSHOT_HORIZON,
+                queryRows(connection, "SELECT txid_snapshot_xmin(txid_current_snapshot())", row -> row.getLong(1))
+                        .getFirst());
         state.hideTables(REASON, true);
         writer.commitPart();
         ObjectNameVerifier objectNames = new ObjectNameVerifier(slots, writer, mappings);

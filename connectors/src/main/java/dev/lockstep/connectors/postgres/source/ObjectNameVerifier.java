@@ -36,11 +36,6 @@ final class ObjectNameVerifier {
     private static final int PART_NAME_COUNT = 10_000;
     private static final long UNRESOLVED = 0;
 
-    /** Returns a transaction id. The names in the unverified rows reflect all transactions below it. */
-    private static final String HORIZON_QUERY = """
-            SELECT greatest(?, txid_snapshot_xmax(txid_current_snapshot())
-                - (SELECT age(catalog_xmin) FROM pg_replication_slots WHERE slot_name = ?))""";
-
     /**
      * A catalog row. The text is always the current one; the rest is as of the transaction's snapshot.
      *
@@ -124,7 +119,7 @@ final class ObjectNameVerifier {
         return requireNonNull(parsersByTableName.get(mapping.table().name()));
     }
 
-    /** Forgets all names. The tables must be hidden, and the connection in the snapshot's transaction. */
+    /** Forgets all names. The tables must be hidden. */
     void beginSnapshot() throws SQLException {
         for (Map<String, CopiedName> names : namesByType.values()) {
             for (List<CopiedName> part : Iterables.partition(names.values(), PART_NAME_COUNT)) {
@@ -133,12 +128,6 @@ final class ObjectNameVerifier {
             }
         }
         namesByType.clear();
-        if (hasNameColumns()) {
-            writer.commitTransaction(
-                    Positions.SNAPSHOT_HORIZON,
-                    queryRows(connection, "SELECT txid_snapshot_xmin(txid_current_snapshot())", row -> row.getLong(1))
-                            .getFirst());
-        }
     }
 
     /**
@@ -266,13 +255,7 @@ final class ObjectNameVerifier {
         if (usedNames.isEmpty()) {
             return;
         }
-        int horizonXid = queryRows(
-                        connection,
-                        HORIZON_QUERY,
-                        row -> (int) row.getLong(1),
-                        Positions.getValue(writer, Positions.SNAPSHOT_HORIZON),
-                        slots.getSlotName(Positions.getValue(writer, Positions.SLOT_GENERATION)))
-                .getFirst();
+        int horizonXid = Positions.fetchHorizonXid(writer, slots);
         Probe probe = Probe.fetchProbe(connection);
         CatalogIndexes indexes = new CatalogIndexes(connection);
         for (CopiedName name : usedNames) {

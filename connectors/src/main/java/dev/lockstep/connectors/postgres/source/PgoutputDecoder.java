@@ -116,6 +116,8 @@ final class PgoutputDecoder {
         if (table != null && !table.setRelation(relation)) {
             catalog.addRelation(table.getName(), relation);
             catalog.verifyCatalog(false);
+        } else if (table != null) {
+            catalog.addRootRelation(table.getName(), relation);
         }
     }
 

@@ -43,7 +43,7 @@ final class Positions {
     /** The result of {@link #hashClassVersions} at the snapshot, or at the last boundary of merged transactions. */
     static final String CLASS_VERSIONS = "class_versions";
 
-    /** The 64-bit id below which the snapshot sees all transactions. Present only if {@link ObjectNameVerifier} has columns to check. */
+    /** The 64-bit id below which the snapshot sees all transactions. Earlier releases did not save it. */
     static final String SNAPSHOT_HORIZON = "snapshot_horizon";
 
     /** What is saved of each {@link SourceTable}. */
@@ -126,6 +126,13 @@ final class Positions {
             }
         }
         return hash;
+    }
+
+    /** Returns a 32-bit id such that the unverified rows reflect the catalog changes of all transactions before it. */
+    static int fetchHorizonXid(SourceWriter writer, ReplicationSlots slots) throws SQLException {
+        // A new slot starts with the oldest catalog_xmin of the server's slots.
+        return (int)
+                Math.max(getValue(writer, SNAPSHOT_HORIZON), slots.fetchCatalogXid(getValue(writer, SLOT_GENERATION)));
     }
 
     /** Returns a committed value, or 0 if there is none. */

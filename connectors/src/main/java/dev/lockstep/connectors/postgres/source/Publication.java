@@ -35,7 +35,7 @@ final class Publication {
             WHERE pubname = ? AND schemaname = ? AND tablename = ?
                 AND pubinsert AND pubupdate AND pubdelete AND pubtruncate AND to_jsonb(t) ->> 'rowfilter' IS NULL""";
 
-    /** A partition's own replica identity decides whether a change of the key is logged. */
+    /** A partition's own replica identity decides whether a change of the key is logged, and its own index whether keys can repeat within a transaction. */
     private static final String INCOMPLETE_PARTITIONS_QUERY = """
             SELECT relname FROM pg_class c
             WHERE oid = ANY (?::bigint[]::oid[]) AND relkind <> 'p' AND (relkind <> 'r' OR relpersistence <> 'p' OR EXISTS (
@@ -43,7 +43,12 @@ final class Publication {
                 WHERE indrelid = c.oid AND CASE relreplident WHEN 'i' THEN indisreplident WHEN 'd' THEN indisprimary END
                     AND NOT ?::name[] <@ ARRAY(
                         SELECT attname FROM pg_attribute
-                        WHERE attrelid = c.oid AND attnum = ANY ((indkey::int2[])[:indnkeyatts - 1]))))""";
+                        WHERE attrelid = c.oid AND attnum = ANY ((indkey::int2[])[:indnkeyatts - 1])))
+                OR (? AND NOT EXISTS (
+                    SELECT FROM pg_index
+                    WHERE indrelid = c.oid AND indisunique AND indimmediate AND indisvalid AND indpred IS NULL
+                        AND (indkey::int2[])[:indnkeyatts - 1] <@ ARRAY(
+                            SELECT attnum FROM pg_attribute WHERE attrelid = c.oid AND attname = ANY (?::name[])))))""";
 
     private final Connection connection;
     private final String name;
@@ -135,11 +140,13 @@ final class Publication {
                 source.partitions().stream()
                         .mapToLong(SourceTable.Partition::oid)
                         .toArray(),
+                TableMapping.listKeyNames(table).toArray(String[]::new),
+                table.hasPrimaryKey(),
                 TableMapping.listKeyNames(table).toArray(String[]::new));
         if (!names.isEmpty()) {
             throw DivergenceException.createUnreported(
                     table.name(),
-                    "has partition \"%s\", which is unlogged or foreign, or whose replica identity lacks a column of the key %s"
+                    "has partition \"%s\", which is unlogged or foreign, whose key is deferrable, or whose replica identity lacks a column of the key %s"
                             .formatted(names.getFirst(), TableMapping.listKeyNames(table)));
         }
     }

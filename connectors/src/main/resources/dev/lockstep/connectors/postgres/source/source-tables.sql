@@ -35,12 +35,14 @@ LATERAL (
         SELECT part.*, is_nested FROM types JOIN pg_type t USING (oid), LATERAL (
             VALUES (typbasetype, 0::oid, 0::smallint), (typelem, 0::oid, 0::smallint)
             UNION ALL
-            SELECT atttypid, attrelid, attnum FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0
+            -- A dropped attribute has no type, and is the only trace of one that was added and dropped.
+            SELECT atttypid, attrelid, CASE WHEN attisdropped THEN -attnum ELSE attnum END
+            FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0
             UNION ALL
             -- pg_range lacks rngmultitypid before PostgreSQL 14.
             SELECT rngsubtype, 0::oid, 0::smallint FROM pg_range r
-            WHERE typtype IN ('r', 'm') AND t.oid IN (rngtypid, (to_jsonb(r) ->> 'rngmultitypid')::oid)) AS part(oid)
-        WHERE part.oid <> 0),
+            WHERE typtype IN ('r', 'm') AND t.oid IN (rngtypid, (to_jsonb(r) ->> 'rngmultitypid')::oid)) AS part(oid, owner)
+        WHERE part.oid <> 0 OR part.owner <> 0),
     publication AS (SELECT oid, xmin, pubviaroot FROM pg_publication WHERE pubname = ?),
     memberships AS (
         SELECT member.objid::text AS version, attachment = '' AS is_direct,

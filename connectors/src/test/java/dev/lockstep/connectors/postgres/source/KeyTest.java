@@ -7,6 +7,19 @@ import org.junit.jupiter.api.Test;
 /** Different keys of the upstream must never become one. */
 final class KeyTest extends MirrorFixture {
     @Test
+    void refusesAPartitionWithADeferrableKey() throws Exception {
+        executeLocally(KEYED_TABLE);
+        executeUpstream(KEYED_TABLE + " PARTITION BY RANGE (id)", """
+                CREATE TABLE legacy (id int PRIMARY KEY DEFERRABLE, amount int); ALTER TABLE legacy REPLICA IDENTITY FULL;
+                ALTER TABLE $t ATTACH PARTITION legacy DEFAULT""");
+
+        createSource();
+
+        waitForState("failed", "has partition \"legacy\"");
+        assertUnavailable("TABLE $t");
+    }
+
+    @Test
     void stopsAtAKeyWhoseTrailingSpacesExceedItsColumn() throws Exception {
         executeUpstream("CREATE TABLE $t (code text PRIMARY KEY, note text); INSERT INTO $t VALUES ('EUR', 'abc ')");
         executeLocally("CREATE TABLE $t (code varchar(3) PRIMARY KEY, note varchar(3))");

@@ -183,11 +183,15 @@ abstract class MirrorFixture {
 
     /** Inserts a row, and compares the tables once the mirror has it. */
     void assertEqualityAtMarker(int markerId) throws SQLException {
+        assertEqualityAtMarker(markerId, "TABLE $t");
+    }
+
+    void assertEqualityAtMarker(int markerId, String query) throws SQLException {
         executeUpstream("INSERT INTO $t (id) VALUES (%d)".formatted(markerId));
         waitForRows("SELECT count(*) FROM $t WHERE id = " + markerId, List.of("1"));
-        assertThat(queryLocally("TABLE $t"))
+        assertThat(queryLocally(query))
                 .as("the rows at marker %d", markerId)
-                .containsExactlyInAnyOrderElementsOf(queryUpstream("TABLE $t"));
+                .containsExactlyInAnyOrderElementsOf(queryUpstream(query));
     }
 
     void waitForRows(String query, List<String> expectedRows) {
