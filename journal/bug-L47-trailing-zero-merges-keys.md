@@ -9,3 +9,5 @@
 **Fix.** `ChangeDraft.putValue` refuses a trailing zero before it builds the word. The other interfaces already checked their input's bytes. Rows that were replaced stay as they are.
 
 **Test.** `JavaClientTest.refusesAShortTextThatEndsInAZeroCharacter`.
+
+**Checked** by an independent model-run test on real processes: the Java client was refused a zero character at the start, middle or end of a key, value or deleted key, and in queries, statements and feed filters, and no row changed.

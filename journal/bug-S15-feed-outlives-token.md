@@ -11,3 +11,5 @@
 **Cost.** A clock read for each event.
 
 **Test.** `CredentialLifetimeTest.deliversNoRowThatIsCommittedAfterTheRevocationOfAFeedsToken`.
+
+**Checked** by an independent model-run test on real processes: none of 36 feeds delivered a row that followed a token's revocation or a password change on another gateway, also with filters, `min_interval_ms` or a paused gateway.
