@@ -37,3 +37,5 @@ also of `pg_depend`. The filtered change leaves nothing in the stream. So this h
 | The catalog table's insert counter | It is flushed after the commit, by up to a minute, and absent on a standby. |
 
 The expected failure is `noticesAMembershipWithTheOidOfOneThatVanishedSinceTheLastVerification`.
+
+**Check of the second fix.** In an independent model-run test on real processes, three brief filtered memberships lost no row, two while another slot lagged and one after the source had forgotten their OIDs; no OID was reused.
