@@ -66,10 +66,15 @@ final class Equalities {
             if (prefixCount == 0 || prefixCount > MAX_PREFIX_COUNT || !isConstant(constants.getFirst())) {
                 break;
             }
-            wordsByElement.add(constants.stream()
+            List<Long> words = constants.stream()
                     .map(constant -> Evaluator.evaluateConstant(constant, pool))
                     .distinct()
-                    .toList());
+                    .toList();
+            // An error matches no key, but the filter must report it for the rows that it is compared with.
+            if (words.stream().anyMatch(Words::isError)) {
+                break;
+            }
+            wordsByElement.add(words);
         }
         return Lists.cartesianProduct(wordsByElement).stream()
                 .map(Longs::toArray)
