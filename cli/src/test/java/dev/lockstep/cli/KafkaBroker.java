@@ -2,9 +2,8 @@ package dev.lockstep.cli;
 
 import static dev.lockstep.cli.Database.waitUntil;
 
+import dev.lockstep.testing.ReservedPorts;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -21,18 +20,18 @@ import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 
-/** One Kafka broker and controller in a process of its own, on free loopback ports. One of them requires SASL. */
+/** One Kafka broker and controller in a process of its own, on reserved loopback ports. One of them requires SASL. */
 final class KafkaBroker {
     static final String PASSWORD = "broker \"password\"";
 
     private final Path directory;
     private final Path configurationFile;
     private final int port;
-    private final int saslPort = findFreePort();
+    private final int saslPort = ReservedPorts.reservePort();
     private Process process;
 
     KafkaBroker(Path directory) throws Exception {
-        this(directory, findFreePort(), findFreePort());
+        this(directory, ReservedPorts.reservePort(), ReservedPorts.reservePort());
     }
 
     /** Starts a broker on {@code directory}, which it formats unless that holds a broker's data. */
@@ -132,11 +131,5 @@ final class KafkaBroker {
                 System.getProperty("java.class.path")));
         command.addAll(List.of(arguments));
         return command;
-    }
-
-    private static int findFreePort() throws IOException {
-        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            return socket.getLocalPort();
-        }
     }
 }

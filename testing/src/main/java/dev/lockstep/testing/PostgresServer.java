@@ -5,10 +5,6 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.BindException;
-import java.net.DatagramSocket;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,7 +17,6 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -38,15 +33,6 @@ public final class PostgresServer implements AutoCloseable {
     private static final boolean IS_ROOT = System.getProperty("user.name").equals("root");
     private static final AtomicInteger DATABASE_COUNT = new AtomicInteger();
     private static final Supplier<PostgresServer> SHARED = Suppliers.memoize(PostgresServer::start);
-
-    /** The ports are below those of local clusters and the kernel's ephemeral range, where any socket could take a stopped server's. */
-    private static final int MIN_PORT = 2_000;
-
-    private static final int PORT_COUNT = 3_000;
-    private static final AtomicInteger NEXT_PORT_INDEX = new AtomicInteger();
-
-    /** A UDP socket with each server's port number, which keeps other JVMs from choosing it until this one exits. */
-    private static final List<DatagramSocket> PORT_RESERVATIONS = new CopyOnWriteArrayList<>();
 
     private final Path directory;
     private final int port;
@@ -81,7 +67,7 @@ public final class PostgresServer implements AutoCloseable {
 
     private static PostgresServer start(UnaryOperator<String> programFinder, String[] settings) {
         try {
-            PostgresServer server = createServer(findFreePort());
+            PostgresServer server = createServer(ReservedPorts.reservePort());
             server.programFinder = programFinder;
             server.initializeDataDirectory(List.of(settings));
             server.restart();
@@ -240,20 +226,6 @@ public final class PostgresServer implements AutoCloseable {
         } catch (InterruptedException exception) {
             Thread.currentThread().interrupt();
             throw new IllegalStateException("command=%s was interrupted".formatted(command), exception);
-        }
-    }
-
-    private static int findFreePort() throws IOException {
-        for (int attempt = 1; ; attempt++) {
-            int port = MIN_PORT + NEXT_PORT_INDEX.getAndIncrement() % PORT_COUNT;
-            try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-                PORT_RESERVATIONS.add(new DatagramSocket(port, InetAddress.getLoopbackAddress()));
-                return port;
-            } catch (BindException exception) {
-                if (attempt == PORT_COUNT) {
-                    throw exception;
-                }
-            }
         }
     }
 }
