@@ -78,7 +78,8 @@ class RescalingTest {
             cluster.getWorkers().subList(0, 2).forEach(worker -> cluster.waitForState(worker, State.DRAINED));
             cluster.runForSeconds(1);
 
-            assertThat(cluster.waitFor(workers.getStatistics())).hasSize(position.shardCount());
+            assertThat(cluster.waitFor(workers.getStatistics()))
+                    .hasSize(position.layout().getShardCount());
             String outcome =
                     cluster.waitFor(workers.continueScan(position).handle((_, failure) -> String.valueOf(failure)));
             assertThat(outcome).contains("changed from shardCount=2");

@@ -32,6 +32,7 @@ import dev.lockstep.worker.topology.Topology;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -183,25 +184,25 @@ public final class WorkerClient {
             List<ShardPosition> positions = shards.mapToObj(shard -> new ShardPosition(shard, ReadRequest.START))
                     .toList();
             return readPages(
-                    layout,
-                    new ScanPosition(request, shardCount, layout.getGroupCount(), positions, replayBase),
-                    partitionHash.isPresent());
+                    layout, new ScanPosition(request, layout, positions, replayBase), partitionHash.isPresent());
         });
     }
 
-    /** Reads the next pages. If the number of shards or groups has changed, it fails as retryable and the scan must start again. */
+    /** Reads the next pages. After a rescaling or a rollback it fails as retryable, and the scan must start again. */
     public CompletableFuture<ScanResult> continueScan(ScanPosition position) {
-        if (findLayout(position) == null) {
-            return CompletableFuture.failedFuture(LockstepException.format(
-                    ErrorCode.UNAVAILABLE,
-                    "the cluster changed from shardCount=%d in groupCount=%d during the scan",
-                    position.shardCount(),
-                    position.groupCount()));
-        }
-        return callWithRetries(_ -> {
+        // An empty result ends the retries, since a generation never returns.
+        CompletableFuture<Optional<ScanResult>> pages = callWithRetries(_ -> {
             Layout layout = findLayout(position);
-            return layout == null ? continueScan(position) : readPages(layout, position, false);
+            return layout == null
+                    ? CompletableFuture.completedFuture(Optional.empty())
+                    : readPages(layout, position, false).thenApply(Optional::of);
         });
+        return pages.thenApply(result -> result.orElseThrow(() -> LockstepException.format(
+                ErrorCode.UNAVAILABLE,
+                "the cluster changed from shardCount=%d in groupCount=%d of generation=%d during the scan",
+                position.layout().getShardCount(),
+                position.layout().getGroupCount(),
+                position.layout().generation())));
     }
 
     /** Renews the lease on a timestamp on all shards, as each page of a scan of {@code relationId} does on its own shard. */
@@ -253,11 +254,7 @@ public final class WorkerClient {
                     remaining.isEmpty()
                             ? null
                             : new ScanPosition(
-                                    position.request(),
-                                    position.shardCount(),
-                                    position.groupCount(),
-                                    remaining,
-                                    position.replayBase()));
+                                    position.request(), position.layout(), remaining, position.replayBase()));
         });
     }
 
@@ -266,7 +263,8 @@ public final class WorkerClient {
         List<Address> replicas = layout.getReplicas(layout.getGroupOfShard(shard.shardIndex()));
         byte[] request = scan.request().withPosition(shard.position()).encode();
         if (scan.replayBase() != null) {
-            ReplayRead read = new ReplayRead(scan.replayBase(), shard.shardIndex(), scan.shardCount(), request);
+            ReplayRead read = new ReplayRead(
+                    scan.replayBase(), shard.shardIndex(), scan.layout().getShardCount(), request);
             return caller.call(replicas, ReplayRead.TYPE, read, SCAN_HEDGE_DELAY);
         }
         return caller.call(
@@ -279,9 +277,7 @@ public final class WorkerClient {
 
     private @Nullable Layout findLayout(ScanPosition position) {
         return Stream.of(topology.serving(), topology.retiring())
-                .filter(layout -> layout != null
-                        && layout.getShardCount() == position.shardCount()
-                        && layout.getGroupCount() == position.groupCount())
+                .filter(layout -> layout != null && position.isValidIn(layout))
                 .findFirst()
                 .orElse(null);
     }
