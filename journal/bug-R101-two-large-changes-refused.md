@@ -8,6 +8,7 @@
 
 **Fix.** The producer sends a chunk too if the builder is still full. `TransactionUpload` had the same branches, and does likewise.
 
-**Test.** `JavaClientTest.acceptsTwoLargeChangesAfterAnUnsentCommit`.
+**Tests.** `JavaClientTest.acceptsTwoLargeChangesAfterAnUnsentCommit`, and `BufferedUploadTest` for HTTP. An upload keeps a commit unsent only if the next line is already buffered, which
+back-pressure prevents for a line of 32 MB. So that test passes the body in one piece.
 
 **Checked** by an independent model-run test on real processes: a Java producer with random changes of up to 29 MB, rollbacks and paused gateways applied exactly its 207 commits, and an HTTP upload with two changes of 16 MB got its original replies when retried from other lines.

@@ -10,7 +10,7 @@
 decide that themselves, because a group sees only its own shards' errors. A suspended view needs no earlier deltas at all.
 
 A hold reaches back one hour, so that a forgotten error cannot fill the log nodes. A feed that reconnects in an older error now continues, with its other views, until the error ends; it then gets `cursor_expired`.
-`LongErrorRetentionTest` is the expected failure. An unbounded hold would turn that refusal into full disks. Merging a view's held deltas into one would bound them by the view's size, but needs a new form of
+`LongErrorRetentionTest` and, for a slow feed, `FeedIsolationTest.continuesAfterFallingBehindInAnErrorWhoseFirstChangesHaveExpired` are the expected failures. An unbounded hold would turn that refusal into full disks. Merging a view's held deltas into one would bound them by the view's size, but needs a new form of
 history chunk, and has not been tried. Holding only small views for longer does not bound the disks either: each stored section repeats every timestamp, even if its view has no delta.
 
 **An attempt that failed.** Without the hour's bound, the policy retains the deltas that `LongErrorRetentionTest` asks for, but two costs grow with the error's age. A sealed minute of 50 timestamps a second without

@@ -15,6 +15,6 @@ closes. A `DROP` removes the view's grants too, so the monitor requires a new re
 What the socket's buffers hold has been sent, and is still delivered.
 
 **Tests.** `RevocationTest`, `ChannelFeedSinkTest` and `FeedHubTest.reportsARevocationToFeedsThatHaveAlreadyFailed`. The former expected failure used a manual feed without a hub, so it now
-passes the revocation to the sink itself, and the hub's test covers the other half.
+passes the revocation to the sink itself, and the hub's test covers the other half. Each of the three fails without that second fix.
 
 **Checked** by an independent model-run test on real processes: after `REVOKE`, `DROP USER` or a recreated user, with and without an earlier `DROP` of the view, paused HTTP feeds delivered only what their sockets held and SQL cursors nothing; the changed `RevocationTest` and the hub's test are together as strict as the former one, although neither runs a `REVOKE` statement against an ended feed.

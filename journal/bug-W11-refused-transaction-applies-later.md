@@ -58,4 +58,4 @@ since before the refusal gets one retryable `outcome_unknown` for that number.
 `ProducerStreamsTest.reportsARefusalAfterAFailoverAsFinalOnlyIfItIsFenced`, with `ProducerTableTest`. For the fence of requests,
 `HttpProducerTest.doesNotApplyADelayedCopyOfARefusedRetry` and `doesNotApplyADelayedCopyToATableThatIsCreatedAfterTheRefusal`.
 For point 5, `doesNotApplyADelayedSubmissionWhoseRetryGotASequenceGap` and `appliesTheLinesOfAnOpenUploadPastANumberThatGotASequenceGap`; for point 6,
-`appliesACorrectedLineOnANewConnectionRightAfterTheGrant`. `doesNotApplyACopyThatAProxyForwardsOnANewConnection` and `doesNotApplyACopyOnAnOpenConnectionAfterASequenceGap` show what remains.
+`appliesACorrectedLineOnANewConnectionRightAfterTheGrant`. `doesNotApplyACopyThatAProxyForwardsOnANewConnection`, `doesNotApplyAFirstAttemptWhoseHandshakeIsDelayed` and `doesNotApplyACopyOnAnOpenConnectionAfterASequenceGap` show what remains.

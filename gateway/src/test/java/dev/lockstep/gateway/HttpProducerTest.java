@@ -17,6 +17,9 @@ import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.query.SqlSession;
 import dev.lockstep.testing.KnownBug;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -508,6 +511,30 @@ class HttpProducerTest {
         try (HttpSocket forwarded = openAcceptedSocket(producer)) {
             forwarded.sendRequest(createPath(1), createLine(1), CLOSE_HEADER);
             forwarded.readRemaining();
+        }
+
+        assertThat(readIds()).as("the refused transaction is applied").isEmpty();
+    }
+
+    /** The relay stands for a partition: it has the first attempt before the retry, and connects to the gateway afterward. */
+    @Test
+    @KnownBug(id = "W11", failure = "the refused transaction is applied")
+    void doesNotApplyAFirstAttemptWhoseHandshakeIsDelayed() throws IOException {
+        TestHttpClient producer = createUser();
+        InetAddress loopback = InetAddress.getLoopbackAddress();
+        try (ServerSocket relay = new ServerSocket(0, 1, loopback);
+                HttpSocket firstAttempt = new HttpSocket(producer, relay.getLocalPort());
+                Socket inbound = relay.accept()) {
+            String request =
+                    firstAttempt.formatHead(createPath(1), createLine(1).length(), CLOSE_HEADER) + createLine(1);
+            firstAttempt.sendText(request);
+            assertThat(producer.post(createPath(1), createLine(1)).getError()).isEqualTo("403 permission_denied");
+            grantWrite();
+
+            try (Socket outbound = new Socket(loopback, producer.port())) {
+                outbound.getOutputStream().write(inbound.getInputStream().readNBytes(request.length()));
+                outbound.getInputStream().transferTo(inbound.getOutputStream());
+            }
         }
 
         assertThat(readIds()).as("the refused transaction is applied").isEmpty();

@@ -15,8 +15,12 @@ final class HttpSocket implements AutoCloseable {
     private final Socket socket;
 
     HttpSocket(TestHttpClient client) throws IOException {
+        this(client, client.port());
+    }
+
+    HttpSocket(TestHttpClient client, int port) throws IOException {
         this.client = client;
-        this.socket = new Socket(InetAddress.getLoopbackAddress(), client.port());
+        this.socket = new Socket(InetAddress.getLoopbackAddress(), port);
         socket.setSoTimeout(60_000);
     }
 

@@ -2,12 +2,18 @@ package dev.lockstep.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lockstep.client.ChangeEvent;
+import dev.lockstep.client.Subscription;
+import dev.lockstep.client.SubscriptionRequest;
 import dev.lockstep.optimizer.Optimizer;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogView;
 import dev.lockstep.query.ViewRebuilds;
+import dev.lockstep.testing.KnownBug;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -43,9 +49,7 @@ class PendingUpgradeTest {
                     .isFalse();
             assertThat(runQuery("SELECT id FROM " + table).body()).contains("[111]", "[777]");
         } finally {
-            cluster.startGateway(TestCluster.createName("upgrading"));
-            TestCluster.waitUntil(() ->
-                    cluster.gateways.stream().noneMatch(each -> ViewRebuilds.hasOldBindings(each.getCachedCatalog())));
+            upgradeViews();
         }
 
         for (String suffix : List.of("_plain", "_reader", "_stored")) {
@@ -57,6 +61,42 @@ class PendingUpgradeTest {
                         .body())
                 .as("the corrected plain view at a timestamp before the upgrade")
                 .contains("[111]");
+    }
+
+    @Test
+    @KnownBug(id = "R16", failure = "the failure of the feed after the upgrade.*is from before view")
+    void resumesACursorFromBeforeTheRebuild() throws IOException {
+        String table = TestCluster.createName("upgraded");
+        String view = table + "_stored";
+        cluster.administrator.execute("""
+                CREATE TABLE %1$s (id integer PRIMARY KEY);
+                INSERT INTO %1$s VALUES (111), (777);
+                CREATE MATERIALIZED VIEW %2$s AS SELECT max(id) AS id FROM %1$s""".formatted(table, view));
+        List<ChangeEvent> events = new CopyOnWriteArrayList<>();
+        try (var _ = cluster.administrator.subscribe(SubscriptionRequest.of(view), events::add)) {
+            TestCluster.waitUntil(() -> !events.isEmpty());
+        }
+        SubscriptionRequest request =
+                SubscriptionRequest.of(view).withCursor(events.getFirst().getTimestamp());
+        storeOldViews(List.of(view), "SELECT min(id) FROM " + table);
+        upgradeViews();
+        assertThat(runQuery("TABLE " + view).body()).contains("[111]");
+        long rebuiltTimestamp = gateway.getSeenTimestamp();
+
+        try (Subscription feed = cluster.administrator.subscribe(request, events::add)) {
+            CompletableFuture<?> completion = feed.getCompletion();
+            TestCluster.waitUntil(() -> completion.isDone() || events.getLast().getTimestamp() >= rebuiltTimestamp);
+
+            assertThat(completion.isDone() ? completion.exceptionNow().getMessage() : null)
+                    .as("the failure of the feed after the upgrade")
+                    .isNull();
+        }
+    }
+
+    private void upgradeViews() throws IOException {
+        cluster.startGateway(TestCluster.createName("upgrading"));
+        TestCluster.waitUntil(() ->
+                cluster.gateways.stream().noneMatch(each -> ViewRebuilds.hasOldBindings(each.getCachedCatalog())));
     }
 
     private TestHttpClient.Reply runQuery(String query) {

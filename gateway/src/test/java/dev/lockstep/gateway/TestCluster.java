@@ -53,8 +53,8 @@ final class TestCluster {
 
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
     private static final AtomicInteger NAME_COUNTER = new AtomicInteger();
-    private static final Map<Gateway, RequestTickets> TICKETS = new ConcurrentHashMap<>();
-    private static final Map<Gateway, FenceAnnouncer> FENCES = new ConcurrentHashMap<>();
+    static final Map<Gateway, RequestTickets> TICKETS = new ConcurrentHashMap<>();
+    static final Map<Gateway, FenceAnnouncer> FENCES = new ConcurrentHashMap<>();
     private static final Map<Gateway, NodeEnvironment> ENVIRONMENTS = new ConcurrentHashMap<>();
     private static TestCluster shared;
 

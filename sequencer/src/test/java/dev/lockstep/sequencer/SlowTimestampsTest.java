@@ -1,7 +1,9 @@
 package dev.lockstep.sequencer;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.lockstep.transport.Address;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -13,6 +15,21 @@ class SlowTimestampsTest {
         TestCluster cluster = new TestCluster(1, 3, 3, Duration.ofMillis(2_500));
 
         checkCommits(cluster);
+    }
+
+    @Test
+    void refusesATimestampIntervalThatReachesTheWriteTimeout() {
+        SequencerConfiguration configuration =
+                SequencerConfiguration.createDefault(List.of(new Address("sequencer", 0)));
+        Duration maxInterval = Duration.ofMillis(29_999);
+
+        assertThat(configuration.withTimestampInterval(maxInterval).timestampInterval())
+                .isEqualTo(maxInterval);
+        for (Duration interval : List.of(Duration.ofSeconds(30), Duration.ofMinutes(1))) {
+            assertThatThrownBy(() -> configuration.withTimestampInterval(interval))
+                    .isInstanceOf(IllegalArgumentException.class)
+                    .hasMessageContaining("timestampInterval=%s must be below the write timeout", interval);
+        }
     }
 
     private static void checkCommits(TestCluster cluster) {

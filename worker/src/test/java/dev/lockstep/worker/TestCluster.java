@@ -48,6 +48,7 @@ final class TestCluster implements AutoCloseable {
     private final Map<Address, WorkerNode> processes = new HashMap<>();
     private final Map<Address, WorkerConfiguration> configurations = new HashMap<>();
     private UnaryOperator<Environment> workerDecorator = UnaryOperator.identity();
+    private final SimulatedNode gateway;
     private BankClient client;
 
     TestCluster(long seed, int workerCount) {
@@ -78,7 +79,7 @@ final class TestCluster implements AutoCloseable {
                     environment -> new LogService(new Messenger(environment), SEEDS, describeNode(name, NodeRole.LOG)));
         }
         IntStream.range(0, workerCount).forEach(_ -> addWorker(worker));
-        simulation.addNode(new Address("gateway", 1), environment -> {
+        gateway = simulation.addNode(new Address("gateway", 1), environment -> {
             Messenger messenger = new Messenger(environment);
             client = new BankClient(
                     messenger, new SequencerClient(messenger, SEEDS, describeNode("gateway", NodeRole.GATEWAY)));
@@ -92,6 +93,15 @@ final class TestCluster implements AutoCloseable {
 
     BankClient getClient() {
         return client;
+    }
+
+    /** Returns the client's node. Each start of it replaces the client. */
+    SimulatedNode getGateway() {
+        return gateway;
+    }
+
+    WorkerNode getProcess(SimulatedNode worker) {
+        return processes.get(worker.getAddress());
     }
 
     SimulatedNode addWorker(WorkerConfiguration configuration) {

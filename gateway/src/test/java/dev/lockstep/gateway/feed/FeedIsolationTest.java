@@ -136,6 +136,31 @@ class FeedIsolationTest {
         assertThat(subscriber.failure.getCode()).isEqualTo(ErrorCode.CURSOR_EXPIRED);
     }
 
+    /** The source expires the error's first deltas, as the workers do after an hour. */
+    @Test
+    @KnownBug(id = "R4", failure = "the failure after the error's end.*CURSOR_EXPIRED")
+    void continuesAfterFallingBehindInAnErrorWhoseFirstChangesHaveExpired() {
+        CheckingSubscriber slow = subscribe(0, bindView(1, null), bindView(2, null));
+        CheckingSubscriber fast = subscribe(0, bindView(1, null), bindView(2, null));
+        source.setInError(1);
+        runForSeconds(10);
+        slow.setWritable(false);
+        source.oldestRetainedTimestamp = slow.cursor;
+        runForSeconds(60);
+        slow.setWritable(true);
+        runForSeconds(5);
+        assertLive(slow, fast);
+
+        source.stopFaults();
+        runForSeconds(1);
+
+        assertLive(fast);
+        assertThat(slow.failure == null ? null : slow.failure.getCode())
+                .as("the failure after the error's end")
+                .isNull();
+        assertLive(slow);
+    }
+
     @Test
     @KnownBug(id = "R4", failure = "may come from a snapshot that withheld")
     void resumesABareCursorAfterAnotherClientsSnapshotInTheSameError() {
