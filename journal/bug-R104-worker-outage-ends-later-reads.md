@@ -6,12 +6,14 @@
 
 **Cause.** `HistoryClock` leaves out only the steps of a new epoch, which it knows by their numbers. Sequencers that keep running cross an outage on ordinary numbers, which count as real time.
 
-**Not fixed.** These options were considered; none was built.
+**Fix.** Each step passes its record's `catchUpMillis` to the store. A timestamp that trails that clock by over 10 s counts as the real time since the previous one, and the first of a catch-up as 2 ms.
+The last 10 s count in full, so workers that catch up after each slow timestamp still release their undo logs.
 
-| Option | Verdict |
+**Cost.** If each timestamp with input takes over 10 s, the undo logs keep up to 7 of them instead of those of 65 s. Rows that expire in the catch-up stay there for 65 s.
+
+| Other option | Verdict |
 |---|---|
 | Use an epoch's numbers for these steps too | They are reserved so that a restored history does not issue another's timestamps (W24). |
 | Leave out every distance of 2 s or more | With slow disks or slow workers all timestamps are that far apart, and the undo logs would keep many hours. |
-| Pass the record's catch-up mark and elapsed time to each store | Probably right. It changes which history each replica keeps, and there was no time to test that under faults. |
 
-**Test.** `ReadableHistoryTest.keepsTheLeaseOfAScanWhileTimestampsCatchUpWithoutAnEpoch` is the expected failure.
+**Tests.** `ReadableHistoryTest.keepsTheLeaseOfAScanWhileTimestampsCatchUpWithoutAnEpoch`; `endsTheWindowIfSlowWorkersCatchUpRepeatedly` and `countsTheRealTimeOfSlowCatchUpSteps` check the bound.

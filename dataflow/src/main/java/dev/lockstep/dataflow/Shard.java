@@ -160,7 +160,7 @@ public final class Shard implements AutoCloseable {
         Catalog previousCatalog = getLatestCatalog();
         boolean wasReplayingRelease = control.isReplayingRelease();
         countsMissedUpdates = !wasReplayingRelease && MissedUpdates.isCheckDue(getTimestamp(), input.timestamp());
-        store.beginStep(input.timestamp());
+        store.beginStep(input.timestamp(), input.catchUpMillis());
         segments = configuration.shardIndex() == 0
                 ? UnavailableTables.addNewMirrors(input, getLatestCatalog())
                 : input.segments();

@@ -13,8 +13,8 @@ import dev.lockstep.dataflow.read.ReadRequest;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.physical.PhysicalPlan;
-import dev.lockstep.testing.KnownBug;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -26,8 +26,9 @@ final class ReadableHistoryTest {
     private static final TableDefinition TABLE = TestTables.TABLES.getFirst();
 
     @AutoClose
-    private final LocalEngine engine = new LocalEngine(1, false);
+    private final ReplicatedEngine engine = new ReplicatedEngine(ShardConfiguration.of(0, 1), new Random(1));
 
+    private final Shard shard = engine.getShards().getFirst();
     private long timestamp = START_TIMESTAMP;
 
     @BeforeEach
@@ -66,15 +67,40 @@ final class ReadableHistoryTest {
 
     /** Sequencers that keep running cross an outage of the workers in smaller steps, on ordinary numbers. */
     @Test
-    @KnownBug(id = "R104", failure = "older than the oldest readable timestamp")
     void keepsTheLeaseOfAScanWhileTimestampsCatchUpWithoutAnEpoch() {
         long position = readPage(ReadRequest.START).nextPosition();
-        timestamp++;
-        for (int count = 0; count < 40; count++) {
-            engine.step(timestamp += 2_000, List.of(), null);
+        catchUpWithoutEpoch(80_000, 5);
+        assertThat(readPage(position).isLast()).isFalse();
+
+        catchUpWithoutEpoch(3_600_000, 5);
+        assertThat(readPage(position).isLast()).isFalse();
+    }
+
+    @Test
+    void endsTheWindowIfSlowWorkersCatchUpRepeatedly() {
+        for (int count = 0; count < 7; count++) {
+            catchUpWithoutEpoch(20_000, 5);
         }
 
-        assertThat(readPage(position).isLast()).isFalse();
+        assertThatThrownBy(() -> readPage(ReadRequest.START))
+                .hasMessageContaining("older than the oldest readable timestamp");
+    }
+
+    @Test
+    void countsTheRealTimeOfSlowCatchUpSteps() {
+        catchUpWithoutEpoch(80_000, 1_000);
+
+        assertThatThrownBy(() -> readPage(ReadRequest.START))
+                .hasMessageContaining("older than the oldest readable timestamp");
+    }
+
+    /** Crosses an outage in steps of 2 s, each of which takes {@code realStepMillis}. */
+    private void catchUpWithoutEpoch(long outageMillis, long realStepMillis) {
+        for (long wallMillis = timestamp + outageMillis; timestamp < wallMillis; wallMillis += realStepMillis) {
+            timestamp += 2_000;
+            engine.setCatchUpMillis(wallMillis - timestamp > 2_000 ? wallMillis : 0);
+            engine.step(timestamp, List.of(), null);
+        }
     }
 
     private void catchUpForSeconds(int seconds) {
@@ -84,8 +110,6 @@ final class ReadableHistoryTest {
     }
 
     private ReadPage readPage(long position) {
-        return engine.getShards()
-                .getFirst()
-                .read(new ReadRequest(TABLE.id(), START_TIMESTAMP, Expressions.TRUE, List.of(0), position));
+        return shard.read(new ReadRequest(TABLE.id(), START_TIMESTAMP, Expressions.TRUE, List.of(0), position));
     }
 }

@@ -138,10 +138,19 @@ public final class StateStore implements AutoCloseable {
         dropHorizon = Math.max(dropHorizon, newDropHorizon);
     }
 
-    /** Starts the writes of a timestamp, and frees the history that has become too old. */
+    /** Starts a timestamp that is not catching up with the sequencers' clock. */
     public void beginStep(long newTimestamp) {
+        beginStep(newTimestamp, 0);
+    }
+
+    /**
+     * Starts the writes of a timestamp, and frees the history that has become too old.
+     *
+     * @param catchUpMillis the sequencers' clock if the timestamp is catching up with it, and otherwise 0
+     */
+    public void beginStep(long newTimestamp, long catchUpMillis) {
         checkArgument(newTimestamp >= timestamp, "timestamp=%s is below the last one, %s", newTimestamp, timestamp);
-        long newHorizon = Math.min(timestamp, clock.advanceTo(newTimestamp, HISTORY_MILLIS));
+        long newHorizon = Math.min(timestamp, clock.advanceTo(newTimestamp, catchUpMillis, HISTORY_MILLIS));
         for (Pin pin : pins) {
             newHorizon = Math.min(newHorizon, pin.pinnedTimestamp);
         }
