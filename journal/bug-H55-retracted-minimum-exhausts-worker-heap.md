@@ -16,3 +16,5 @@ recur in other buckets, and `TopRows` adds up its weights. Charging the map inst
 **Cost.** A group of several buckets is read twice for each refill of its reserve, first to count its values.
 
 **Tests.** `RetainedHeapTest.findsTheNextMinimumOfALargeGroupInBoundedHeap` failed before the fix. `sumsTheWeightsOfAValueThatRecursInSeveralBuckets` checks the results.
+
+**Check.** An independent model-run test on real processes compared `min`, `max` and hot-key join views, their feeds and `AS OF` reads with PostgreSQL, over 30,000 and 1,300,000 rows with restarts and a rescaling, and found no difference; it did not repeat the heap exhaustion.

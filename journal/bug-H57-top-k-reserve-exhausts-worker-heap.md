@@ -20,3 +20,5 @@ Duplicates now cost 4 bytes each while cached, and 8 are checked before a list g
 **Cost.** With little room, the partition is scanned more often: up to 1,024 stored rows are read for each deleted one, instead of 8. Reserves now take part of the half of `max_operator_heap` that caches may use.
 
 **Test.** `RetainedHeapTest.keepsTheReserveOfATopKViewWithinItsCharge`. Its engine had no heap limit and now has one of 400 MB, since the bound follows from it. It also checks the charge and its release.
+
+**Check.** An independent model-run test on real processes compared seven top-k views with PostgreSQL while their first rows were deleted and updated, with restarts and a rescaling, and found no difference; it did not repeat the heap exhaustion.

@@ -9,3 +9,5 @@
 **Fix.** The 5 s count back from the start of the fetch. A fetch that begins over 5 s after a revocation still sees it.
 
 **Test.** `GatewayPartitionTest.authorizesAReadAlthoughEachConfirmationIsSlowerThanTheCatalogsMaxAge`.
+
+**Check.** An independent model-run test on real processes found that strict queries return current rows or a retryable error with sequencer fsyncs of 1.3 s and 2.5 s, after up to 53 s, but that feeds stop ([H66](bug-H66-slow-quorum-reads-close-feeds.md)).

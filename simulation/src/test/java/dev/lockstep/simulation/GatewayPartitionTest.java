@@ -10,6 +10,7 @@ import dev.lockstep.simulation.cluster.EnvironmentDecorator;
 import dev.lockstep.simulation.cluster.SimulatedCluster;
 import dev.lockstep.simulation.engine.EngineCluster;
 import dev.lockstep.simulation.engine.EngineShape;
+import dev.lockstep.testing.KnownBug;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.simulation.SimulatedNode;
 import dev.lockstep.transport.simulation.Simulation;
@@ -76,6 +77,29 @@ class GatewayPartitionTest {
             simulation.runFor(Duration.ofSeconds(30));
 
             assertThat(confirmation).isCompleted();
+        }
+    }
+
+    /** HTTP and Java feeds are closed once the reported outage exceeds 5 s. */
+    @Test
+    @KnownBug(id = "H66", failure = "the longest reported outage")
+    void reportsNoOutageWhileSlowQuorumReadsSucceed() {
+        try (SimulatedCluster _ = engine.getCluster()) {
+            simulation.runFor(Duration.ofSeconds(1));
+            Gateway gateway = engine.pickGateway();
+            simulation.runUntil(gateway::isServing, TIMEOUT);
+            listAddresses(NodeRole.GATEWAY)
+                    .forEach(address -> simulation.getNetwork().setExtraDelay(address, Duration.ofMillis(1500)));
+            simulation.runFor(Duration.ofSeconds(20));
+
+            long maxOutageMillis = 0;
+            for (int sampleIndex = 0; sampleIndex < 100; sampleIndex++) {
+                simulation.runFor(Duration.ofMillis(100));
+                assertThat(gateway.getStallMillis()).isLessThan(5000);
+                maxOutageMillis = Math.max(maxOutageMillis, gateway.getOutageMillis());
+            }
+
+            assertThat(maxOutageMillis).as("the longest reported outage").isLessThanOrEqualTo(5000);
         }
     }
 }
