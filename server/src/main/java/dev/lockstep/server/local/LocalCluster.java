@@ -62,7 +62,7 @@ public final class LocalCluster {
         LocalSettings settings;
         try (var _ = directory.createAndLock()) {
             ClusterLayout layout = extendLayout(nodeCounts, nodeOptions);
-            settings = new LocalSettings(directory, layout);
+            settings = LocalSettings.chooseSettings(directory, layout);
             List<LocalNode> stopped = layout.nodes().stream()
                     .filter(node -> getProcess(node).findProcess().isEmpty())
                     .toList();

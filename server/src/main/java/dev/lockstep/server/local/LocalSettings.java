@@ -4,13 +4,18 @@ import static dev.lockstep.core.Machine.getMemoryBytes;
 
 import dev.lockstep.sequencer.NodeRole;
 import dev.lockstep.server.local.LocalNode.GatewayPorts;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
-/** The options of local nodes. A node on its own assumes that it has the machine, so these divide it. */
-record LocalSettings(ClusterDirectory directory, ClusterLayout layout) {
+/**
+ * The options of local nodes. A node on its own assumes that it has the machine, so these divide it.
+ *
+ * @param hasCrowdedWorkers whether workers start with a lower priority and without the optimizing compiler
+ */
+record LocalSettings(ClusterDirectory directory, ClusterLayout layout, boolean hasCrowdedWorkers) {
     private static final long MEBIBYTE = 1 << 20;
     private static final int MAX_WORKER_THREAD_COUNT = 6;
     /** With fewer processors for each node, concurrent collection competes with the node itself. */
@@ -25,6 +30,29 @@ record LocalSettings(ClusterDirectory directory, ClusterLayout layout) {
     private static final String CROWDED_TIMESTAMP_INTERVAL = "200ms";
 
     private static final int CROWDED_WORKER_NICENESS = 10;
+    private static final String CROWDED_WORKER_OPTIONS = " -XX:TieredStopAtLevel=1 -XX:-UseTransparentHugePages";
+
+    /** If less than this share of the workers is fast, some group of up to this many replicas has only slow ones. */
+    private static final int FAST_WORKER_SHARE_DIVISOR = 3;
+
+    /**
+     * Returns the settings for the nodes of {@code layout} that are not running. While every group has a replica of normal priority,
+     * timestamps wait for no other, so a worker of lower priority would never catch up.
+     */
+    static LocalSettings chooseSettings(ClusterDirectory directory, ClusterLayout layout) {
+        List<LocalNode> workers = layout.getNodes(NodeRole.WORKER);
+        List<String> environments = workers.stream()
+                .flatMap(worker -> new NodeProcess(directory, worker).readEnvironment().stream())
+                .toList();
+        long fastCount = environments.stream()
+                .filter(environment -> !environment.contains(CROWDED_WORKER_OPTIONS))
+                .count();
+        return new LocalSettings(
+                directory,
+                layout,
+                (isCrowded(layout) || fastCount < environments.size())
+                        && fastCount * FAST_WORKER_SHARE_DIVISOR < workers.size());
+    }
 
     Map<String, String> getNodeOptions(LocalNode node) {
         int workerCount = layout.getNodes(NodeRole.WORKER).size();
@@ -46,7 +74,7 @@ record LocalSettings(ClusterDirectory directory, ClusterLayout layout) {
         int threadCount = node.role() == NodeRole.WORKER ? getCoreCount() / 2 / workerCount : getCoreCount() / 8;
         options.put("threads", Integer.toString(Math.clamp(threadCount, 1, MAX_WORKER_THREAD_COUNT)));
         options.put("memory-budget", Long.toString(getMemoryBytes() / 2 / workerCount));
-        if (isCrowded()) {
+        if (isCrowded(layout)) {
             options.put("timestamp-interval", CROWDED_TIMESTAMP_INTERVAL);
         }
         GatewayPorts ports = node.gatewayPorts();
@@ -78,7 +106,7 @@ record LocalSettings(ClusterDirectory directory, ClusterLayout layout) {
                                 .find())) {
             return options + " -XX:+UseZGC -Xms1g";
         }
-        return isCrowdedWorker(node) ? options + " -XX:TieredStopAtLevel=1 -XX:-UseTransparentHugePages" : options;
+        return isCrowdedWorker(node) ? options + CROWDED_WORKER_OPTIONS : options;
     }
 
     /** Every request passes the few nodes of the other roles, so they must not queue for a core behind the workers. */
@@ -87,10 +115,10 @@ record LocalSettings(ClusterDirectory directory, ClusterLayout layout) {
     }
 
     private boolean isCrowdedWorker(LocalNode node) {
-        return isCrowded() && node.role() == NodeRole.WORKER;
+        return hasCrowdedWorkers && node.role() == NodeRole.WORKER;
     }
 
-    private boolean isCrowded() {
+    private static boolean isCrowded(ClusterLayout layout) {
         return layout.nodes().size() > Math.max(16, MAX_OPTIMIZED_NODES_PER_CORE * getCoreCount());
     }
 

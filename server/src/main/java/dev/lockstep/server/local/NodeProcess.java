@@ -5,6 +5,7 @@ import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.io.Writer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -36,6 +37,18 @@ public record NodeProcess(ClusterDirectory directory, LocalNode node) {
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }
+    }
+
+    /** Returns the environment variables of the running process, separated by NUL characters. */
+    Optional<String> readEnvironment() {
+        return findProcess().flatMap(process -> {
+            try {
+                return Optional.of(Files.readString(
+                        Path.of("/proc", Long.toString(process.pid()), "environ"), StandardCharsets.ISO_8859_1));
+            } catch (IOException _) {
+                return Optional.empty();
+            }
+        });
     }
 
     /** Returns whether the node's own process listens on all of its ports. */

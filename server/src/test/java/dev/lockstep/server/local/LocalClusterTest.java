@@ -11,6 +11,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -98,6 +99,59 @@ class LocalClusterTest {
         assertThatThrownBy(() -> cluster.start(launcher, Map.of(), Map.of())).hasMessageContaining("exited");
 
         assertThat(file).content().contains("threads=5").doesNotContain("discard-after");
+    }
+
+    @Test
+    void startsWorkersWithThePriorityAndCompilerOfTheRunningOnes() throws Exception {
+        LocalCluster cluster = new LocalCluster(directory.resolve("cluster"));
+        int logNodeCount = Math.max(16, 3 * Runtime.getRuntime().availableProcessors());
+        try {
+            String normalSettings = startWorkers(cluster, 2, 3).getFirst();
+            assertThat(startWorkers(cluster, 3, logNodeCount)).containsOnly(normalSettings);
+
+            String crowdedSettings = startWorkers(cluster, 10, logNodeCount).getLast();
+            assertThat(crowdedSettings).isNotEqualTo(normalSettings);
+
+            cluster.stop();
+            assertThat(startWorkers(cluster, 10, logNodeCount)).containsOnly(crowdedSettings);
+
+            ClusterLayout layout = cluster.getDirectory().readLayout();
+            for (NodeRole role : List.of(NodeRole.WORKER, NodeRole.LOG)) {
+                for (LocalNode node : layout.getNodes(role).stream().skip(3).toList()) {
+                    cluster.removeNode(node.toAddress());
+                }
+            }
+            assertThat(startWorkers(cluster, 6, 3)).containsOnly(crowdedSettings);
+        } finally {
+            cluster.stop();
+        }
+    }
+
+    /** Starts stubs, of which only the workers keep running, and returns each worker's niceness and compiler options. */
+    private List<String> startWorkers(LocalCluster cluster, int workerCount, int logNodeCount) throws Exception {
+        Path launcher = Files.writeString(Files.createTempFile(directory, "launcher", ""), """
+            #!/bin/sh
+            grep -q '^role=WORKER' "$3" || exit 1
+            echo "$(nice) $(echo "$LOCKSTEP_JAVA_OPTIONS" | grep -o TieredStopAtLevel)" > "$3.tmp"
+            mv "$3.tmp" "$3.$$"
+            while [ -e "$3" ]; do sleep 1; done
+            """);
+        Files.setPosixFilePermissions(launcher, PosixFilePermissions.fromString("rwx------"));
+        Map<NodeRole, Integer> nodeCounts = Map.of(NodeRole.WORKER, workerCount, NodeRole.LOG, logNodeCount);
+        assertThatThrownBy(() -> cluster.start(launcher, nodeCounts, Map.of())).hasMessageContaining("exited");
+        ClusterDirectory files = cluster.getDirectory();
+        List<String> settings = new ArrayList<>();
+        for (LocalNode node : cluster.getNodes()) {
+            long pid = Long.parseLong(Files.readString(files.getPidFile(node)).strip());
+            Path settingsFile = Path.of(files.getConfigurationFile(node) + "." + pid);
+            while (!Files.exists(settingsFile) && ProcessHandle.of(pid).isPresent()) {
+                Thread.sleep(10);
+            }
+            if (node.role() == NodeRole.WORKER) {
+                settings.add(Files.readString(settingsFile));
+            }
+        }
+        return settings;
     }
 
     private ClusterLayout createLayout(Path clusterDirectory, int workerCount) throws IOException {
