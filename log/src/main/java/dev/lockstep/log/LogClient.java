@@ -19,6 +19,9 @@ public final class LogClient {
     /** The largest blob. */
     public static final int MAX_BLOB_BYTES = 64 << 20;
 
+    /** A log node refuses a large blob of a checkpoint that would leave less free space than this. */
+    public static final long BULK_RESERVED_BYTES = 32 << 20;
+
     private final Messenger messenger;
     private final LogPeers livePeers;
     private final LogPeers bulkPeers;

@@ -23,6 +23,9 @@ public final class LogService {
     /** The heartbeat attribute that is {@code true} once a draining node stores no blob. */
     public static final String DRAINED_ATTRIBUTE = "drained";
 
+    public static final String STORED_BYTES_ATTRIBUTE = "stored_bytes";
+    public static final String FREE_BYTES_ATTRIBUTE = "free_bytes";
+
     /** The heartbeat attribute with {@link LogNode#getUnverifiedCount}. */
     public static final String UNVERIFIED_COUNT_ATTRIBUTE = "unverified_blob_count";
 
@@ -74,9 +77,9 @@ public final class LogService {
         return new TreeMap<>(Map.of(
                 "blob_count",
                 String.valueOf(node.getBlobCount()),
-                "stored_bytes",
+                STORED_BYTES_ATTRIBUTE,
                 String.valueOf(node.getStoredBytes()),
-                "free_bytes",
+                FREE_BYTES_ATTRIBUTE,
                 String.valueOf(environment.getDisk().getFreeBytes()),
                 STARTED_EMPTY_ATTRIBUTE,
                 String.valueOf(hasStartedEmpty),

@@ -105,6 +105,9 @@ public final class StatusReport {
         clusterFields.put("is_serving", status.isServing());
         clusterFields.put("replica_group_count", status.groupCount());
         clusterFields.put("pending_replica_group_count", status.pendingGroupCount());
+        if (status.rescalingMissingLogBytes() > 0) {
+            clusterFields.put("rescaling_missing_log_bytes", status.rescalingMissingLogBytes());
+        }
         clusterFields.put("checkpoint_timestamp", status.checkpointTimestamp());
         clusterFields.put(
                 "views", status.views().stream().map(ViewStatus::describeFields).toList());

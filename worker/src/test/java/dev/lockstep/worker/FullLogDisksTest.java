@@ -8,6 +8,8 @@ import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TextWords;
 import dev.lockstep.dataflow.output.ViewDelta;
+import dev.lockstep.log.LogClient;
+import dev.lockstep.testing.KnownBug;
 import dev.lockstep.transport.simulation.SimulatedDisk;
 import dev.lockstep.transport.simulation.SimulatedNode;
 import dev.lockstep.worker.coordinator.CoordinatorConfiguration;
@@ -160,6 +162,92 @@ class FullLogDisksTest {
             limitFreeBytes(cluster, FREE_BYTES);
 
             waitForCheckpoint(cluster);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 2", "2, 1"})
+    void defersARescalingUntilItsFullCheckpointFits(int groupCount, int expectedGroupCount) {
+        try (TestCluster cluster = new TestCluster(1, 2 * groupCount)) {
+            checkpointDocuments(cluster);
+            limitFreeBytes(cluster, FREE_BYTES);
+            cluster.runForSeconds(2);
+            requestRescaling(cluster, expectedGroupCount > groupCount);
+            cluster.runForSeconds(STALL_SECONDS);
+
+            assertCheckpointCompletes(cluster);
+            assertThat(cluster.getStatus().groupCount()).isEqualTo(groupCount);
+            long missingBytes = cluster.getStatus().rescalingMissingLogBytes();
+            limitFreeBytes(cluster, FREE_BYTES + missingBytes - (2 << 20));
+            cluster.runForSeconds(5);
+            assertThat(cluster.getStatus().rescalingMissingLogBytes()).isBetween(1L << 20, 3L << 20);
+
+            cluster.changeCatalog("DROP TABLE documents");
+
+            cluster.waitUntil(status -> status.groupCount() == expectedGroupCount);
+            waitForCheckpoint(cluster);
+            assertThat(cluster.getStatus().rescalingMissingLogBytes()).isZero();
+            cluster.verifyResults();
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 2", "2, 1"})
+    void rescalesIfTheFullCheckpointBarelyFits(int groupCount, int expectedGroupCount) {
+        try (TestCluster cluster = new TestCluster(1, 2 * groupCount)) {
+            checkpointDocuments(cluster);
+            limitFreeBytes(cluster, LogClient.BULK_RESERVED_BYTES + ROW_COUNT * BODY_BYTES + (1 << 20));
+            cluster.runForSeconds(2);
+
+            requestRescaling(cluster, expectedGroupCount > groupCount);
+
+            cluster.waitUntil(status -> status.groupCount() == expectedGroupCount);
+            waitForCheckpoint(cluster);
+            cluster.verifyResults();
+        }
+    }
+
+    @Test
+    void abandonsARescalingIfTheSpaceForItsCheckpointIsUsedUp() {
+        try (TestCluster cluster = new TestCluster(1, 2)) {
+            checkpointDocuments(cluster);
+            requestRescaling(cluster, true);
+            SimulatedNode added = cluster.getWorkers().getLast();
+            added.setComputeDelay(Duration.ofSeconds(1));
+            cluster.waitUntil(status -> status.pendingGroupCount() != null);
+            limitFreeBytes(cluster, FREE_BYTES);
+            cluster.runForSeconds(2);
+            added.setComputeDelay(Duration.ZERO);
+            cluster.waitUntil(status -> status.pendingGroupCount() == null);
+
+            assertCheckpointCompletes(cluster);
+            assertThat(cluster.getStatus().rescalingMissingLogBytes()).isPositive();
+
+            cluster.changeCatalog("DROP TABLE documents");
+
+            cluster.waitUntil(status -> status.groupCount() == 2);
+            waitForCheckpoint(cluster);
+            cluster.verifyResults();
+        }
+    }
+
+    @Test
+    void mergesAndSplitsGroupsWithoutSpaceForAFullCheckpoint() {
+        try (TestCluster cluster = new TestCluster(1, 4)) {
+            mergeGroupsOnFullDisks(cluster).forEach(SimulatedNode::start);
+
+            cluster.waitUntil(status -> status.groupCount() == 2);
+            assertCheckpointCompletes(cluster);
+        }
+    }
+
+    @Test
+    @KnownBug(id = "H60", failure = "the checkpoint on full disks")
+    void checkpointsAfterAMergeWithoutSpaceForAFullCheckpoint() {
+        try (TestCluster cluster = new TestCluster(1, 4)) {
+            mergeGroupsOnFullDisks(cluster);
+
+            assertCheckpointCompletes(cluster);
         }
     }
 
@@ -491,6 +579,45 @@ class FullLogDisksTest {
         cluster.waitFor(cluster.getClient()
                 .submitChanges((catalog, builder) -> builder.addChange(
                         ChangeShape.forTruncate(catalog.getTable(tableName).definition()))));
+    }
+
+    private static void requestRescaling(TestCluster cluster, boolean isGrowth) {
+        if (isGrowth) {
+            cluster.addWorker(TestCluster.WORKER);
+            cluster.addWorker(TestCluster.WORKER);
+        } else {
+            cluster.waitFor(cluster.getClient()
+                    .getWorkers()
+                    .getCoordinator()
+                    .setDraining(cluster.getWorkers().getLast().getAddress(), true));
+        }
+    }
+
+    private static void checkpointDocuments(TestCluster cluster) {
+        cluster.changeCatalog("CREATE TABLE documents (id bigint PRIMARY KEY, body text)");
+        cluster.getClient().stopTraffic();
+        insertDocuments(cluster);
+        cluster.runForSeconds(2);
+        waitForCheckpoint(cluster);
+    }
+
+    /** Kills three of the four workers, and returns them once the remaining one serves. */
+    private static List<SimulatedNode> mergeGroupsOnFullDisks(TestCluster cluster) {
+        checkpointDocuments(cluster);
+        limitFreeBytes(cluster, FREE_BYTES);
+        List<SimulatedNode> killedWorkers = cluster.getWorkers().subList(1, 4);
+        killedWorkers.forEach(SimulatedNode::kill);
+        cluster.runForSeconds(STALL_SECONDS);
+        cluster.waitUntil(status -> status.groupCount() == 1 && status.isServing());
+        return killedWorkers;
+    }
+
+    private static void assertCheckpointCompletes(TestCluster cluster) {
+        long timestamp = cluster.getStatus().checkpointTimestamp();
+        cluster.runForSeconds(STALL_SECONDS);
+        assertThat(cluster.getStatus().checkpointTimestamp())
+                .as("the checkpoint on full disks")
+                .isGreaterThan(timestamp);
     }
 
     private static void dropCopies(TestCluster cluster) {

@@ -10,6 +10,7 @@ import dev.lockstep.sequencer.NodeStatus;
 import dev.lockstep.server.AdminClient;
 import dev.lockstep.server.StatusReport;
 import dev.lockstep.server.local.LocalCluster;
+import dev.lockstep.worker.coordinator.WorkerClusterStatus;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -89,14 +90,8 @@ public final class ClusterCommand {
             NodeStatus node = client.findNode(nodeName);
             boolean isBlockReported = false;
             while (!client.drainNode(node)) {
-                if (!isBlockReported
-                        && node.descriptor().role() == NodeRole.WORKER
-                        && client.fetchWorkerStatus().isDrainBlocked(node.address())) {
-                    System.err.printf(
-                            "Waiting: %s is the last worker of its group that can compute every view. Start a worker"
-                                    + " with its heap size, or drop the view that the others' logs name.%n",
-                            nodeName);
-                    isBlockReported = true;
+                if (!isBlockReported && node.descriptor().role() == NodeRole.WORKER) {
+                    isBlockReported = reportBlockedDrain(client.fetchWorkerStatus(), node, nodeName);
                 }
                 Thread.sleep(DRAIN_POLL_INTERVAL);
             }
@@ -105,5 +100,24 @@ public final class ClusterCommand {
             }
             System.out.printf("%s is drained and %s.%n", nodeName, cluster != null ? "removed" : "may be stopped");
         }
+    }
+
+    /** Prints why the drain of {@code worker} waits for the operator, and returns whether it does. */
+    private static boolean reportBlockedDrain(WorkerClusterStatus status, NodeStatus worker, String nodeName) {
+        if (status.isDrainBlocked(worker.address())) {
+            System.err.printf(
+                    "Waiting: %s is the last worker of its group that can compute every view. Start a worker"
+                            + " with its heap size, or drop the view that the others' logs name.%n",
+                    nodeName);
+            return true;
+        }
+        if (status.rescalingMissingLogBytes() > 0) {
+            System.err.printf(
+                    "Waiting: a change of the group count needs %d MB more on each log node for a full checkpoint."
+                            + " Free that space, or start a worker to replace %s.%n",
+                    Math.ceilDiv(status.rescalingMissingLogBytes(), 1 << 20), nodeName);
+            return true;
+        }
+        return false;
     }
 }

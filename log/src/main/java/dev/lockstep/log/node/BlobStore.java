@@ -49,8 +49,6 @@ final class BlobStore {
     /** Feed history leaves room for the checkpoint without which nothing expires. */
     private static final long HISTORY_RESERVED_BYTES = 96 << 20;
 
-    private static final long BULK_RESERVED_BYTES = 32 << 20;
-
     /** A small checkpoint, as after a DROP TABLE, must fit even if a failed one has left its blobs behind. */
     private static final long SMALL_BULK_RESERVED_BYTES = 8 << 20;
 
@@ -262,8 +260,8 @@ final class BlobStore {
             if (data.isEmpty() || source == null) {
                 return completedFuture(null);
             }
-            long reservedBytes =
-                    (canMoveAllBlobs(source) ? SMALL_BULK_RESERVED_BYTES : BULK_RESERVED_BYTES) + getPendingBytes();
+            long reservedBytes = (canMoveAllBlobs(source) ? SMALL_BULK_RESERVED_BYTES : LogClient.BULK_RESERVED_BYTES)
+                    + getPendingBytes();
             // A worker's blob that no checkpoint may list yet keeps its kind, so that listWorkerBlobs finds it.
             boolean keepsKind = blob.createdUptimeMillis() >= fence.uptimeMillis()
                     && (source.getKind() == BlobKind.HISTORY
@@ -285,7 +283,7 @@ final class BlobStore {
         if (!kind.isCopy() && sizeBytes <= MAX_SMALL_BLOB_BYTES) {
             return SMALL_BULK_RESERVED_BYTES;
         }
-        return kind == BlobKind.HISTORY ? HISTORY_RESERVED_BYTES : BULK_RESERVED_BYTES;
+        return kind == BlobKind.HISTORY ? HISTORY_RESERVED_BYTES : LogClient.BULK_RESERVED_BYTES;
     }
 
     private long getPendingBytes() {

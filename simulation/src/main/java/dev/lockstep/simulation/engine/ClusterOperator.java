@@ -39,7 +39,8 @@ final class ClusterOperator {
     private final Environment environment;
     private final SequencerClient sequencers;
     private final CoordinatorClient coordinator;
-    private WorkerClusterStatus workerStatus = new WorkerClusterStatus(0, null, 0, null, List.of(), false, List.of());
+    private WorkerClusterStatus workerStatus =
+            new WorkerClusterStatus(0, null, 0, null, List.of(), false, List.of(), 0);
 
     ClusterOperator(SimulatedCluster cluster, Messenger messenger, SequencerClient sequencers) {
         this.cluster = cluster;

@@ -90,6 +90,30 @@ public record GroupManifest(
         return progress.thenApply(_ -> listed);
     }
 
+    /** Makes one attempt to estimate the size of a full checkpoint of the state in {@code checkpoint}. Holds one manifest at a time. */
+    public static CompletableFuture<Long> readLiveBytes(BlobAccess blobs, Checkpoint checkpoint) {
+        CompletableFuture<Long> totalBytes = CompletableFuture.completedFuture(0L);
+        for (BlobId blob : checkpoint.manifests()) {
+            totalBytes = totalBytes.thenCompose(
+                    bytes -> readManifest(blobs, blob).thenApply(manifest -> bytes + manifest.sumLiveBytes()));
+        }
+        return totalBytes;
+    }
+
+    private long sumLiveBytes() {
+        long liveBytes = 0;
+        for (CheckpointManifest shard : decodeShardManifests(List.of(this))) {
+            liveBytes += shard.tables().stream()
+                    .mapToLong(CheckpointManifest.Table::liveBytes)
+                    .sum();
+            liveBytes += shard.logs().stream()
+                    .flatMap(log -> log.runs().stream())
+                    .mapToLong(run -> run.part().sizeBytes())
+                    .sum();
+        }
+        return liveBytes;
+    }
+
     /** Returns a mutable list of the blobs that a manifest with this content refers to. */
     static List<BlobId> listBlobs(Collection<CheckpointManifest> shardManifests, HistoryManifest history) {
         List<BlobId> listed = new ArrayList<>(history.getBlobs());

@@ -6,6 +6,7 @@ import dev.lockstep.transport.Address;
 import dev.lockstep.transport.Clock;
 import dev.lockstep.worker.status.ReplicaStatus;
 import dev.lockstep.worker.status.WorkerStatus;
+import dev.lockstep.worker.topology.Checkpoint;
 import dev.lockstep.worker.topology.Layout;
 import dev.lockstep.worker.topology.OutputSeal;
 import dev.lockstep.worker.topology.Topology;
@@ -31,6 +32,7 @@ final class Rescaler {
     private final WorkerHealth health;
     private final int replicaCount;
     private final RescalingProgress progress;
+    private final LogSpaceCheck logSpace;
 
     private long verifiedGeneration;
     private long observedGeneration;
@@ -40,9 +42,12 @@ final class Rescaler {
     /** Whether an attempt has been abandoned for lack of a successor since the last switch. */
     private boolean hasLackedSuccessor;
 
-    Rescaler(Clock clock, WorkerHealth health, CoordinatorConfiguration configuration) {
+    private long missingLogBytes;
+
+    Rescaler(Clock clock, WorkerHealth health, LogSpaceCheck logSpace, CoordinatorConfiguration configuration) {
         this.clock = clock;
         this.health = health;
+        this.logSpace = logSpace;
         this.replicaCount = configuration.replicaCount();
         this.progress = new RescalingProgress(clock, health, configuration.getRescalingTimeout());
     }
@@ -61,15 +66,22 @@ final class Rescaler {
         if (remaining == null
                 || contradictsSeal(topology, pending)
                 || progress.hasTimedOut(pending, topology.getCheckpoint(pending).timestamp())) {
-            LOGGER.warn("Abandoning the change to groupCount={} until the next checkpoint", pending.getGroupCount());
-            abortedCheckpointTimestamp = topology.checkpoint().timestamp();
-            return topology.withLayouts(serving, null, null);
+            return abandonAttempt(topology, serving, pending);
         }
         if (!remaining.equals(pending) || !canTakeOver(topology, pending)) {
             return topology.withLayouts(serving, remaining, null);
         }
+        if (!checkLogSpace(topology.checkpoint(), serving, pending.getGroupCount())) {
+            return logSpace.isMeasuring() ? topology : abandonAttempt(topology, serving, pending);
+        }
         hasLackedSuccessor = false;
         return topology.withLayouts(pending, null, serving);
+    }
+
+    private Topology abandonAttempt(Topology topology, Layout serving, Layout pending) {
+        LOGGER.warn("Abandoning the change to groupCount={} until the next checkpoint", pending.getGroupCount());
+        abortedCheckpointTimestamp = topology.checkpoint().timestamp();
+        return topology.withLayouts(serving, null, null);
     }
 
     /**
@@ -104,10 +116,37 @@ final class Rescaler {
 
     private @Nullable Layout planLayout(Topology topology, Layout serving) {
         int groupCount = chooseGroupCount(topology, serving);
-        return groupCount > 0 && canStart(topology)
+        if (groupCount == 0 || !canStart(topology)) {
+            missingLogBytes = 0;
+            return null;
+        }
+        return checkLogSpace(topology.checkpoint(), serving, groupCount)
                 ? ReplicaPlacement.createLayout(
                         topology.version() + 1, listCandidates(topology, serving), groupCount, replicaCount)
                 : null;
+    }
+
+    /**
+     * Returns whether the first checkpoint of a new layout, which is a full one, fits on the log nodes. A serving layout that still owes
+     * a full checkpoint is exempt: after a merge, a return to the group count of {@code checkpoint} lets increments continue.
+     */
+    private boolean checkLogSpace(Checkpoint checkpoint, Layout serving, int groupCount) {
+        boolean hasSpace =
+                checkpoint.manifests().size() != serving.getGroupCount() || logSpace.canRewriteCheckpoint(checkpoint);
+        boolean wasReported = missingLogBytes > 0;
+        missingLogBytes = hasSpace ? 0 : logSpace.getMissingBytes();
+        if (missingLogBytes > 0 && !wasReported) {
+            LOGGER.warn(
+                    "The change to groupCount={} waits: a full checkpoint needs missingBytes={} more on each log node",
+                    groupCount,
+                    missingLogBytes);
+        }
+        return hasSpace;
+    }
+
+    /** Returns the additional free space on each log node for which a due rescaling waits, or 0. */
+    long getMissingLogBytes() {
+        return missingLogBytes;
     }
 
     /** Grows if enough workers are idle, and shrinks if a draining worker has no successor. Returns 0 for no change. */

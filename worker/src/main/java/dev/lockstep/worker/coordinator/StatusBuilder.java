@@ -31,7 +31,7 @@ final class StatusBuilder {
         this.health = health;
     }
 
-    WorkerClusterStatus buildStatus() {
+    WorkerClusterStatus buildStatus(long rescalingMissingLogBytes) {
         Set<Address> addresses = new TreeSet<>(serving.getWorkers());
         health.getResponsiveWorkers().forEach(worker -> addresses.add(worker.address()));
         Layout pending = topology.pending();
@@ -42,7 +42,8 @@ final class StatusBuilder {
                 findFrontierHolder(),
                 addresses.stream().map(this::describeWorker).toList(),
                 topology.getLayouts().stream().flatMap(health::getReplicas).anyMatch(ReplicaStatus::hasOtherSemantics),
-                describeViews());
+                describeViews(),
+                pending == null ? rescalingMissingLogBytes : 0);
     }
 
     WriteCapacity buildWriteCapacity() {

@@ -1,6 +1,7 @@
 package dev.lockstep.worker.coordinator;
 
 import dev.lockstep.transport.Address;
+import dev.lockstep.transport.rpc.Tag;
 import dev.lockstep.worker.status.MemoryStatus;
 import dev.lockstep.worker.status.ViewStatus;
 import java.util.List;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  *     faster replica of the group that takes longest over a timestamp
  * @param isUpgrading whether a worker's semantics version is not, or not yet, known to be that of the log
  * @param views the suspended and the most expensive views, summed over the groups that report them
+ * @param rescalingMissingLogBytes the additional free space on each log node for which a due rescaling waits, or 0
  */
 public record WorkerClusterStatus(
         int groupCount,
@@ -24,7 +26,8 @@ public record WorkerClusterStatus(
         @Nullable Address frontierHolder,
         List<Worker> workers,
         boolean isUpgrading,
-        List<ViewStatus> views) {
+        List<ViewStatus> views,
+        @Tag(8) long rescalingMissingLogBytes) {
     /**
      * One worker; the timestamp, the lag and the window for {@code AS OF} are 0 unless it is computing in the serving layout.
      *

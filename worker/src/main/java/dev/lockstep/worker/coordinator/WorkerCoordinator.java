@@ -91,7 +91,8 @@ public final class WorkerCoordinator {
         this.health = new WorkerHealth(environment.getClock(), configuration);
         this.checkpoints = new CheckpointScheduler(environment.getClock(), health, configuration.checkpointInterval());
         this.garbageSearch = new GarbageSearch(messenger, sequencer.getClient().getLogClient(), health, () -> topology);
-        this.rescaler = new Rescaler(environment.getClock(), health, configuration);
+        this.rescaler =
+                new Rescaler(environment.getClock(), health, new LogSpaceCheck(environment, sequencer), configuration);
         this.arbiter = new FailureArbiter(health, configuration.replicaCount(), sequencer::getLatestTimestamp);
         sequencer.setInitialControl(ControlCodec.encode(ControlRecord.NONE.withSemantics(SemanticsVersion.CURRENT)));
         registerHandlers();
@@ -111,7 +112,9 @@ public final class WorkerCoordinator {
         });
         registerQuery(
                 CoordinatorClient.GET_WRITE_CAPACITY, _ -> new StatusBuilder(topology, health).buildWriteCapacity());
-        registerQuery(CoordinatorClient.GET_STATUS, _ -> new StatusBuilder(topology, health).buildStatus());
+        registerQuery(
+                CoordinatorClient.GET_STATUS,
+                _ -> new StatusBuilder(topology, health).buildStatus(rescaler.getMissingLogBytes()));
         registerQuery(
                 CoordinatorClient.FIND_REPLAY_BASE, timestamp -> CheckpointRetention.findBase(replayBases, timestamp));
         registerQuery(CoordinatorClient.REPORT_CHECKPOINT, report -> {

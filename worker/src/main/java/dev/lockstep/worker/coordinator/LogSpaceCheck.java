@@ -1,0 +1,112 @@
+package dev.lockstep.worker.coordinator;
+
+import dev.lockstep.log.LogClient;
+import dev.lockstep.log.LogView;
+import dev.lockstep.sequencer.LogService;
+import dev.lockstep.sequencer.NodeStatus;
+import dev.lockstep.sequencer.SequencerNode;
+import dev.lockstep.transport.Environment;
+import dev.lockstep.worker.checkpoint.GroupManifest;
+import dev.lockstep.worker.storage.BlobAccess;
+import dev.lockstep.worker.topology.Checkpoint;
+import java.util.ArrayList;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Estimates whether the log nodes can store a full checkpoint in addition to their current blobs. */
+final class LogSpaceCheck {
+    private static final Logger LOGGER = LoggerFactory.getLogger(LogSpaceCheck.class);
+
+    /** A measurement also serves newer checkpoints for this long, since it may take longer than the checkpoint interval. */
+    private static final long MEASUREMENT_VALIDITY_MILLIS = 1_000;
+
+    private record DiskUsage(long storedBytes, long freeBytes) {}
+
+    private final Environment environment;
+    private final SequencerNode sequencer;
+    private final LogClient log;
+    private Checkpoint measuredCheckpoint = Checkpoint.INITIAL;
+    private long measuredBytes;
+    private long measurementExpiryMillis = Long.MIN_VALUE;
+    private boolean isMeasuring;
+
+    LogSpaceCheck(Environment environment, SequencerNode sequencer) {
+        this.environment = environment;
+        this.sequencer = sequencer;
+        this.log = sequencer.getClient().getLogClient();
+    }
+
+    /**
+     * Returns whether the state in {@code checkpoint} can be written again. Its manifests are read only if the nodes could not double
+     * their stored bytes, and the result is false until they have been.
+     */
+    boolean canRewriteCheckpoint(Checkpoint checkpoint) {
+        if (computeMissingBytes(Long.MAX_VALUE) == 0) {
+            return true;
+        }
+        if (!checkpoint.equals(measuredCheckpoint)
+                && environment.getClock().getMonotonicMillis() > measurementExpiryMillis) {
+            measureCheckpoint(checkpoint);
+            return false;
+        }
+        return getMissingBytes() == 0;
+    }
+
+    boolean isMeasuring() {
+        return isMeasuring;
+    }
+
+    /** Returns the space that a log node lacks for a rewrite of the last measured checkpoint. */
+    long getMissingBytes() {
+        return computeMissingBytes(measuredBytes);
+    }
+
+    /** Returns the median over the nodes, because a write quorum tolerates a minority of full disks. */
+    private long computeMissingBytes(long checkpointBytes) {
+        LogView view = log.getPlacement().getView();
+        List<DiskUsage> disks = listDisks();
+        if (disks.isEmpty()) {
+            return 0;
+        }
+        long shareBytes = (long) (checkpointBytes * Math.min(1.0, (double) view.copyCount() / disks.size()));
+        long[] missingBytes = disks.stream()
+                .mapToLong(
+                        disk -> Math.min(shareBytes, disk.storedBytes) + LogClient.BULK_RESERVED_BYTES - disk.freeBytes)
+                .sorted()
+                .toArray();
+        return Math.max(0, missingBytes[missingBytes.length / 2]);
+    }
+
+    private List<DiskUsage> listDisks() {
+        List<DiskUsage> disks = new ArrayList<>();
+        for (NodeStatus node : sequencer.getNodes()) {
+            String storedBytes = node.attributes().get(LogService.STORED_BYTES_ATTRIBUTE);
+            String freeBytes = node.attributes().get(LogService.FREE_BYTES_ATTRIBUTE);
+            if (storedBytes != null && freeBytes != null && node.state() == NodeStatus.State.UP) {
+                disks.add(new DiskUsage(Long.parseLong(storedBytes), Long.parseLong(freeBytes)));
+            }
+        }
+        return disks;
+    }
+
+    private void measureCheckpoint(Checkpoint checkpoint) {
+        if (isMeasuring) {
+            return;
+        }
+        isMeasuring = true;
+        environment.whenComplete(
+                GroupManifest.readLiveBytes(new BlobAccess(environment, log), checkpoint),
+                liveBytes -> {
+                    isMeasuring = false;
+                    measuredCheckpoint = checkpoint;
+                    measuredBytes = liveBytes;
+                    measurementExpiryMillis = environment.getClock().getMonotonicMillis() + MEASUREMENT_VALIDITY_MILLIS;
+                },
+                failure -> {
+                    isMeasuring = false;
+                    LOGGER.warn(
+                            "Cannot measure checkpoint timestamp={}: {}", checkpoint.timestamp(), failure.getMessage());
+                });
+    }
+}
