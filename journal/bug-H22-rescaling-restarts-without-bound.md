@@ -37,6 +37,7 @@ while it is marked. The cluster grows onto the other new workers, and tries the 
   the documents rule out. The same holds for draining its last adequate peer, and for making it a group's only replica.
   Expected failures in `UndersizedWorkerTest`: `keepsTwoReplicasWithoutASpare`, `drainsTheLastWorkerThatComputesTheViewWithoutASuccessor` and `growsOntoItWithOneReplica`.
 - A layout that is slower than the input could take over only by stalling the output or refusing writes for as long as it serves, which is worse than the old layout serving on. Expected failure:
-  `InterruptedRescalingTest.finishesWithWorkersThatAreSlowerThanTheInput`.
+  `InterruptedRescalingTest.finishesWithWorkersThatAreSlowerThanTheInput`. Spacing the timestamps during the attempt was tried in that test. At 240 ms, within the promise of an event every 250 ms,
+  the growth had not ended after 400 s. At 1 s it ended after 14 s, and both new workers were stragglers 90 s later. Neither was kept.
 
 **Tests.** `FinalityTest.finishesDrainWhileAViewOverTheLimitIsRebuilt`, `InterruptedRescalingTest`, and `LongRescalingTest` for the blobs of an attempt that exceeds the retention. For the simulation, see [T1](bug-T1-simulation-exempts-limited-view.md).

@@ -13,4 +13,4 @@ They also keep the lower settings after the cluster has shrunk below the thresho
 
 **Cost.** A local cluster that grows past the threshold in small steps keeps normal workers until it is stopped and started.
 
-**Test.** `LocalClusterTest.startsWorkersWithThePriorityAndCompilerOfTheRunningOnes`.
+**Test.** `LocalClusterTest.startsWorkersWithThePriorityAndCompilerOfTheRunningOnes`. The command above passes with the fix: 4 resizes and 2.7 million transactions. The first failure's logs were not available, so that it had this cause follows only from the message and the node count of a second resize.

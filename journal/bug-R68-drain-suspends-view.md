@@ -17,4 +17,5 @@ Test: `FinalityTest.finishesDrainWithoutSuspendingAViewThatOneReplicaComputes`.
 **Tests.** `UndersizedWorkerTest.drainsTheLastWorkerThatComputesTheViewOnceItHasASuccessor` replaces the test that expected the suspension. The simulation required every drain to end while its limited view exists,
 which only that suspension could achieve. It now accepts a drain that the status reports as blocked if every other worker of the group has lower limits, and still requires its end after the view's drop.
 
-**Still open.** The expected failure of the shrink is `FinalityTest.suspendsNoViewThatOnlyTheLargerLayoutComputes`.
+**Still open.** The expected failure of the shrink is `FinalityTest.suspendsNoViewThatOnlyTheLargerLayoutComputes`. The remaining workers cannot compute the view within their limits, so it
+survives only if the drain does not end. `finishesDrainWhileAViewOverTheLimitIsRebuilt` has the same cluster and writes, and requires that end, so the two tests cannot both pass.
