@@ -12,6 +12,7 @@
 |---|---|
 | A logical marker slot, which `DROP DATABASE` removes | A failed source would retain WAL without bound. |
 | A marker in `pg_db_role_setting` | The source would write to the upstream's catalog, which a standby refuses. |
+| A session that stays open between attempts, and so prevents `DROP DATABASE` | Sound, but it ends with a restart or an `ALTER SOURCE`, so it is a fix only in part. Not attempted. |
 | The creation time of the database's directory | `pg_stat_file` needs a privilege that the source lacks. |
 
 **Tests.** In `UpstreamFailureTest`, `takesASnapshotAfterAGrantOnTheDatabaseWhileItAwaitsOne` is the expected failure, and `takesASnapshotAfterAGrantOnTheDatabaseWhileItWasStreaming` passes.

@@ -104,6 +104,11 @@ record CatalogIndexes(Connection connection) {
         return scanIndex("pg_attribute", condition).entryCount > 1;
     }
 
+    /** Returns false only if no other schema has had schemaName since the slot's position. */
+    boolean mayHaveSharedSchemaName(String schemaName) throws SQLException {
+        return scanIndex("pg_namespace", "nspname = " + SqlText.quoteLiteral(schemaName)).entryCount > 1;
+    }
+
     /** Returns whether pg_publication_rel has a deleted or uncommitted row whose OID is not among oids. */
     boolean hasInvisibleMembershipExcept(List<Long> oids) throws SQLException {
         long entryCount = scanMemberships("oid >= '0' AND oid <> ALL (%s)".formatted(formatOidArray(oids)))

@@ -3,6 +3,8 @@ package dev.lockstep.connectors.postgres.source;
 import static dev.lockstep.connectors.postgres.PostgresDatabase.executeUpdate;
 import static dev.lockstep.connectors.postgres.PostgresDatabase.queryRows;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import dev.lockstep.connectors.postgres.PostgresDatabase;
 import dev.lockstep.connectors.runtime.ConnectorException;
 import dev.lockstep.connectors.runtime.GatewayAccess;
@@ -41,6 +43,21 @@ record InitialSnapshot(
             SELECT sum(pg_relation_size(oid)), bool_and(relfilenode = pg_relation_filenode(oid)) IS NOT FALSE
             FROM pg_class WHERE oid = ?::oid OR oid = ANY (?::bigint[]::oid[])""";
 
+    /** Lists a table and its partitions. Like a query of the table, it uses the current catalog, not the snapshot's. */
+    private static final String CURRENT_TABLES_QUERY = """
+            SELECT ?::text::regclass::oid UNION SELECT relid::oid FROM pg_partition_tree(?::oid)""";
+
+    /** Lists the relations of a name, in any schema, that the transaction has read, except a table and its ancestors. */
+    private static final String LOCKED_TABLES_QUERY = """
+            SELECT relation FROM pg_locks WHERE CASE WHEN pid = pg_backend_pid()
+                THEN (pg_identify_object_as_address('pg_class'::regclass, relation, 0)).object_names[2]::name = ?::name END
+            EXCEPT SELECT pg_partition_ancestors(?::oid)::oid""";
+
+    /** Finds the copied columns whose current name differs from that at the snapshot. */
+    private static final String RENAMED_COLUMNS_QUERY = """
+            SELECT FROM pg_attribute WHERE attrelid = ?::oid AND attname = ANY (?::name[])
+                AND attname <> (pg_identify_object_as_address('pg_class'::regclass, attrelid, attnum)).object_names[3]""";
+
     /** Returns the OIDs of the deleted memberships that precede the snapshot. */
     List<Long> copyTables(ReplicationSlots slots) throws SQLException {
         // A wrong definition fails here, before it hides the tables or leaves a slot behind.
@@ -78,14 +95,21 @@ record InitialSnapshot(
         // A small table, such as exchange rates, would join with all rows of a large one at a single timestamp.
         BulkWriter bulkWriter = new BulkWriter(cluster, writer);
         mappings.reversed().forEach(mapping -> bulkWriter.clearTable(mapping.table()));
+        ListMultimap<String, Long> copiedOidsByTableName = ArrayListMultimap.create();
         for (TableMapping mapping : mappings) {
             copyRows(mapping, new TableWriter(mapping, writer.getBuilder(), objectNames, bulkWriter::sendIfFull));
+            copiedOidsByTableName.putAll(mapping.table().name(), listCopiedTables(mapping.source()));
         }
         objectNames.endSnapshot();
         connection.setAutoCommit(true);
 
         // Queries resolve names and partitions in the current catalog, not in the snapshot's.
-        new CatalogVerifier(database, connection, publication, writer, formerMemberships).verifyCatalog(false);
+        CatalogVerifier catalog = new CatalogVerifier(database, connection, publication, writer, formerMemberships);
+        catalog.verifyCatalog(false);
+        for (TableMapping mapping : catalog.getMappings()) {
+            checkCopiedTables(
+                    mapping.source(), copiedOidsByTableName.get(mapping.table().name()));
+        }
         objectNames.verifyNames(true);
         slots.dropSlotsBelow(Positions.getValue(writer, Positions.SLOT_GENERATION));
         state.revealTables();
@@ -97,6 +121,29 @@ record InitialSnapshot(
         writer.commitTransaction(Positions.LSN, lsn);
         writer.saveCommitted();
         return formerMemberships;
+    }
+
+    /** Returns the OIDs of the tables that the COPY of source may have read. Its locks keep their names, but not their schemas' names. */
+    private List<Long> listCopiedTables(SourceTable source) throws SQLException {
+        List<Long> oids = new ArrayList<>(queryRows(
+                connection,
+                CURRENT_TABLES_QUERY,
+                row -> row.getLong(1),
+                database.qualifyName(source.name()),
+                source.oid()));
+        if (new CatalogIndexes(connection)
+                .mayHaveSharedSchemaName(database.context().getOption("schema"))) {
+            oids.addAll(queryRows(connection, LOCKED_TABLES_QUERY, row -> row.getLong(1), source.name(), source.oid()));
+        }
+        return oids;
+    }
+
+    /** A statement that has waited for the snapshot's locks may have reverted an attachment or a rename before the verification. */
+    private static void checkCopiedTables(SourceTable verified, List<Long> copiedOids) {
+        if (!copiedOids.stream().allMatch(oid -> oid == verified.oid() || verified.hasPartition(oid))) {
+            throw DivergenceException.createUnreported(
+                    verified.name(), "was renamed or had another partition during the snapshot");
+        }
     }
 
     /** Returns whether the snapshot replaces copied rows without an operator's request. They may be the only copy. */
@@ -178,6 +225,12 @@ record InitialSnapshot(
                 throw DivergenceException.createUnreported(
                         source.name(), "was rewritten before the snapshot could lock it");
             }
+            String[] columnNames = TableMapping.listColumnNames(mapping.table()).toArray(String[]::new);
+            if (!queryRows(connection, RENAMED_COLUMNS_QUERY, _ -> true, source.oid(), columnNames)
+                    .isEmpty()) {
+                throw DivergenceException.createUnreported(
+                        source.name(), "had a column renamed before the snapshot could lock it");
+            }
             sizesBytes.put(mapping, sizeBytes);
         }
         return sizesBytes.entrySet().stream()
@@ -205,9 +258,10 @@ record InitialSnapshot(
         CopyOut copy = connection
                 .unwrap(PGConnection.class)
                 .getCopyAPI()
-                .copyOut("COPY (SELECT %s FROM %s WHERE %s) TO STDOUT"
+                .copyOut("COPY (SELECT %s FROM %s %s WHERE %s) TO STDOUT"
                         .formatted(
                                 columns,
+                                mapping.source().getRootPartition().hasFile() ? "ONLY" : "",
                                 database.qualifyName(mapping.table().name()),
                                 formatSizeCheck(unboundedValues)));
         for (byte[] line; (line = copy.readFromCopy()) != null; ) {
