@@ -60,6 +60,7 @@ final class BankClient {
     private record Increment(int account, long amount) {}
 
     private final Environment environment;
+    private final Messenger messenger;
     private final SequencerClient sequencers;
     private final WorkerClient workers;
     private final TreeMap<Long, List<Increment>> acknowledged = new TreeMap<>();
@@ -77,9 +78,14 @@ final class BankClient {
 
     BankClient(Messenger messenger, SequencerClient sequencers) {
         this.environment = messenger.getEnvironment();
+        this.messenger = messenger;
         this.sequencers = sequencers;
         this.workers = new WorkerClient(messenger, sequencers);
         workers.subscribe(this::handleTimestamp);
+    }
+
+    Messenger getMessenger() {
+        return messenger;
     }
 
     WorkerClient getWorkers() {

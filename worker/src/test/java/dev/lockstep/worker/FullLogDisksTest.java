@@ -9,7 +9,11 @@ import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TextWords;
 import dev.lockstep.dataflow.output.ViewDelta;
 import dev.lockstep.log.LogClient;
+import dev.lockstep.sequencer.SequencerConfiguration;
+import dev.lockstep.sequencer.protocol.SequencerProtocol;
 import dev.lockstep.testing.KnownBug;
+import dev.lockstep.transport.rpc.Messenger;
+import dev.lockstep.transport.rpc.RpcType.Empty;
 import dev.lockstep.transport.simulation.SimulatedDisk;
 import dev.lockstep.transport.simulation.SimulatedNode;
 import dev.lockstep.worker.coordinator.CoordinatorConfiguration;
@@ -332,6 +336,66 @@ class FullLogDisksTest {
     }
 
     @Test
+    void deletesCoveredInputThatLeavesNoRoomForACheckpoint() {
+        checkCoveredInputIsDeleted(true);
+    }
+
+    @Test
+    @KnownBug(id = "H64", failure = "the checkpoint after the covered input has expired")
+    void deletesCoveredInputThatSharesAFileWithLaterInput() {
+        checkCoveredInputIsDeleted(false);
+    }
+
+    /** A log node begins a new input file when it restarts. */
+    private static void checkCoveredInputIsDeleted(boolean restartsLogNodes) {
+        try (TestCluster cluster = createClusterWithShortRetention(Duration.ofSeconds(100))) {
+            cluster.changeCatalog("CREATE TABLE documents (id bigint PRIMARY KEY, body text)");
+            cluster.getClient().stopTraffic();
+            waitForCheckpoint(cluster);
+            insertDocuments(cluster);
+            waitForCheckpoint(cluster);
+            long checkpointTimestamp = cluster.getStatus().checkpointTimestamp();
+            List<Long> generations = cluster.getGenerations(cluster.getWorkers().getFirst());
+            if (restartsLogNodes) {
+                listLogNodes(cluster).forEach(SimulatedNode::kill);
+                listLogNodes(cluster).forEach(SimulatedNode::start);
+                cluster.runForSeconds(10);
+            }
+            enlargeNextCheckpoint(cluster);
+
+            limitFreeBytes(cluster, FREE_BYTES);
+            cluster.runForSeconds(330);
+
+            assertThat(cluster.getStatus().checkpointTimestamp())
+                    .as("the checkpoint after the covered input has expired")
+                    .isGreaterThan(checkpointTimestamp);
+            assertThat(cluster.getGenerations(cluster.getWorkers().getFirst())).isEqualTo(generations);
+            restartWorkers(cluster);
+            cluster.verifyResults();
+        }
+    }
+
+    @Test
+    @KnownBug(id = "H65", failure = "the released blob count")
+    void boundsTheReleasedBlobsOfAbandonedCheckpoints() {
+        try (TestCluster cluster = createClusterWithShortRetention(Duration.ofSeconds(15))) {
+            cluster.getClient().stopTraffic();
+            waitForCheckpoint(cluster);
+            enlargeNextCheckpoint(cluster);
+            limitFreeBytes(cluster, FREE_BYTES);
+            cluster.runForSeconds(120);
+            int earlierCount = countReleasedBlobs(cluster);
+            assertThat(earlierCount).isPositive();
+
+            cluster.runForSeconds(240);
+
+            assertThat(countReleasedBlobs(cluster))
+                    .as("the released blob count")
+                    .isLessThan(2 * earlierCount);
+        }
+    }
+
+    @Test
     void deletesTheHistoryThatARestartedWorkerWrote() {
         try (TestCluster cluster = new TestCluster(1, 2)) {
             overflowHistory(cluster, "10 minutes");
@@ -493,6 +557,33 @@ class FullLogDisksTest {
                 workerCount,
                 TestCluster.WORKER,
                 CoordinatorConfiguration.DEFAULT.withCheckpointInterval(Duration.ofSeconds(15)));
+    }
+
+    private static TestCluster createClusterWithShortRetention(Duration checkpointInterval) {
+        SequencerConfiguration defaults = TestCluster.SEQUENCER;
+        SequencerConfiguration sequencer = new SequencerConfiguration(
+                defaults.members(),
+                null,
+                defaults.logCopyCount(),
+                defaults.minLogCopyCount(),
+                defaults.timestampInterval(),
+                Duration.ofMinutes(2),
+                defaults.logNodeTimeout(),
+                defaults.snapshotEntryCount());
+        return new TestCluster(
+                1,
+                2,
+                TestCluster.WORKER,
+                CoordinatorConfiguration.DEFAULT.withCheckpointInterval(checkpointInterval),
+                sequencer);
+    }
+
+    private static int countReleasedBlobs(TestCluster cluster) {
+        SimulatedNode sequencer = cluster.simulation.getNodes().getFirst();
+        Messenger messenger = cluster.getClient().getMessenger();
+        SequencerProtocol.FenceResponse fence = cluster.waitFor(messenger.call(
+                sequencer.getAddress(), SequencerProtocol.GET_GARBAGE_FENCE, new Empty(), TestCluster.TIMEOUT));
+        return fence.releasedBlobs().size();
     }
 
     private static void enlargeNextCheckpoint(TestCluster cluster) {
@@ -659,9 +750,12 @@ class FullLogDisksTest {
     }
 
     private static List<SimulatedDisk> listLogDisks(TestCluster cluster) {
+        return listLogNodes(cluster).stream().map(SimulatedNode::getDisk).toList();
+    }
+
+    private static List<SimulatedNode> listLogNodes(TestCluster cluster) {
         return cluster.simulation.getNodes().stream()
                 .filter(node -> node.getAddress().host().startsWith("log"))
-                .map(SimulatedNode::getDisk)
                 .toList();
     }
 

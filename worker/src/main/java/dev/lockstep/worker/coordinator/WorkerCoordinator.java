@@ -10,6 +10,7 @@ import dev.lockstep.dataflow.output.OutputChecksum;
 import dev.lockstep.log.BlobId;
 import dev.lockstep.sequencer.SequencerNode;
 import dev.lockstep.sequencer.WorkerState;
+import dev.lockstep.state.StateStore;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.Environment;
 import dev.lockstep.transport.rpc.Messenger;
@@ -414,15 +415,18 @@ public final class WorkerCoordinator {
         Set<BlobId> liveBlobs = new LinkedHashSet<>(state.liveBlobs());
         liveBlobs.removeAll(garbage.expiredBlobs());
         List<Checkpoint> bases = replayBases;
+        long replayFloor = state.replayFloorTimestamp();
         if (garbage.checkpointBlobs() != null && hasUnusedReplayBases()) {
             liveBlobs.retainAll(garbage.checkpointBlobs());
             bases = List.of(topology.checkpoint());
+            // The garbage fence follows the floor, and must stay below the ids of later history, whose uptimes can lag.
+            replayFloor = Math.max(replayFloor, topology.checkpoint().timestamp() - StateStore.HISTORY_MILLIS);
         }
         Topology next = topology.withDeletedHistoryBlobs(
                         Sets.union(topology.deletedHistoryBlobs(), garbage.expiredBlobs()))
                 .withEvictedWorkers(evictedWorkers);
         if (!next.equals(topology) || !bases.equals(replayBases)) {
-            commitState(next, bases, state.replayFloorTimestamp(), List.copyOf(liveBlobs), isCommitted -> {
+            commitState(next, bases, replayFloor, List.copyOf(liveBlobs), isCommitted -> {
                 if (isCommitted) {
                     sequencer.releaseBlobs(List.copyOf(releasedBlobs));
                 }
