@@ -15,3 +15,5 @@ so its subqueries remain semi joins. A guarded subquery that is a group key read
 **Cost.** That of a `CASE`, for a subquery that can fail: a correlated one joins its distinct bindings, and an uncorrelated one reads its input twice. The upgrade rebuilds such views.
 
 **Tests.** `NestedGuardTest.guardsASubqueryByAnEarlierOperand`, which failed before; `ScriptTest` with `operand-guards.sql`; `GuardedSubqueryDepthTest`.
+
+**Check of the latest fix.** An independent model-run test on real clusters compared over 4,000 random queries, and views upgraded from both releases, with PostgreSQL 18 and saw no wrong row; directed cases found the regressions [R111](bug-R111-guard-hides-group-key.md) and [R112](bug-R112-guards-deepen-plain-views.md).

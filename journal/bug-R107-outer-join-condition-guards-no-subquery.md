@@ -11,3 +11,5 @@
 **Cost.** The subquery's bindings have one more column for each such alias.
 
 **Test.** `NestedGuardTest.guardsASubqueryOverBothSidesOfAnOuterJoin`, which failed before.
+
+**Check of the latest fix.** An independent model-run test on real clusters found no wrong row and no regression from build 5d6bf181 in random outer joins with guarded subqueries.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `PendingUpgradeTest.servesNoViewWithAnOldBinding`.
+
+**Check of the latest fix.** An independent model-run test on real clusters read 128 plain and materialized views as of a timestamp before the upgrades from both releases, and none got `42P01`.

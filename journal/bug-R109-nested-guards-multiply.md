@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `GuardedSubqueryDepthTest.guardsEachSubqueryOfANestedCaseOnce`, which failed before.
+
+**Check of the latest fix.** An independent model-run test on real clusters saw no slow binding in random nested guards or in disjunctions of 40 subqueries.

@@ -19,3 +19,5 @@ on outer values was deep in both builds; their limits were not compared.
 A higher limit was not tried, because every later DDL statement plans all views on a session's small stack. `plansManyBranchesWhoseConditionsAreSubqueries` is expected to fail.
 
 **Test.** `GuardedSubqueryDepthTest`.
+
+**Check of the latest fix.** An independent model-run test on real clusters found that the repeated binding does not help a view whose plain inputs have become deeper ([R112](bug-R112-guards-deepen-plain-views.md)).

@@ -12,3 +12,5 @@ A negation that reads an enclosing query stays whole, because its uncorrelated p
 **Cost.** None.
 
 **Tests.** `ScriptTest` with `null-conjuncts.sql`, and `RejectedRowErrorTest.guardsACastByANullInACorrelatedNegation`.
+
+**Check of the latest fix.** An independent model-run test on real clusters found no wrong row and no regression from build 5d6bf181 in random correlated subqueries with negated disjunctions.

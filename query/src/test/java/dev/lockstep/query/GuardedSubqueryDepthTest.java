@@ -97,6 +97,32 @@ final class GuardedSubqueryDepthTest {
     }
 
     @Test
+    @KnownBug(id = "R111", failure = "must appear in the GROUP BY clause")
+    void readsAGroupKeyThatContainsAGuardedSubquery() {
+        String key = "branch > (SELECT min(id) FROM tags WHERE id * 2 > 0)";
+        String query = "SELECT CASE WHEN count(*) > 0 THEN %1$s END FROM orders GROUP BY %1$s".formatted(key);
+
+        assertThat(runScript(session, query)).containsExactlyInAnyOrder("false", "true");
+    }
+
+    @Test
+    @KnownBug(id = "R112", failure = "plan depth 501 exceeds")
+    void plansNestedPlainViewsWhoseOperandsAreSubqueries() {
+        String condition = IntStream.range(0, 12)
+                .mapToObj("EXISTS (SELECT FROM tags WHERE tags.branch = candidates.branch AND id * 2 > %d)"::formatted)
+                .collect(joining(" OR "));
+        runScript(session, "CREATE VIEW level0 AS TABLE orders");
+        for (int level = 0; level < 6; level++) {
+            runScript(
+                    session,
+                    "CREATE VIEW level%d AS SELECT branch FROM level%d candidates WHERE %s"
+                            .formatted(level + 1, level, condition));
+        }
+
+        assertThat(runScript(session, "SELECT count(*) FROM level6")).containsExactly("2");
+    }
+
+    @Test
     void evaluatesNoSubqueryForARowThatAnEarlierOneHasRemoved() {
         assertThat(runScript(session, """
                 SELECT CASE WHEN id > 0 THEN (SELECT count(*) FROM tags WHERE tags.id / orders.branch > 0) END FROM orders
