@@ -11,3 +11,6 @@
 **Cost.** One index scan for each table in a snapshot.
 
 **Test.** `SwappedSchemaTest`.
+
+The finder's script for real processes waits for a second table's `COPY`, which no longer starts: the snapshot now stops after the first table, which the other schema lacks. With that table added to the other schema,
+the script shows the bug on build 5d6bf181 and passes with the fix.
