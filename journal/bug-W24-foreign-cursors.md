@@ -53,6 +53,8 @@ No input is known that replays differently, so this was not shown on real proces
 `ReplayVerifier` compares a replay with that register. No fix avoids the wait: unless a surviving node has learned the checksum, a run that published other output leaves the same state as one that did not.
 A file on each gateway would not do, since another gateway can accept the cursor before that one starts.
 
+A first version gave each call 3 s, so a gateway with a longer round trip published nothing. `GatewayPartitionTest.reportsNoOutageWhileSlowQuorumReadsSucceed` showed that, and the calls now have 30 s.
+
 **Cost.**
 
 - One quorum write before each publication. The median of one client's SQL inserts rose from 12.7 to 18.1 ms, in one run of 16 s each, with 3 sequencers and all other nodes on 4 cores. Throughput and large clusters were not measured.

@@ -68,6 +68,11 @@ public final class CoordinatorClient {
     private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(3);
     private static final int MAX_ATTEMPT_COUNT = 20;
 
+    /** Publication waits for the seal, so its calls have the timeout of a write. */
+    private static final Duration SEAL_ATTEMPT_TIMEOUT = Duration.ofSeconds(30);
+
+    private static final int MAX_SEAL_ATTEMPT_COUNT = 60;
+
     private final Messenger messenger;
     private final Environment environment;
     private final SequencerClient sequencers;
@@ -85,12 +90,12 @@ public final class CoordinatorClient {
 
     /** Makes {@code seal} or a later one durable. Returns false if its generation no longer serves, or its output is discarded. */
     public CompletableFuture<Boolean> sealOutput(OutputSeal seal) {
-        return callLeader(SEAL_OUTPUT, seal);
+        return callLeader(SEAL_OUTPUT, seal, SEAL_ATTEMPT_TIMEOUT, MAX_SEAL_ATTEMPT_COUNT);
     }
 
     /** Returns a seal that covers all output that any gateway has published. The topology's seal may be older. */
     public CompletableFuture<OutputSeal> getSeal() {
-        return callLeader(GET_SEAL, new Empty());
+        return callLeader(GET_SEAL, new Empty(), SEAL_ATTEMPT_TIMEOUT, MAX_SEAL_ATTEMPT_COUNT);
     }
 
     /** Invalidates all feed cursors so far, unless that has happened since {@code knownDiscardedTimestamp}. */
@@ -170,24 +175,34 @@ public final class CoordinatorClient {
     }
 
     private <Q, R> CompletableFuture<R> callLeader(RpcType<Q, R> type, Q request) {
+        return callLeader(type, request, ATTEMPT_TIMEOUT, MAX_ATTEMPT_COUNT);
+    }
+
+    private <Q, R> CompletableFuture<R> callLeader(
+            RpcType<Q, R> type, Q request, Duration attemptTimeout, int maxAttemptCount) {
         CompletableFuture<R> result = new CompletableFuture<>();
-        sendAttempt(type, request, result, 0);
+        sendAttempt(type, request, result, attemptTimeout, maxAttemptCount);
         return result;
     }
 
-    private <Q, R> void sendAttempt(RpcType<Q, R> type, Q request, CompletableFuture<R> result, int attemptIndex) {
+    private <Q, R> void sendAttempt(
+            RpcType<Q, R> type,
+            Q request,
+            CompletableFuture<R> result,
+            Duration attemptTimeout,
+            int remainingAttemptCount) {
         if (result.isDone()) {
             return;
         }
         List<Address> members = sequencers.getSequencers();
-        if (attemptIndex == MAX_ATTEMPT_COUNT) {
+        if (remainingAttemptCount == 0) {
             result.completeExceptionally(
                     LockstepException.format(ErrorCode.UNAVAILABLE, "no leader among sequencers=%s answered", members));
             return;
         }
         for (Address member : members) {
             environment.whenComplete(
-                    messenger.call(member, type, request, ATTEMPT_TIMEOUT), result::complete, failure -> {
+                    messenger.call(member, type, request, attemptTimeout), result::complete, failure -> {
                         if (failure instanceof LockstepException refusal
                                 && !refusal.getCode().isRetryable()) {
                             result.completeExceptionally(refusal);
@@ -196,6 +211,8 @@ public final class CoordinatorClient {
         }
         environment
                 .getScheduler()
-                .schedule(RESEND_INTERVAL, () -> sendAttempt(type, request, result, attemptIndex + 1));
+                .schedule(
+                        RESEND_INTERVAL,
+                        () -> sendAttempt(type, request, result, attemptTimeout, remainingAttemptCount - 1));
     }
 }
