@@ -1,10 +1,28 @@
 # The cost of the bug fixes
 
-Build 5d6bf181 precedes the fixes in `bug-*.md`. It was compared with f6cf41e4 and later with 5e148831, in three alternating runs for each
-benchmark. Fixes after 5e148831 are not measured.
+Build 5d6bf181 precedes the fixes in `bug-*.md`. It was compared with f6cf41e4, 5e148831 and last b3e8a74b, in three alternating runs for each
+benchmark. Fixes after b3e8a74b are not measured.
 
-The ranges overlap for every figure of the peak load and of the SQL transfers, so these runs establish no difference. Two costs are suspected, and
+Up to 5e148831 all ranges overlapped. Commit b3e8a74b was slower in every pair: in the two on a quiet host, by 7 and 11 ms of visible p99, and by 20% and 9% of the
+SQL transfers. The likely cause is the quorum write before each publication ([W24](bug-W24-foreign-cursors.md)); it was not measured alone. Two more costs are suspected, and
 neither was profiled: more CPU at the peak load, and a slower drain of a Kafka backlog.
+
+## With the seal before publication
+
+Each run executed the commands of the next two sections in turn, on the same kind of machine, so its CPU seconds cover both. No run failed, and every check held.
+
+| | 5d6bf181 | b3e8a74b | 5d6bf181 | b3e8a74b | 5d6bf181 | b3e8a74b |
+|---|---|---|---|---|---|---|
+| Transactions/s | 300,028 | 300,026 | 299,789 | 299,872 | 299,743 | 299,928 |
+| Server cores | 10.52 | 10.57 | 9.52 | 10.17 | 9.18 | 11.11 |
+| of which workers | 6.63 | 7.05 | 6.33 | 6.81 | 6.12 | 7.41 |
+| sequencers | 0.52 | 0.58 | 0.51 | 0.58 | 0.48 | 0.60 |
+| Visible p50, ms | 48.9 | 50.8 | 44.7 | 48.8 | 44.2 | 59.6 |
+| Visible p99, ms | 102.2 | 108.9 | 100.0 | 110.5 | 87.6 | 259.7 |
+| SQL transfers/s | 3,731 | 2,980 | 3,403 | 3,091 | 4,158 | 1,344 |
+| Their mean latency, ms | 17.2 | 21.5 | 18.8 | 20.7 | 15.4 | 47.6 |
+| CPU time used, s | 2,393 | 2,238 | 1,964 | 2,118 | 1,957 | 2,268 |
+| CPU time that the host withheld, s | 6 | 2 | 1 | 1 | 1 | 87 |
 
 ## The peak load
 

@@ -4,10 +4,10 @@
 |---|---|---|
 | [performance.md](../docs/performance.md) | View maintenance against differential dataflow | dffad8c |
 | | Threads, and other workloads | 3a73ce6 |
-| | The whole cluster | 5e148831 against 5d6bf181 |
+| | The whole cluster | b3e8a74b against 5d6bf181 |
 | | The plots at the peak load and with faults | c394c1f |
 | | Latency against load | 1a5efaf |
-| [writes.md](../docs/writes.md#speed) | Transfers without faults | 5e148831 against 5d6bf181 |
+| [writes.md](../docs/writes.md#speed) | Transfers without faults | b3e8a74b against 5d6bf181 |
 | | Transfers with faults | 5fdbd58 against bd3a124 |
 | | Transfers on 4 cores | 5e5cc11 against bd3a124 |
 | | Transfers on one connection | 27790d5 against bd3a124 |
