@@ -69,10 +69,7 @@ class CatchUpAdmissionTest {
 
         assertThat(failure.getCode()).isEqualTo(ErrorCode.OVERLOADED);
         assertThat(failure).hasMessageContaining("catch up");
-        do {
-            cluster.simulation.runFor(Duration.ofSeconds(1));
-            cluster.waitFor(cluster.client.getStrictTimestamp());
-        } while (cluster.client.getCatchUpMillis() != 0);
+        waitForCatchUp();
         assertThat(cluster.waitFor(cluster.client.getProducer("producer", 0, 0)).lastSequence())
                 .isZero();
         assertThat(commitEntry(cluster.createEntry("producer", 1, 1, 0))).isPositive();
@@ -89,6 +86,28 @@ class CatchUpAdmissionTest {
 
         assertThat(failure.getCode()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
         assertThat(failure).hasMessageContaining("catch up");
+    }
+
+    @Test
+    void discardsACatalogChangeWhoseClientHasTimedOut() {
+        restartAfterOutage(LONG_OUTAGE);
+        cluster.waitFor(cluster.client.getStrictTimestamp());
+        assertThat(waitForFailure(cluster.client.compareAndSetCatalog(0, DIFFERENCE, false))
+                        .getCode())
+                .isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+
+        waitForCatchUp();
+
+        assertThat(cluster.waitFor(cluster.client.compareAndSetCatalog(0, DIFFERENCE, false)))
+                .as("the commit of another change from version 0")
+                .isPresent();
+    }
+
+    private void waitForCatchUp() {
+        do {
+            cluster.simulation.runFor(Duration.ofSeconds(1));
+            cluster.waitFor(cluster.client.getStrictTimestamp());
+        } while (cluster.client.getCatchUpMillis() != 0);
     }
 
     @Test

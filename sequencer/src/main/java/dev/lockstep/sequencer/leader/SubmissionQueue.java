@@ -25,7 +25,7 @@ import java.util.stream.Collectors;
 /** The submissions that wait for a timestamp, ordered within each session. Resent ones share the first one's result. */
 final class SubmissionQueue {
     /** A client has given up on a submission after this long. */
-    private static final long EXPIRY_MILLIS = 30_000;
+    static final long EXPIRY_MILLIS = 30_000;
 
     /** Leaves 10 s of the client's timeout for a refusal to reach it. */
     private static final long OVERDUE_MILLIS = 20_000;

@@ -35,7 +35,8 @@ public final class TimestampIssuer {
     /** A catch-up within this distance of the clock has few steps left, so overdue submissions keep waiting. */
     private static final long CATCH_UP_END_MILLIS = 600_000;
 
-    private record PendingChange(CatalogChange change, CompletableFuture<CatalogChangeResponse> result) {}
+    private record PendingChange(
+            CatalogChange change, long receivedMillis, CompletableFuture<CatalogChangeResponse> result) {}
 
     private final Environment environment;
     private final SequencerConfiguration configuration;
@@ -88,7 +89,7 @@ public final class TimestampIssuer {
         // A malformed difference must fail this request, not every member that applies it.
         CatalogDifference.decode(change.bytes());
         PendingChange pending = catalogChanges.computeIfAbsent(
-                change.requestId(), _ -> new PendingChange(change, new CompletableFuture<>()));
+                change.requestId(), _ -> new PendingChange(change, getNowMillis(), new CompletableFuture<>()));
         completeCatalogChanges();
         issueWhenDue();
         return pending.result();
@@ -131,6 +132,10 @@ public final class TimestampIssuer {
             return;
         }
         long nowMillis = getNowMillis();
+        // A change must not commit long after its client has timed out.
+        catalogChanges
+                .values()
+                .removeIf(pending -> nowMillis - pending.receivedMillis() > SubmissionQueue.EXPIRY_MILLIS);
         boolean isWithinBudget = budget.getAdmissionMillis() <= nowMillis;
         boolean hasCatalogChange = !catalogChanges.isEmpty() && catalogBudget.getAdmissionMillis() <= nowMillis;
         boolean isPaused = pauses.updatePause(nowMillis);
