@@ -30,7 +30,7 @@ A second review took the other triggers one by one.
 | A restore that sets the clocks back too | No. The cluster starts from the same disks at the same time as before, so this is the case of two running clusters. |
 | A cursor that is a catch-up step of the discarded history | Not by the choice of numbers. Every start from one copy has a step within its first 60 s, and any number of starts can follow, none knowing the others. Deriving the steps from the start time separates starts within 1,250 units of time, and makes some later pairs share every step. A week's outage shares about a dozen of 15,000 steps. |
 | The same, by making equal steps harmless | Built: [nothing commits before the last step](bug-R16-default-now-in-catch-up.md), so two starts from one copy have the same rows at each step (`CatchUpAdmissionTest`). That covers a backup of a stopped cluster. It does not cover a discarded history that had writes and then an outage: its steps have other rows, and the restored sequencers know nothing of it. Only a catch-up without steps would, and steps of at most 60 s are promised. |
-| A differing replay after all gateways and workers are lost | Possible, and not built: seal each timestamp's checksum before delivering it. That puts a quorum write, and a broadcast that is now made once a second, into each event's latency. A file on each gateway would not do, since another gateway can accept the cursor before that one starts. New timestamps cannot help, because a replay must keep the old ones. The trigger also needs a second bug: no input is known that replays differently, so there is no test of it. |
+| A differing replay after all gateways and workers are lost | Fixed; see below. |
 | `min_timestamp` of a running cluster | Only by refusing numbers that were not issued, which breaks programs that pass the time of day or `T + 1`, and still accepts the shared ones. |
 
 The script often fails its set-up, also on build 5d6bf181, which is no sign of a fix. Both idle clusters issue a timestamp every 100 ms, give or take 1 or 2 ms, so their offset is a slow random
@@ -41,3 +41,24 @@ walk. In one run of 150 s on each build it stayed between about 20 and 85 ms, an
 **Tests.** `ForeignCursorsTest.refusesItsOwnTimestampWithTheFingerprintOfAnotherClusterOrOutput` and `changesTheFingerprintWithTheOutput`;
 `SubscribeTest.passesFingerprintsInBothDirections`. The simulation's subscribers present fingerprints, so a false refusal fails it.
 `ConcurrentClustersTest` and `RestoredHistoryTest` are the expected failures.
+
+## A differing replay after all gateways and workers are lost
+
+**How it showed.** `DifferingReplayTest` corrupts a worker's running checksum, and kills the worker and the gateway 100 ms later. The replay contradicted a published timestamp, and no cursor was discarded.
+No input is known that replays differently, so this was not shown on real processes.
+
+**Cause.** The seal followed publication by a second or more.
+
+**Fix.** The seal precedes publication. `UnsealedOutputQueue` holds each timestamp until `OutputSealer` has committed its checksum in a Raft register, history reads end at the published timestamp, and
+`ReplayVerifier` compares a replay with that register. No fix avoids the wait: unless a surviving node has learned the checksum, a run that published other output leaves the same state as one that did not.
+A file on each gateway would not do, since another gateway can accept the cursor before that one starts.
+
+**Cost.**
+
+- One quorum write before each publication. The median of one client's SQL inserts rose from 12.7 to 18.1 ms, in one run of 16 s each, with 3 sequencers and all other nodes on 4 cores. Throughput and large clusters were not measured.
+- Up to twice as many Raft entries, and so snapshots. The sequencers' files have version 7.
+- A gateway publishes nothing while it cannot reach the leader. At a rescaling's switch it pauses until its next poll of the topology, for up to 250 ms.
+
+**Limit.** While only some shards know of a view's suspension, a timestamp has no checksum. It is published unsealed, and is not compared even by a surviving gateway.
+
+**Test.** `DifferingReplayTest.discardsRecentCursorsAfterTheLossOfAllGatewaysAndWorkers`.

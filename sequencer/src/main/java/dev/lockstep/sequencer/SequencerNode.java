@@ -120,6 +120,19 @@ public final class SequencerNode {
                 : leader.compareAndSetWorkerState(next);
     }
 
+    /** Returns the committed seal with the latest timestamp, or no bytes if there is none. */
+    public byte[] getOutputSeal() {
+        return state.getOutputSeal();
+    }
+
+    /** Commits a seal of the workers' output. After a failure, the outcome is unknown. */
+    public CompletableFuture<?> commitOutputSeal(long timestamp, byte[] value) {
+        Leadership leader = getLeadership();
+        return leader == null
+                ? failedFuture(new LockstepException(ErrorCode.UNAVAILABLE, "this sequencer is not the leader"))
+                : leader.commitCommand(new Command.UpdateOutputSeal(timestamp, value));
+    }
+
     /** Lets the log nodes delete blobs that no checkpoint will list, unless this member loses the leadership first. */
     public void releaseBlobs(List<BlobId> blobs) {
         Leadership leader = getLeadership();

@@ -3,7 +3,6 @@ package dev.lockstep.worker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.dataflow.output.OutputChecksum;
-import dev.lockstep.testing.KnownBug;
 import dev.lockstep.transport.simulation.SimulatedNode;
 import dev.lockstep.worker.output.CompletedTimestamp;
 import java.lang.reflect.Field;
@@ -16,7 +15,8 @@ import org.junit.jupiter.api.Test;
 
 /** The only worker publishes a checksum that its replay does not reproduce. No input is known to do that, so its memory is corrupted. */
 class DifferingReplayTest {
-    private static final Duration UNSEALED_DURATION = Duration.ofMillis(100);
+    /** Shorter than the interval of the topology's seal. */
+    private static final Duration SHORT_DURATION = Duration.ofMillis(100);
 
     @AutoClose
     private final TestCluster cluster = new TestCluster(
@@ -26,22 +26,21 @@ class DifferingReplayTest {
             TestCluster.COORDINATOR.withReplicaCount(1).withCheckpointInterval(Duration.ofMinutes(5)));
 
     @Test
-    void discardsUnsealedCursorsIfAGatewaySurvives() throws ReflectiveOperationException {
-        checkCursorIsDiscarded(UNSEALED_DURATION, cluster.getWorkers());
+    void discardsRecentCursorsIfAGatewaySurvives() throws ReflectiveOperationException {
+        checkCursorIsDiscarded(SHORT_DURATION, cluster.getWorkers());
     }
 
     @Test
-    void discardsSealedCursorsAfterTheLossOfAllGatewaysAndWorkers() throws ReflectiveOperationException {
+    void discardsOlderCursorsAfterTheLossOfAllGatewaysAndWorkers() throws ReflectiveOperationException {
         checkCursorIsDiscarded(
                 Duration.ofSeconds(2),
                 List.of(cluster.getGateway(), cluster.getWorkers().getFirst()));
     }
 
     @Test
-    @KnownBug(id = "W24", failure = "the timestamps up to which cursors are discarded")
-    void discardsUnsealedCursorsAfterTheLossOfAllGatewaysAndWorkers() throws ReflectiveOperationException {
+    void discardsRecentCursorsAfterTheLossOfAllGatewaysAndWorkers() throws ReflectiveOperationException {
         checkCursorIsDiscarded(
-                UNSEALED_DURATION,
+                SHORT_DURATION,
                 List.of(cluster.getGateway(), cluster.getWorkers().getFirst()));
     }
 

@@ -48,6 +48,7 @@ import org.jspecify.annotations.Nullable;
  * retained until a checkpoint covers them, so a checkpoint may take any time.
  */
 public final class SequencerState implements ReplicatedStateMachine {
+    private static final Command.UpdateOutputSeal NO_OUTPUT_SEAL = new Command.UpdateOutputSeal(0, new byte[0]);
 
     private static final int MAX_RESPONSE_BYTES = 4 << 20;
     private static final int MAX_HISTORY_TIMESTAMP_COUNT = 32;
@@ -61,6 +62,7 @@ public final class SequencerState implements ReplicatedStateMachine {
     private long requiredCatalogVersion;
     private ClusterHistory history = ClusterHistory.EMPTY;
     private WorkerState workerState = new WorkerState(0, new byte[0], 0, List.of());
+    private Command.UpdateOutputSeal outputSeal = NO_OUTPUT_SEAL;
     private Set<BlobId> releasedBlobs = new LinkedHashSet<>();
     private RecordLog records = new RecordLog(0);
     private ProducerTable producers = new ProducerTable();
@@ -103,6 +105,10 @@ public final class SequencerState implements ReplicatedStateMachine {
 
     public WorkerState getWorkerState() {
         return workerState;
+    }
+
+    public byte[] getOutputSeal() {
+        return outputSeal.value();
     }
 
     public SessionTable getSessions() {
@@ -207,6 +213,7 @@ public final class SequencerState implements ReplicatedStateMachine {
         return switch (decoded) {
             case CommitTimestamp commit -> commitTimestamp(commit, previous.latestTimestamp());
             case UpdateWorkerState update -> updateWorkerState(update);
+            case Command.UpdateOutputSeal update -> updateOutputSeal(update);
             case UpdateLogView _ -> getLogView().version() > previous.logView().version();
             case Command.UpdateNodes update -> updateNodes(update.changed(), update.removed());
             case Command.FenceStream fence ->
@@ -239,6 +246,7 @@ public final class SequencerState implements ReplicatedStateMachine {
                 releasedBlobs,
                 sessions.getSessions()));
         parts.add(new SnapshotPart.History(history));
+        parts.add(new SnapshotPart.Seal(outputSeal));
         parts.add(new SnapshotPart.NodePage(List.copyOf(knownNodes.values())));
         return Stream.of(
                         parts.stream().map(SnapshotPart.CODEC::encode).toList(),
@@ -262,6 +270,7 @@ public final class SequencerState implements ReplicatedStateMachine {
                 case SnapshotPart.ProducerFences fences -> producers.addFences(fences);
                 case SnapshotPart.RequestFencePage page -> producers.addRequestFences(page);
                 case SnapshotPart.GapFencePage page -> producers.addGapFences(page);
+                case SnapshotPart.Seal seal -> outputSeal = seal.lastUpdate();
                 case SnapshotPart.History part -> history = part.history();
             }
         }
@@ -287,6 +296,7 @@ public final class SequencerState implements ReplicatedStateMachine {
         sessions = new SessionTable(summary.sessions());
         records = new RecordLog(summary.truncatedTimestamp());
         history = ClusterHistory.EMPTY;
+        outputSeal = NO_OUTPUT_SEAL;
         producers = new ProducerTable();
         catalogs = new CatalogHistory();
         knownNodes.clear();
@@ -375,6 +385,11 @@ public final class SequencerState implements ReplicatedStateMachine {
                 new WorkerState(workerState.version() + 1, update.value(), update.replayFloorTimestamp(), liveBlobs);
         releasedBlobs.addAll(update.removedBlobs());
         releasedBlobs.removeIf(blob -> blob.createdUptimeMillis() < fenceMillis);
+        return true;
+    }
+
+    private boolean updateOutputSeal(Command.UpdateOutputSeal update) {
+        outputSeal = update.timestamp() > outputSeal.timestamp() ? update : outputSeal;
         return true;
     }
 

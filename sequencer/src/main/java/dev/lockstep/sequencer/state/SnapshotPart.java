@@ -70,4 +70,7 @@ sealed interface SnapshotPart {
 
     @Tag(21)
     record History(ClusterHistory history) implements SnapshotPart {}
+
+    @Tag(60)
+    record Seal(Command.UpdateOutputSeal lastUpdate) implements SnapshotPart {}
 }

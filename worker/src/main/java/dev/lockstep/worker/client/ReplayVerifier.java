@@ -34,7 +34,7 @@ final class ReplayVerifier {
     private final Environment environment;
     private final CoordinatorClient coordinator;
     private final LongFunction<CompletableFuture<OutputChecksum>> historyReader;
-    private final Consumer<CompletedTimestamp> receiver;
+    private final UnsealedOutputQueue unsealed;
     private final Queue<CompletedTimestamp> held = EvictingQueue.create(MAX_HELD_COUNT);
     private State state = State.UNVERIFIED;
     private long generation;
@@ -51,7 +51,7 @@ final class ReplayVerifier {
         this.environment = environment;
         this.coordinator = coordinator;
         this.historyReader = historyReader;
-        this.receiver = receiver;
+        this.unsealed = new UnsealedOutputQueue(environment, coordinator, receiver);
     }
 
     /** Returns this gateway's frontier, for the coordinator to seal. */
@@ -67,6 +67,7 @@ final class ReplayVerifier {
         if (isDiscarded || servingGeneration != generation) {
             state = State.UNVERIFIED;
             held.clear();
+            unsealed.discardOutput();
         }
         generation = servingGeneration;
         sealed = seal;
@@ -100,19 +101,24 @@ final class ReplayVerifier {
         state = State.VERIFYING;
         long verifiedGeneration = generation;
         long discardedTimestamp = sealed.discardedTimestamp();
-        List<CompletableFuture<Boolean>> mismatches = Stream.of(sealed, published)
-                .filter(seal -> seal.checksum().isKnown())
-                .map(seal -> historyReader.apply(seal.timestamp()).thenApply(seal.checksum()::contradicts))
-                .toList();
+        CompletableFuture<List<Boolean>> mismatches = coordinator.getSeal().thenCompose(this::compareWithHistory);
         Consumer<State> transition = next -> {
             if (generation == verifiedGeneration && sealed.discardedTimestamp() == discardedTimestamp) {
                 enterState(next);
             }
         };
         environment.whenComplete(
-                Futures.collectAll(mismatches),
+                mismatches,
                 results -> transition.accept(results.contains(true) ? State.CONTRADICTED : State.VERIFIED),
                 _ -> transition.accept(State.UNVERIFIED));
+    }
+
+    private CompletableFuture<List<Boolean>> compareWithHistory(OutputSeal durable) {
+        return Futures.collectAll(Stream.of(sealed, durable, published)
+                .distinct()
+                .filter(seal -> seal.checksum().isKnown())
+                .map(seal -> historyReader.apply(seal.timestamp()).thenApply(seal.checksum()::contradicts))
+                .toList());
     }
 
     private void enterState(State next) {
@@ -145,6 +151,11 @@ final class ReplayVerifier {
         if (output.checksum().isKnown()) {
             published = new OutputSeal(generation, output.timestamp(), output.checksum(), sealed.discardedTimestamp());
         }
-        receiver.accept(output);
+        // An unknown checksum must not replace a known one, so timestamp 0 only confirms the generation.
+        unsealed.addOutput(
+                output,
+                output.checksum().isKnown()
+                        ? published
+                        : new OutputSeal(generation, 0, OutputChecksum.UNKNOWN, sealed.discardedTimestamp()));
     }
 }

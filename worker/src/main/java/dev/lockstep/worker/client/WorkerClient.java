@@ -126,7 +126,14 @@ public final class WorkerClient {
             ViewSelection selection, long afterTimestamp, int maxBytes, boolean isForFeed) {
         return afterTimestamp >= liveOutput.getPublishedTimestamp()
                 ? CompletableFuture.completedFuture(List.of())
-                : gatherHistory(selection, afterTimestamp, maxBytes, isForFeed);
+                : gatherHistory(selection, afterTimestamp, maxBytes, isForFeed).thenApply(this::selectPublished);
+    }
+
+    /** The workers' history may extend to timestamps that are not sealed yet. */
+    private List<CompletedTimestamp> selectPublished(List<CompletedTimestamp> page) {
+        return page.stream()
+                .takeWhile(output -> output.timestamp() <= liveOutput.getPublishedTimestamp())
+                .toList();
     }
 
     /** Reads the checksum at a timestamp from the history. It is unknown where that has expired, and no feed can resume there. */

@@ -61,6 +61,9 @@ public final class CoordinatorClient {
     static final RpcType<Long, WithheldSnapshots> GET_WITHHELD_SNAPSHOTS =
             RpcType.of(332, Lane.LIVE, Long.class, WithheldSnapshots.class);
 
+    static final RpcType<OutputSeal, Boolean> SEAL_OUTPUT = RpcType.of(395, Lane.LIVE, OutputSeal.class, Boolean.class);
+    static final RpcType<Empty, OutputSeal> GET_SEAL = RpcType.of(396, Lane.LIVE, Empty.class, OutputSeal.class);
+
     private static final Duration RESEND_INTERVAL = Duration.ofMillis(500);
     private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(3);
     private static final int MAX_ATTEMPT_COUNT = 20;
@@ -78,6 +81,16 @@ public final class CoordinatorClient {
     /** Returns the topology if it is newer than {@code knownVersion}, and offers {@code published} as the next seal. */
     public CompletableFuture<TopologyUpdate> getTopology(long knownVersion, OutputSeal published) {
         return callLeader(GET_TOPOLOGY, new TopologyRequest(knownVersion, published));
+    }
+
+    /** Makes {@code seal} or a later one durable. Returns false if its generation no longer serves, or its output is discarded. */
+    public CompletableFuture<Boolean> sealOutput(OutputSeal seal) {
+        return callLeader(SEAL_OUTPUT, seal);
+    }
+
+    /** Returns a seal that covers all output that any gateway has published. The topology's seal may be older. */
+    public CompletableFuture<OutputSeal> getSeal() {
+        return callLeader(GET_SEAL, new Empty());
     }
 
     /** Invalidates all feed cursors so far, unless that has happened since {@code knownDiscardedTimestamp}. */

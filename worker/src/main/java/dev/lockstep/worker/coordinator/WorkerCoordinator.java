@@ -100,6 +100,8 @@ public final class WorkerCoordinator {
     }
 
     private void registerHandlers() {
+        new OutputSealer(environment, sequencer, this::loadTopologyIfLeader, () -> topology)
+                .registerHandlers(messenger);
         messenger.register(Heartbeats.TYPE, this::handleHeartbeats);
         messenger.register(CheckpointVote.TYPE, checkpoints::addVote);
         messenger.register(ControlProposal.TYPE, (_, proposal) -> appendControl(proposal));

@@ -1,0 +1,75 @@
+package dev.lockstep.worker.client;
+
+import com.google.common.collect.EvictingQueue;
+import dev.lockstep.transport.Environment;
+import dev.lockstep.worker.coordinator.CoordinatorClient;
+import dev.lockstep.worker.output.CompletedTimestamp;
+import dev.lockstep.worker.topology.OutputSeal;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.function.Consumer;
+
+/**
+ * Passes on output, in order, once the sequencers have committed its seal. Output whose seal is refused or times out, or that
+ * overflows the queue, is skipped; the receiver reads it from the history.
+ */
+final class UnsealedOutputQueue {
+    private static final int MAX_REQUEST_COUNT = 32;
+    private static final int MAX_WAITING_COUNT = 64;
+
+    /** Compared by identity, so that a late response cannot release the same timestamp of another generation. */
+    private static final class Entry {
+        final CompletedTimestamp output;
+        final OutputSeal seal;
+
+        Entry(CompletedTimestamp output, OutputSeal seal) {
+            this.output = output;
+            this.seal = seal;
+        }
+    }
+
+    private final Environment environment;
+    private final CoordinatorClient coordinator;
+    private final Consumer<CompletedTimestamp> receiver;
+
+    /** These are never evicted, so output advances however slow the seals are. */
+    private final Queue<Entry> requested = new ArrayDeque<>();
+
+    private final Queue<Entry> waiting = EvictingQueue.create(MAX_WAITING_COUNT);
+
+    UnsealedOutputQueue(Environment environment, CoordinatorClient coordinator, Consumer<CompletedTimestamp> receiver) {
+        this.environment = environment;
+        this.coordinator = coordinator;
+        this.receiver = receiver;
+    }
+
+    void addOutput(CompletedTimestamp output, OutputSeal seal) {
+        waiting.add(new Entry(output, seal));
+        requestSeals();
+    }
+
+    void discardOutput() {
+        requested.clear();
+        waiting.clear();
+    }
+
+    private void requestSeals() {
+        while (!waiting.isEmpty() && requested.size() < MAX_REQUEST_COUNT) {
+            Entry entry = waiting.remove();
+            requested.add(entry);
+            environment.whenComplete(
+                    coordinator.sealOutput(entry.seal),
+                    isSealed -> completeEntries(entry, isSealed),
+                    _ -> completeEntries(entry, false));
+        }
+    }
+
+    /** A seal covers all earlier output too, so a lost message delays it only until the next timestamp. */
+    private void completeEntries(Entry last, boolean isSealed) {
+        while (isSealed && requested.contains(last)) {
+            receiver.accept(requested.remove().output);
+        }
+        requested.remove(last);
+        requestSeals();
+    }
+}
