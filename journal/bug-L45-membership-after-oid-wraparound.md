@@ -39,3 +39,5 @@ also of `pg_depend`. The filtered change leaves nothing in the stream. So this h
 The expected failure is `noticesAMembershipWithTheOidOfOneThatVanishedSinceTheLastVerification`.
 
 **Check of the second fix.** In an independent model-run test on real processes, three brief filtered memberships lost no row, two while another slot lagged and one after the source had forgotten their OIDs; no OID was reused.
+
+**Check of the latest fix.** An independent model-run test on real processes saw the documented snapshot, and the right rows, after a reconnection to a standby with a deleted membership.

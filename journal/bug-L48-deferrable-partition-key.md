@@ -11,3 +11,5 @@
 **Cost.** An existing source with such a partition stops at the upgrade.
 
 **Test.** `KeyTest.refusesAPartitionWithADeferrableKey`.
+
+**Check of the latest fix.** An independent model-run test on real processes found no false refusal of two levels of partitions, also with a new partition, `REINDEX CONCURRENTLY` and an upgrade.

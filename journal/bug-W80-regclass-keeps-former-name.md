@@ -24,3 +24,5 @@ dropping an object whose rows were deleted causes one too. [The docs](../docs/po
 **Limit, by reading.** A rename that is reversed before the next verification, with no write of that name meanwhile, causes no snapshot. If a segment ends between the two renames, its timestamp shows the name from before and after them.
 
 **Tests.** `ObjectNameTest`. `takesNoSnapshotAfterAnUnreferencedTableIsDropped` failed with the first attempt.
+
+**Check of the latest fix.** An independent model-run test on real processes found no wrong value with nine `reg*` types and `aclitem`, also after an upgrade, but found two regressions in availability: R113 and R114.

@@ -12,3 +12,5 @@ unless no column was dropped and the streamed names are a prefix of the current 
 **Cost.** Three queries after each description of a table in the stream. A harmless change of a copied column may cause a snapshot if another column is renamed or dropped at about the same time, or, under a column list, added or altered.
 
 **Tests.** `RevertedSchemaChangeTest`.
+
+**Check of the latest fix.** An independent model-run test on real processes found no new snapshot or gap when other columns were added, dropped, renamed or retyped, or a copied one was widened, between writes, also after an upgrade.

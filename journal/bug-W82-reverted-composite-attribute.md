@@ -11,3 +11,5 @@
 **Cost.** A source whose composite types have dropped attributes takes one snapshot at the upgrade, which also repairs such values.
 
 **Test.** `RevertedSchemaChangeTest.removesADroppedAttributeOfACompositeType`.
+
+**Check of the latest fix.** An independent model-run test on real processes saw one snapshot at the upgrade for a composite type with a dropped attribute, and the right rows after a crash of the upstream.

@@ -11,3 +11,5 @@
 **Cost.** The table keeps both indexes. A restore that loads an existing, indexed table and has no index of its own is still a write by another client, which the docs forbid: finding it would need periodic scans of every sink's tables.
 
 **Test.** `SinkWriterTest.deletesTheRowsThatARestoreLoadsIntoItsNewTable`.
+
+**Check of the latest fix.** An independent model-run test on real processes confirmed the fix for `dropdb`, `createdb` and `pg_restore`, except for a dump without the index (W89).

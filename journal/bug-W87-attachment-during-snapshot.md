@@ -13,3 +13,5 @@ compares the copied columns' current names with those at the snapshot. A filter 
 **Cost.** Two queries for each table in a snapshot.
 
 **Tests.** `SnapshotRaceTest`.
+
+**Check of the latest fix.** An independent model-run test on real processes found no needless snapshot or refusal in ordinary snapshots with column privileges only, also of partitioned tables and on a standby; it did not repeat the race.

@@ -14,3 +14,5 @@
 
 The finder's script for real processes waits for a second table's `COPY`, which no longer starts: the snapshot now stops after the first table, which the other schema lacks. With that table added to the other schema,
 the script shows the bug on build 5d6bf181 and passes with the fix.
+
+**Check of the latest fix.** An independent model-run test on real processes found no needless snapshot or refusal in ordinary snapshots with column privileges only, also of partitioned tables and on a standby; it did not repeat the race.

@@ -3,6 +3,7 @@ package dev.lockstep.connectors.postgres.sink;
 import static dev.lockstep.connectors.ConnectorCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lockstep.testing.KnownBug;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -115,6 +116,26 @@ final class SinkWriterTest extends SinkFixture {
         executeInTarget(dumpedIndex.replace("CREATE INDEX", "CREATE INDEX IF NOT EXISTS"));
 
         waitForValue("1");
+    }
+
+    @Test
+    @KnownBug(id = "W89", failure = "the rows after the restore")
+    void deletesTheRowsThatAnUnindexedDumpLoadsIntoItsNewTable() throws SQLException {
+        createViewAndSink(CLUSTER, "1");
+        waitForValue("1");
+        executeInTarget("DROP TABLE $v");
+        waitForValue("1");
+
+        executeInTarget("INSERT INTO $v VALUES (7, gen_random_uuid())");
+
+        String cursorQuery = "SELECT cursor_timestamp FROM lockstep_cursors WHERE table_name = '$v'";
+        for (int commitCount = 0; commitCount < 3; commitCount++) {
+            List<String> cursor = queryTarget(cursorQuery);
+            waitUntil(() -> assertThat(queryTarget(cursorQuery)).isNotEqualTo(cursor));
+        }
+        assertThat(queryTarget("SELECT value FROM $v"))
+                .as("the rows after the restore")
+                .containsExactly("1");
     }
 
     @Test

@@ -1,7 +1,9 @@
 package dev.lockstep.connectors.postgres.source;
 
+import static dev.lockstep.connectors.ConnectorCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lockstep.testing.KnownBug;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -116,6 +118,38 @@ final class ObjectNameTest extends MirrorFixture {
 
         assertEqualityAtMarker(101);
         assertThat(listSlots()).isEqualTo(slots);
+    }
+
+    @Test
+    @KnownBug(id = "R113", failure = "the slots after the new schema")
+    void takesNoSnapshotForATableOfTheSameNameInANewSchema() throws Exception {
+        startMirror();
+        List<String> slots = listSlots();
+
+        executeUpstream(
+                "CREATE SCHEMA tenant; CREATE TABLE tenant.orders (); INSERT INTO $t VALUES (2, 'tenant.orders')");
+
+        assertEqualityAtMarker(101);
+        assertThat(listSlots()).as("the slots after the new schema").isEqualTo(slots);
+    }
+
+    @Test
+    @KnownBug(id = "R114", failure = "the slots after the password change")
+    void takesNoSnapshotAfterAReferencedRoleGetsAPassword() throws Exception {
+        useOwnServer();
+        // The roles fill a page of pg_authid, so the update adds an index entry. The idle slot retains the old one.
+        executeUpstream(
+                "DO 'BEGIN FOR i IN 1..400 LOOP EXECUTE ''CREATE ROLE role_'' || i; END LOOP; END'",
+                "SELECT pg_create_logical_replication_slot('idle', 'pgoutput')");
+        startEmptyMirror("regrole");
+        List<String> slots = listSlots();
+
+        executeUpstream("ALTER ROLE role_200 PASSWORD 'rotated'", "INSERT INTO $t VALUES (1, 'role_200')");
+
+        waitUntil(() -> assertThat(!listSlots().containsAll(slots)
+                        || !queryLocally("TABLE $t").isEmpty())
+                .isTrue());
+        assertThat(listSlots()).as("the slots after the password change").containsAll(slots);
     }
 
     @Test

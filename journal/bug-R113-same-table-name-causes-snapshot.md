@@ -1,0 +1,11 @@
+# R113: a table of the same name in another schema causes a snapshot
+
+**Found by** an independent model-run test of the connectors, on real processes. It is a regression from the fix of W80.
+
+**How it showed.** With `a.orders` in the upstream, creating `b.orders` and writing it to a mirrored `regclass` column caused a snapshot. So did writing `a.orders` after `GRANT USAGE ON SCHEMA a`. The rows were right. Commit 5d6bf181 takes no snapshot.
+
+**Cause.** If an object or its schema has been written since the slot's position, `CatalogIndexes.mayHaveSharedText` counts all index entries of the unqualified name, including those of live objects in other schemas that have not changed.
+
+**Fix.** None has been attempted. The count could omit each live object whose own row and schema precede the slot's position.
+
+**Test.** `ObjectNameTest.takesNoSnapshotForATableOfTheSameNameInANewSchema`, an expected failure.
