@@ -12,3 +12,5 @@ as before. The operators' account did not fit, since it suspends a view and a ta
 **Cost.** A combination takes 16 bytes for each varchar column and up to 80 more, until its table is dropped or the worker restarts, like the memory of deleted rows (H21).
 
 **Test.** `KeyPaddingsHeapTest`. It counted the entries of the former map, and now measures the heap and checks every lookup.
+
+**Check.** An independent model-run test on real processes found that reads and updates by `bpchar` parameters matched PostgreSQL after an upgrade from 0.1.0, three rescalings and a restart.

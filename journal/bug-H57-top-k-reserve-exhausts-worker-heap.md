@@ -22,3 +22,5 @@ Duplicates now cost 4 bytes each while cached, and 8 are checked before a list g
 **Test.** `RetainedHeapTest.keepsTheReserveOfATopKViewWithinItsCharge`. Its engine had no heap limit and now has one of 400 MB, since the bound follows from it. It also checks the charge and its release.
 
 **Check.** An independent model-run test on real processes compared seven top-k views with PostgreSQL while their first rows were deleted and updated, with restarts and a rescaling, and found no difference; it did not repeat the heap exhaustion.
+
+**Check.** An independent model-run test of the charge for duplicates found correct rows after rescalings, and H68.

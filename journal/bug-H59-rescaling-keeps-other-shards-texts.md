@@ -15,3 +15,5 @@
 
 **Tests.** `ValueMemoryTest.keepsOnlyItsOwnValuesAfterARescaledRestore` and `holdsOnlyItsOwnLongValuesDuringARescaledRestore`; `RescaledValueTest` checks the restored rows.
 On real processes, growth from 1 to 2 workers after the same change of threads left 1,350 MB on each and refused 60 of 80 writes in build 5d6bf181. Now it leaves 75 MB and refuses none.
+
+**Check.** An independent model-run test on real processes upgraded from both releases, went from 1 to 2, 3 and 2 groups with spilled state, and restarted; 6 tables and their views with long texts matched PostgreSQL at each step.

@@ -13,3 +13,5 @@
 **Still open.** A merge after lost workers cannot wait, and needs the same full checkpoint. Space that is used up between the switch and the first checkpoint has the same effect. Increments across shard ranges would fix both; that was not attempted.
 
 **Test.** `FullLogDisksTest.defersARescalingUntilItsFullCheckpointFits`, `abandonsARescalingIfTheSpaceForItsCheckpointIsUsedUp` and `rescalesIfTheFullCheckpointBarelyFits`. `checkpointsAfterAMergeWithoutSpaceForAFullCheckpoint` is expected to fail.
+
+**Check.** An independent model-run test on real processes found that the check passes for some rescalings that do not fit: [H67](bug-H67-rescaled-checkpoint-exceeds-its-estimate.md).

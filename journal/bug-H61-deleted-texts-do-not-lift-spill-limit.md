@@ -11,3 +11,5 @@
 **Cost.** A gap serves only values of a fitting size, so other data can take the spill file beyond the limit by that much, as in [H21](bug-H21-spill-limit.md). The pool's entries and index are not counted as free.
 
 **Test.** `ValueMemoryTest.countsTheSpaceOfDeletedValuesAsFreeUntilItIsReused`.
+
+**Check.** An independent model-run test found no refused write or wrong row in real clusters that spilled, deleted texts and rescaled; it did not reach the spill limit.

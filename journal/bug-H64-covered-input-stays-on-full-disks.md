@@ -12,3 +12,5 @@
 So does the one file that the fence lies in: `Segment.hasReclaimableGarbage` expects the fence to pass it soon. Compacting it once the fence has stopped was not attempted.
 
 **Tests.** `FullLogDisksTest.deletesCoveredInputThatLeavesNoRoomForACheckpoint`, and the expected failure `deletesCoveredInputThatSharesAFileWithLaterInput`.
+
+**Check.** An independent model-run reading found no fault, and a real cluster with abandoned checkpoints lost no row when all nodes were killed; that run ended before any input expired.

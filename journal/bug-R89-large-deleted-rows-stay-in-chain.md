@@ -13,3 +13,5 @@
 **Limits.** A repeated value counts for each cell but is stored once, so removing it can cause an early rewrite, and keeping it can delay one. Garbage from before the upgrade stays until its chain is next rewritten.
 
 **Tests.** `ChainGarbageTest.releasesThePartsOfAFewLargeRowsAmongManySmallOnes`, `rewritesAChainOnceWhileItsValuesAreShortened` and `releasesThePartsOfValuesThatAreShortenedAfterARestore`.
+
+**Check.** An independent model-run test on real processes found no wrong row in restores and rescalings after long texts were updated and deleted; it did not measure the freed space.

@@ -336,6 +336,33 @@ class FullLogDisksTest {
     }
 
     @Test
+    @KnownBug(id = "H67", failure = "the checkpoint after a rescaling with repeated texts")
+    void checkpointsAfterARescalingThatCopiesRepeatedTextsToMoreShards() {
+        try (TestCluster cluster = new TestCluster(1, 2)) {
+            checkpointDocuments(cluster);
+            cluster.changeCatalog("CREATE MATERIALIZED VIEW repeated AS SELECT count(*) FROM"
+                    + " (SELECT DISTINCT a.id, b.body FROM documents a JOIN documents b ON a.id % 6 = b.id % 6) pairs");
+            // The older checkpoints are deleted meanwhile, so that no space becomes free later.
+            cluster.runForSeconds(240);
+            limitFreeBytes(cluster, FREE_BYTES);
+            cluster.runForSeconds(2);
+            requestRescaling(cluster, true);
+            cluster.runForSeconds(STALL_SECONDS);
+            long missingBytes = cluster.getStatus().rescalingMissingLogBytes();
+            assertThat(missingBytes).isPositive();
+
+            limitFreeBytes(cluster, FREE_BYTES + missingBytes + (2 << 20));
+            cluster.waitUntil(status -> status.groupCount() == 2);
+            long switchTimestamp = cluster.getClient().getPublishedTimestamp();
+            cluster.runForSeconds(60);
+
+            assertThat(cluster.getStatus().checkpointTimestamp())
+                    .as("the checkpoint after a rescaling with repeated texts")
+                    .isGreaterThan(switchTimestamp);
+        }
+    }
+
+    @Test
     void deletesCoveredInputThatLeavesNoRoomForACheckpoint() {
         checkCoveredInputIsDeleted(true);
     }
