@@ -11,6 +11,9 @@ PostgreSQL 15, where PostgreSQL 18 and build 5d6bf181 have NULL.
 **Cause.** `SubqueryGuard` replaces the subquery's variable, so `RowSource.lower` no longer finds the expression among the keys. Only a key that is the subquery itself is recognized.
 Build 5d6bf181 guarded only subqueries that can fail on a value of the outer query.
 
-**Not fixed.** No fix has been attempted. The keys could be compared without their guards.
+**Fix.** `QueryLevel` records what each guard replaces, and `RowSource` compares an expression with the group keys after removing the guards of both.
 
-**Test.** `GuardedSubqueryDepthTest.readsAGroupKeyThatContainsAGuardedSubquery` is the expected failure.
+**Tests.** `GuardedSubqueryDepthTest.readsAGroupKeyThatContainsAGuardedSubquery`, which failed before, and `readsNullFromAnOmittedKeyThatContainsAGuardedSubquery`. The view survives a real upgrade from 5d6bf181.
+
+Of 144 directed queries on a real cluster, 136 have the rows of PostgreSQL 18. In the other 8, a `ROLLUP` key is nothing but an uncorrelated subquery. Lockstep, like build 5d6bf181, reads NULL wherever that key is omitted,
+with or without a guard. PostgreSQL does so only for the first output column that is exactly the key: `SELECT k, k` has one NULL and one value.

@@ -7,6 +7,8 @@ After the upgrade, a materialized view over six of them reports `0A000`. Without
 
 **Cause.** `Binder.runBinder` and `ViewRebinder.bindWithinLimits` omit only the guards of the statement that is too deep. The plain views that it reads keep theirs.
 
-**Not fixed.** No fix has been attempted.
+**Fix.** If a statement exceeds a limit even without its own operand guards, `UnguardedViews` binds the plain views that it reads from their text without theirs, and the statement inlines those plans. The stored views do not change.
 
-**Test.** `GuardedSubqueryDepthTest.plansNestedPlainViewsWhoseOperandsAreSubqueries` is the expected failure.
+**Cost.** Such a statement binds those views each time, and can report an error that the guards would have hidden, which is the open part of R106.
+
+**Test.** `GuardedSubqueryDepthTest.plansNestedPlainViewsWhoseOperandsAreSubqueries`, which failed before. The view survives a real upgrade from 5d6bf181.

@@ -97,7 +97,6 @@ final class GuardedSubqueryDepthTest {
     }
 
     @Test
-    @KnownBug(id = "R111", failure = "must appear in the GROUP BY clause")
     void readsAGroupKeyThatContainsAGuardedSubquery() {
         String key = "branch > (SELECT min(id) FROM tags WHERE id * 2 > 0)";
         String query = "SELECT CASE WHEN count(*) > 0 THEN %1$s END FROM orders GROUP BY %1$s".formatted(key);
@@ -105,8 +104,30 @@ final class GuardedSubqueryDepthTest {
         assertThat(runScript(session, query)).containsExactlyInAnyOrder("false", "true");
     }
 
+    /** The expected rows are those of PostgreSQL 18. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "branch + (SELECT min(id) FROM tags WHERE id * 2 > 0)",
+                "coalesce(nullif(branch, 0), (SELECT min(id) FROM tags WHERE id * 2 > orders.branch))",
+                "(branch IN (SELECT branch FROM tags WHERE id * 2 > 0))::integer"
+            })
+    void readsNullFromAnOmittedKeyThatContainsAGuardedSubquery(String key) {
+        for (String expression : List.of(
+                "CASE WHEN count(*) > 0 THEN %s END",
+                "CASE WHEN count(*) > 0 THEN CASE WHEN count(*) < 9 THEN %s END END",
+                "coalesce(nullif(count(*), 1), %s)")) {
+            String value = expression.formatted(key);
+            String groups = " FROM orders WHERE id = 1 GROUP BY ROLLUP (branch, %s)".formatted(key);
+
+            assertThat(runScript(session, "SELECT concat(%s, ':')%s".formatted(value, groups)))
+                    .containsExactlyInAnyOrder("1:", ":", ":");
+            assertThat(runScript(session, "SELECT count(*)%s HAVING %s > 0".formatted(groups, value)))
+                    .containsExactly("1");
+        }
+    }
+
     @Test
-    @KnownBug(id = "R112", failure = "plan depth 501 exceeds")
     void plansNestedPlainViewsWhoseOperandsAreSubqueries() {
         String condition = IntStream.range(0, 12)
                 .mapToObj("EXISTS (SELECT FROM tags WHERE tags.branch = candidates.branch AND id * 2 > %d)"::formatted)
@@ -120,6 +141,9 @@ final class GuardedSubqueryDepthTest {
         }
 
         assertThat(runScript(session, "SELECT count(*) FROM level6")).containsExactly("2");
+        runScript(session, "CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM level6");
+        runScript(session, "DELETE FROM tags WHERE id = 1");
+        assertThat(runScript(session, "TABLE total")).containsExactly("1");
     }
 
     @Test

@@ -13,6 +13,7 @@ import dev.lockstep.plan.catalog.CatalogRelation;
 import dev.lockstep.plan.catalog.CatalogView;
 import dev.lockstep.plan.catalog.Grant;
 import dev.lockstep.plan.catalog.Privilege;
+import dev.lockstep.plan.logical.LogicalPlan;
 import dev.lockstep.sql.SqlErrors;
 import dev.lockstep.sql.parser.ParsedStatement;
 import dev.lockstep.sql.parser.SqlParser;
@@ -44,6 +45,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -85,12 +87,30 @@ public final class Binder {
             return action.apply(guarded);
         } catch (LockstepException failure) {
             if (!guarded.context.getOperandGuards().hasAppliedGuard() || !GUARD_FAILURES.contains(failure.getCode())) {
-                throw failure;
+                return guarded.retryWithUnguardedViews(failure, parameters, zone, action);
             }
-            Binder unguarded = new Binder(catalog, parameters, zone);
-            unguarded.context.getOperandGuards().disableGuards();
-            return action.apply(unguarded);
         }
+        Binder unguarded = new Binder(catalog, parameters, zone);
+        unguarded.context.disableOperandGuards(Map.of());
+        try {
+            return action.apply(unguarded);
+        } catch (LockstepException failure) {
+            return unguarded.retryWithUnguardedViews(failure, parameters, zone, action);
+        }
+    }
+
+    /** Omits the operand guards of the plain views that this binder has read if {@code failure} is an exceeded limit; else throws it. */
+    private <T> T retryWithUnguardedViews(
+            LockstepException failure, List<Expression> parameters, SqlTimeZone zone, Function<Binder, T> action) {
+        Map<Integer, LogicalPlan> viewPlans = failure.getCode() == ErrorCode.LIMIT_EXCEEDED
+                ? UnguardedViews.bindPlans(context.getCatalog(), context.getReferencedRelationIds())
+                : Map.of();
+        if (viewPlans.isEmpty()) {
+            throw failure;
+        }
+        Binder binder = new Binder(context.getCatalog(), parameters, zone);
+        binder.context.disableOperandGuards(viewPlans);
+        return action.apply(binder);
     }
 
     /** Returns the AS OF of a query, a cursor or a COPY TO without resolving its relations, or null if it has none. */

@@ -19,6 +19,7 @@ import dev.lockstep.expression.evaluation.UnsupportedArguments;
 import dev.lockstep.expression.value.SqlTimeZone;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogRelation;
+import dev.lockstep.plan.catalog.CatalogView;
 import dev.lockstep.plan.logical.LogicalPlan;
 import dev.lockstep.plan.logical.LogicalPlans;
 import dev.lockstep.sql.SqlErrors;
@@ -28,6 +29,7 @@ import dev.lockstep.sql.syntax.QuerySyntax.SelectSyntax;
 import dev.lockstep.sql.system.SystemViews;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -48,6 +50,7 @@ public final class BindingContext {
     private final List<VariableDefinition> variables = new ArrayList<>();
     private final SortedSet<Integer> referencedRelationIds = new TreeSet<>();
     private final SqlTimeZone zone;
+    private Map<Integer, LogicalPlan> unguardedViewPlans = Map.of();
     private boolean usesZone;
     private boolean defersZone;
     private boolean readsSystemView;
@@ -100,6 +103,16 @@ public final class BindingContext {
 
     public OperandGuards getOperandGuards() {
         return operandGuards;
+    }
+
+    /** Binds without operand guards, and inlines {@code viewPlans}, by view id, instead of the stored plans. */
+    public void disableOperandGuards(Map<Integer, LogicalPlan> viewPlans) {
+        operandGuards.disableGuards();
+        unguardedViewPlans = viewPlans;
+    }
+
+    LogicalPlan getInlinedPlan(CatalogView view) {
+        return unguardedViewPlans.getOrDefault(view.id(), view.plan());
     }
 
     public ParameterUses getParameterUses() {

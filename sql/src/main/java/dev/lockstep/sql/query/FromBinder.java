@@ -92,7 +92,10 @@ final class FromBinder {
         CatalogRelation relation = scope.context().referenceRelation(table.name());
         LogicalPlan plan = switch (relation) {
             case CatalogTable _ -> new TableScan(relation.id(), relation.getColumnTypes());
-            case CatalogView view -> view.materialized() ? new ViewScan(view.id(), view.getColumnTypes()) : view.plan();
+            case CatalogView view ->
+                view.materialized()
+                        ? new ViewScan(view.id(), view.getColumnTypes())
+                        : scope.context().getInlinedPlan(view);
         };
         scope.context().markShared(plan);
         List<Integer> primaryKey =

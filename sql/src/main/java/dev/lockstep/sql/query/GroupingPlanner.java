@@ -86,7 +86,12 @@ final class GroupingPlanner {
                     ErrorCode.GROUPING_ERROR,
                     "arguments to GROUPING must be grouping expressions of the associated query level");
         }
-        keys.forEach(key -> checkUnambiguous(key, laterExpressions));
+        List<Expression> laterForms = new ArrayList<>(laterExpressions);
+        laterExpressions.stream()
+                .filter(later -> !keys.contains(later))
+                .map(level::removeGuards)
+                .forEach(laterForms::add);
+        keys.forEach(key -> checkUnambiguous(key, laterForms));
         Variables.collect(laterExpressions).forEach(this::addDeterminedColumns);
         List<Expression> loweredKeys = input.lowerAll(keys);
         List<AggregateCall> calls = level.getAggregates().keySet().stream()

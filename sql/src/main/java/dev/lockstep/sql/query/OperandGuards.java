@@ -25,7 +25,7 @@ public final class OperandGuards {
     private boolean hasSubquery;
     private boolean hasAppliedGuard;
 
-    public void disableGuards() {
+    void disableGuards() {
         isDisabled = true;
     }
 

@@ -3,6 +3,7 @@ package dev.lockstep.sql.query;
 import dev.lockstep.core.ByteWriter;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.ColumnReference;
+import dev.lockstep.expression.Expressions;
 import dev.lockstep.plan.logical.AggregateCall;
 import dev.lockstep.plan.logical.LogicalPlan;
 import dev.lockstep.plan.logical.LogicalPlanCodec;
@@ -27,6 +28,7 @@ final class QueryLevel {
     private final Map<List<Expression>, ColumnReference> groupingCalls = new LinkedHashMap<>();
     private final Map<WindowOrder, Map<WindowCall, ColumnReference>> windows = new LinkedHashMap<>();
     private final Map<String, WindowSyntax> namedWindows = new HashMap<>();
+    private final Map<Expression, Expression> unguardedSubqueries = new HashMap<>();
     private @Nullable Map<Object, ColumnReference> sharedVariables;
     private @Nullable Spellings spellings;
     private Clause clause;
@@ -95,6 +97,18 @@ final class QueryLevel {
         ByteWriter writer = new ByteWriter();
         LogicalPlanCodec.write(plan, writer);
         return ByteBuffer.wrap(writer.toByteArray());
+    }
+
+    /** Records that a {@link SubqueryGuard} has substituted {@code replacement} for {@code subquery}. */
+    void recordGuard(ColumnReference subquery, Expression replacement) {
+        unguardedSubqueries.putIfAbsent(removeGuards(replacement), removeGuards(subquery));
+    }
+
+    /** Returns {@code expression} with its original subquery variables, the form in which it is compared with group keys. */
+    Expression removeGuards(Expression expression) {
+        return unguardedSubqueries.isEmpty()
+                ? expression
+                : Expressions.transform(expression, node -> unguardedSubqueries.getOrDefault(node, node));
     }
 
     Map<AggregateCall, ColumnReference> getAggregates() {

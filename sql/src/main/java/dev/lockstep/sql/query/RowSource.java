@@ -30,6 +30,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The plan of one SELECT under construction, with the column that holds each available variable and group key. Lowering
@@ -40,6 +41,9 @@ final class RowSource {
     private final QueryLevel level;
     private final Map<Expression, Integer> positions;
     private final Map<Expression, Expression> guardColumns = new HashMap<>();
+    /** The positions of the group keys that contain a subquery, by their form without guards. */
+    private final Map<Expression, Integer> unguardedKeyPositions = new HashMap<>();
+
     private final boolean isGrouped;
     private LogicalPlan plan;
     /** The plan before the subqueries joined it. */
@@ -73,7 +77,22 @@ final class RowSource {
         groupedPositions
                 .keySet()
                 .removeIf(value -> Variables.collect(List.of(value)).isEmpty());
-        return new RowSource(context, level, groupedPlan, groupedPositions, true);
+        RowSource groups = new RowSource(context, level, groupedPlan, groupedPositions, true);
+        for (int position = 0; position < values.size(); position++) {
+            Expression value = values.get(position);
+            if (Variables.collect(List.of(value)).stream().anyMatch(this::isOwnSubquery)) {
+                groups.unguardedKeyPositions.putIfAbsent(level.removeGuards(value), position);
+            }
+        }
+        return groups;
+    }
+
+    /** Returns the column that holds {@code expression}. A group key matches regardless of the guards of its subqueries. */
+    private @Nullable Integer findPosition(Expression expression) {
+        Integer position = positions.get(expression);
+        return position != null || unguardedKeyPositions.isEmpty()
+                ? position
+                : unguardedKeyPositions.get(level.removeGuards(expression));
     }
 
     private static Map<Expression, Integer> indexValues(List<Expression> values) {
@@ -121,10 +140,10 @@ final class RowSource {
 
     /** Replaces the variables that this source provides by positions. Those of other queries remain. */
     Expression lower(Expression expression) {
-        if (expression instanceof ColumnReference variable) {
+        if (expression instanceof ColumnReference variable && findPosition(variable) == null) {
             provideVariable(variable);
         }
-        Integer position = isGrouped || expression instanceof ColumnReference ? positions.get(expression) : null;
+        Integer position = isGrouped || expression instanceof ColumnReference ? findPosition(expression) : null;
         if (position != null) {
             return new ColumnReference(position, expression.type());
         }
@@ -141,7 +160,7 @@ final class RowSource {
     void filter(Expression predicate) {
         if (isGrouped
                 && Expressions.containsNode(
-                        predicate, node -> node instanceof Expression.Connective && positions.containsKey(node))) {
+                        predicate, node -> node instanceof Expression.Connective && findPosition(node) != null)) {
             // The operands of a key are not available by themselves.
             filterRows(List.of(predicate));
             return;
@@ -167,9 +186,12 @@ final class RowSource {
     }
 
     boolean isPendingSubquery(ColumnReference variable) {
+        return isOwnSubquery(variable) && !hasVariable(variable);
+    }
+
+    private boolean isOwnSubquery(ColumnReference variable) {
         VariableDefinition definition = context.getDefinition(variable);
         return definition.level() == level
-                && !hasVariable(variable)
                 && (definition instanceof SubqueryValue
                         || definition instanceof Existence
                         || definition instanceof Guarded);
@@ -216,7 +238,7 @@ final class RowSource {
                         .equals(new Literal(null, DataType.BOOLEAN));
         boolean readsComputedGroupKey = isGrouped
                 && Expressions.containsNode(
-                        conjunct, node -> !(node instanceof ColumnReference) && positions.containsKey(node));
+                        conjunct, node -> !(node instanceof ColumnReference) && findPosition(node) != null);
         if (!needsRow || readsComputedGroupKey || Expressions.containsNow(conjunct)) {
             return false;
         }

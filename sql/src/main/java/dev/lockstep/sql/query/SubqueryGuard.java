@@ -76,6 +76,9 @@ final class SubqueryGuard {
         if (replacement == null) {
             replacement = createReplacement(reference);
             replacements.put(reference, replacement);
+            if (!replacement.equals(reference)) {
+                scope.level().recordGuard(reference, replacement);
+            }
         }
         return replacement;
     }

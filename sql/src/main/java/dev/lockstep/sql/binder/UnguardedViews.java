@@ -1,0 +1,78 @@
+package dev.lockstep.sql.binder;
+
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.expression.binding.LenientBinding;
+import dev.lockstep.expression.value.SqlTimeZone;
+import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.catalog.CatalogView;
+import dev.lockstep.plan.logical.LogicalPlan;
+import dev.lockstep.plan.logical.LogicalPlans;
+import dev.lockstep.sql.parser.SqlParser;
+import dev.lockstep.sql.query.BindingContext;
+import dev.lockstep.sql.query.BoundQuery;
+import dev.lockstep.sql.query.QueryBinder;
+import dev.lockstep.sql.syntax.StatementSyntax.QueryStatement;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** Binds plain views from their text without operand guards, for a statement that is too deep with their stored plans. */
+final class UnguardedViews {
+    private UnguardedViews() {}
+
+    /** Returns, by view id, the plans that replace the stored ones in a statement that reads {@code relationIds}. */
+    static Map<Integer, LogicalPlan> bindPlans(Catalog catalog, Collection<Integer> relationIds) {
+        Map<Integer, LogicalPlan> plans = new HashMap<>();
+        for (CatalogView view : listInlinedViews(catalog, relationIds)) {
+            // A guarded subquery is a join. The failing plan of a view that the upgrade refused has none, and must
+            // remain.
+            if (!view.hasOldBinding()
+                    && LogicalPlans.listNodes(view.plan()).stream().anyMatch(LogicalPlan.Join.class::isInstance)) {
+                LenientBinding.callLeniently(() -> bindPlan(catalog, view, plans))
+                        .ifPresent(plan -> plans.put(view.id(), plan));
+            }
+        }
+        return plans;
+    }
+
+    /** Returns the plain views in id order, in which each follows its inputs. */
+    private static Collection<CatalogView> listInlinedViews(Catalog catalog, Collection<Integer> relationIds) {
+        SortedMap<Integer, CatalogView> views = new TreeMap<>();
+        Deque<Integer> remainingIds = new ArrayDeque<>(relationIds);
+        while (!remainingIds.isEmpty()) {
+            if (catalog.findRelation(remainingIds.remove()) instanceof CatalogView view
+                    && !view.materialized()
+                    && views.put(view.id(), view) == null) {
+                remainingIds.addAll(view.dependencyIds());
+            }
+        }
+        return views.values();
+    }
+
+    /** Returns empty if the text no longer resolves to the inputs and columns of {@code view}, as after the renaming of the status table. */
+    private static Optional<LogicalPlan> bindPlan(
+            Catalog catalog, CatalogView view, Map<Integer, LogicalPlan> inputPlans) {
+        BindingContext context =
+                new BindingContext(catalog, List.of(), Objects.requireNonNullElse(view.zone(), SqlTimeZone.UTC));
+        context.deferZone();
+        context.disableOperandGuards(inputPlans);
+        try {
+            if (!(SqlParser.parse(view.queryText()).getFirst().syntax() instanceof QueryStatement statement)) {
+                return Optional.empty();
+            }
+            BoundQuery query = QueryBinder.bind(statement.query(), context);
+            return Optional.of(query.getVisiblePlan())
+                    .filter(plan -> plan.getColumnTypes().equals(view.getColumnTypes())
+                            && List.copyOf(context.getReferencedRelationIds()).equals(view.dependencyIds()));
+        } catch (LockstepException _) {
+            return Optional.empty();
+        }
+    }
+}
