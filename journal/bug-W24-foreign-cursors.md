@@ -64,3 +64,5 @@ A first version gave each call 3 s, so a gateway with a longer round trip publis
 **Limit.** While only some shards know of a view's suspension, a timestamp has no checksum. It is published unsealed, and is not compared even by a surviving gateway.
 
 **Test.** `DifferingReplayTest.discardsRecentCursorsAfterTheLossOfAllGatewaysAndWorkers`.
+
+**Check.** An independent model-run test of the seal on real processes found no wrong read and no feed gap under leader kills and pauses, partitions of a gateway, slow sequencer disks, the loss of all gateways and workers with the leader, and upgrades from both releases; it did not produce a differing replay.

@@ -14,3 +14,5 @@ argument about which of them keep their order. A replay for `AS OF` names its ow
 **Cost.** Every unfinished scan fails as retryable at a rollback. Before, it did only if the restored checkpoint was newer than its timestamp.
 
 **Test.** `ScanGenerationTest` checks the rule; the tester's script showed the rows.
+
+**Check.** An independent model-run test reran the script once on real processes: the rollback occurred, and the cursor failed instead of returning wrong rows.
