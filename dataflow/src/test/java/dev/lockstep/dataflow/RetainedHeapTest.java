@@ -308,6 +308,29 @@ final class RetainedHeapTest {
                 .contains("max_operator_heap");
     }
 
+    @Test
+    void freesTheArrayOfAWindowPartitionWhoseDuplicatesAreDeleted() {
+        TableDefinition table = addTable(1, 1, false);
+        addWindowOverCrossJoin(table);
+        start();
+        insertRows(table, 20, row -> row + 1);
+        insertRows(table, 3000, _ -> 0);
+        step();
+        changes.addChange(ChangeShape.forDeleteWhere(table, call("<", number(0), literal(1))));
+        finishSegment();
+        step();
+        step();
+        long unchargedBytes = measureLiveBytes() - budget.getHeap().getUsedBytes();
+
+        deleteAllRows(table);
+        step();
+        step();
+
+        assertThat(unchargedBytes - measureLiveBytes())
+                .as("the uncharged heap of shrunken window partitions")
+                .isLessThan(8 << 20);
+    }
+
     private void addWindowOverCrossJoin(TableDefinition table) {
         PhysicalNode rows = plan.add(new Operator.Exchange(List.of()), plan.addScan(table, List.of(0)));
         Operator.Join join = new Operator.Join(

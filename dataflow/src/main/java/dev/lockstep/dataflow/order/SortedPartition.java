@@ -15,7 +15,11 @@ final class SortedPartition {
     private static final long SEARCH_UNITS = 8 * WorkBudget.UNITS_PER_ROW;
 
     private final RowOrdering ordering;
-    private final List<long[]> rows;
+    private List<long[]> rows;
+
+    /** The largest size that {@link #rows} has had, which its backing array retains. */
+    private int peakRowCount;
+
     /** By function, the aggregate of a prefix of the rows, so that appending does not read the whole partition. */
     private final Map<WindowColumn, Prefix> prefixes = new HashMap<>();
 
@@ -32,15 +36,16 @@ final class SortedPartition {
     SortedPartition(RowOrdering ordering, List<long[]> rows) {
         this.ordering = ordering;
         this.rows = rows;
+        peakRowCount = rows.size();
     }
 
     int getSize() {
         return rows.size();
     }
 
-    /** Returns the heap that the repetitions of the rows of {@code partition} take. */
+    /** Returns the heap that the repetitions of the rows of {@code partition} take, including the array slots of deleted rows. */
     long estimateDuplicateBytes(Partition partition) {
-        return (rows.size() - partition.getSize()) * REFERENCE_BYTES;
+        return (peakRowCount - partition.getSize()) * REFERENCE_BYTES;
     }
 
     long[] getRow(int index) {
@@ -130,5 +135,16 @@ final class SortedPartition {
         rows.addAll(tail.subList(copiedCount, tail.size()));
         prefixes.values().removeIf(prefix -> prefix.length() > first);
         maximumIndexes.values().forEach(maxima -> maxima.size(Math.min(maxima.size(), first)));
+        trimArrays();
+    }
+
+    /** Frees the unused capacity once half of the rows are deleted, which amortizes the copy. */
+    private void trimArrays() {
+        peakRowCount = Math.max(peakRowCount, rows.size());
+        if (rows.size() < peakRowCount / 2) {
+            rows = new ArrayList<>(rows);
+            maximumIndexes.values().forEach(IntArrayList::trim);
+            peakRowCount = rows.size();
+        }
     }
 }
