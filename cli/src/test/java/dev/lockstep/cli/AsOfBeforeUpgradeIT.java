@@ -4,7 +4,6 @@ import static dev.lockstep.cli.Database.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
-import dev.lockstep.testing.KnownBug;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -16,7 +15,6 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(600)
 final class AsOfBeforeUpgradeIT {
     @Test
-    @KnownBug(id = "R110", failure = "corrected_function.*it is rebuilt automatically")
     void readsAViewWhoseSemanticsHaveChanged(@TempDir Path directory) throws Exception {
         ReleasedArchives.extractArchive("0.1.0.tar.xz", directory);
         long timestamp = new ObjectMapper()
@@ -32,7 +30,10 @@ final class AsOfBeforeUpgradeIT {
                         .isNotEmpty());
 
                 assertThat(lockstep.queryRows("SELECT * FROM corrected_function AS OF " + timestamp))
-                        .isNotEmpty();
+                        .isNotEmpty()
+                        .containsExactlyInAnyOrderElementsOf(lockstep.queryRows(
+                                "SELECT regexp_replace(name || 'x', '(.*?)(\\d+)(.*)', '\\2'), count(*) FROM items GROUP BY 1 AS OF "
+                                        + timestamp));
             } finally {
                 LockstepCommand.CHECKOUT.run("cluster stop --data-directory " + directory.resolve("cluster"));
             }

@@ -2,6 +2,7 @@ package dev.lockstep.gateway.read;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.lockstep.dataflow.control.FailureCause;
 import dev.lockstep.dataflow.read.ReadRequest;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.plan.catalog.Catalog;
@@ -36,7 +37,13 @@ public record FreedViews(ViewStates viewStates, ScanRouter router) {
 
     private CompletableFuture<Boolean> hasFreedRows(Snapshot snapshot, int viewId, ViewState state) {
         if (state.error() != null) {
-            return completedFuture(false);
+            // An upgrade suspends a view from the last checkpoint on, although those timestamps were published with
+            // rows.
+            FailureCause cause = state.error().failure();
+            return completedFuture(cause != null
+                    && cause.isOutdated()
+                    && cause.isRetroactive()
+                    && (!state.isActive() || isDropped(snapshot.catalog(), viewId)));
         }
         if (!state.isActive() || !isDropped(snapshot.catalog(), viewId)) {
             return completedFuture(!state.isActive());
