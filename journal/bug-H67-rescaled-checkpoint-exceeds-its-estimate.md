@@ -8,5 +8,6 @@ completed in over a minute, and 52 of 80 writes were refused.
 **Cause.** `LogSpaceCheck` takes the new checkpoint to be as large as the old one's live bytes. Each shard stores a repeated long value once, so such values take more space as shards are added.
 
 **Not fixed,** and not attempted. The check before the switch could use a size that the pending layout reports.
+Multiplying the estimate by the growth in shards was rejected without a trial: it would also defer rescalings that fit, such as those of state without repeated values.
 
 **Test.** `FullLogDisksTest.checkpointsAfterARescalingThatCopiesRepeatedTextsToMoreShards` is expected to fail.
