@@ -6,6 +6,7 @@
 
 **Cause.** If an object or its schema has been written since the slot's position, `CatalogIndexes.mayHaveSharedText` counts all index entries of the unqualified name, including those of live objects in other schemas that have not changed.
 
-**Fix.** None has been attempted. The count could omit each live object whose own row and schema precede the slot's position.
+**Fix.** Only the entries in the object's own schema and, for an unqualified text, in those of the search path count, unless another schema may have had one of those names.
+A `GRANT` on such a schema that finds its page of `pg_namespace` full looks like that, so it can still cause one snapshot.
 
-**Test.** `ObjectNameTest.takesNoSnapshotForATableOfTheSameNameInANewSchema`, an expected failure.
+**Test.** `ObjectNameTest.takesNoSnapshotForATableOfTheSameNameInANewSchema`; `noticesThatANameHasMovedToAnotherTable` has the cases that still need a snapshot.

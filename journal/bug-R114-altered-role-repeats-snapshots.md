@@ -6,6 +6,9 @@
 
 **Cause.** An update on a full page of `pg_authid` adds an index entry. `CatalogIndexes.mayHaveSharedText` takes the old entry for another role of that name, also at the end of each snapshot. A standby or an idle slot retains it.
 
-**Fix.** None has been attempted.
+**Fix.** In part. The second entry counts only if a role may have been renamed or dropped: the name index has an entry of a name without a role, or a role has more entries there than in the OID index.
+Other `ALTER ROLE` statements add an entry to both indexes. That check bisects the roles, and runs only for a written role with a second entry.
 
-**Test.** `ObjectNameTest.takesNoSnapshotAfterAReferencedRoleGetsAPassword`, an expected failure.
+**Still open.** If any role was also dropped or renamed, the entry still counts, since only a superuser can read the `xmin` that would identify the role. Ignoring it would miss a reverted swap of names, which gives wrong values.
+
+**Test.** `ObjectNameTest.takesNoSnapshotAfterAReferencedRoleGetsAPassword` and `noticesThatANewRoleHasTakenAName`. `takesNoSnapshotAfterAPasswordChangeAndADroppedRole` is the expected failure.

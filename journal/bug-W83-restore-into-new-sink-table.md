@@ -8,7 +8,7 @@
 
 **Fix.** The sink's index has a random name, so the restore's `CREATE INDEX` succeeds. The hash of the tables covers the number of valid indexes on `lockstep_row_hash`, so that causes a snapshot.
 
-**Cost.** The table keeps both indexes. A restore that loads an existing, indexed table and has no index of its own is still a write by another client, which the docs forbid: finding it would need periodic scans of every sink's tables.
+**Cost.** The table keeps both indexes. A restore that loads an existing, indexed table and has no index of its own is W89.
 
 **Test.** `SinkWriterTest.deletesTheRowsThatARestoreLoadsIntoItsNewTable`.
 

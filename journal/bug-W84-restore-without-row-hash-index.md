@@ -11,6 +11,6 @@ would miss a parallel restore, which truncates the table first.
 
 **Cost.** Only for such a table, whose deletions already scan it: the scans take a twentieth of the time, or more if one takes over 3 s, and each commit has one more statement.
 
-**Tests.** In `SinkWriterTest`: `deletesTheRowsThatARestoreLoadsWithoutAnIndex` and `takesNoSnapshotForItsOwnChangesOfATableWithoutAnIndex`.
+**Tests.** In `SinkWriterTest`: `deletesTheRowsThatARestoreLoadsWithoutAnIndex` and `takesNoSnapshotForItsOwnChanges`.
 
 **Check of the latest fix.** An independent model-run test on real processes found that the dump's rows remain if the sink creates the table before the restore does (W89).

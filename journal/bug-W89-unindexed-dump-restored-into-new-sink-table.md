@@ -6,6 +6,8 @@
 
 **Cause.** The sink creates its table, with an index, before the restore does. The restore loads rows and adds no index, and `SinkWriter.verifyTables` scans only tables without one.
 
-**Fix.** None has been attempted. Scanning indexed tables too would find the rows, at the cost of periodic scans for every sink.
+**Fix.** The hash of the tables covers the checksum of W84 for every table. An indexed table is scanned at each connection, and then only if the server's count of inserted rows differs from the sink's own.
 
-**Test.** `SinkWriterTest.deletesTheRowsThatAnUnindexedDumpLoadsIntoItsNewTable`, an expected failure.
+**Cost.** One scan of each table at each connection, a statistics query for each table for at most a twentieth of the time, and one more statement in each commit that changes rows. The effect on throughput is not measured.
+
+**Test.** `SinkWriterTest.deletesTheRowsThatAnUnindexedDumpLoadsIntoItsNewTable`.

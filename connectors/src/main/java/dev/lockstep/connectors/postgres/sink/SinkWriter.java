@@ -11,7 +11,6 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -22,7 +21,7 @@ import java.util.stream.Stream;
 final class SinkWriter implements AutoCloseable {
     private static final long MAX_BUFFERED_BYTES = 16 << 20;
 
-    /** Bounds the share of time in which tables without an index are scanned. */
+    /** Bounds the share of time in which tables are scanned. */
     private static final int IDLE_TO_SCAN_RATIO = 20;
 
     private static final Duration MAX_SCAN_INTERVAL = Duration.ofMinutes(1);
@@ -97,7 +96,7 @@ final class SinkWriter implements AutoCloseable {
         }
         if (isSnapshot) {
             cursors.saveTables(appendChecksums(fetchTableOids()));
-        } else if (!listUnindexedTables(tableOids).isEmpty()) {
+        } else if (!cursors.describesTables(appendChecksums(tableOids))) {
             cursors.saveTables(appendChecksums(tableOids));
         }
         connection.commit();
@@ -125,12 +124,17 @@ final class SinkWriter implements AutoCloseable {
         }
     }
 
-    /** Returns whether the cursor describes the tables. Only its rows show that a restore has loaded a table without an index. */
+    /** Returns whether the cursor describes the tables. Only its rows show that a restore without an index has loaded a table. */
     private boolean verifyTables(List<Long> tableOids) throws SQLException {
         long startNanos = System.nanoTime();
         if (startNanos - nextScanNanos >= 0) {
-            for (TargetTable table : listUnindexedTables(tableOids)) {
-                table.loadChecksum();
+            for (int index = 0; index < tables.size(); index++) {
+                long tableOid = tableOids.get(index);
+                if (tableOid < 0) {
+                    tables.get(index).loadChecksum();
+                } else if (tableOid > 0) {
+                    tables.get(index).loadChecksumAfterForeignInserts();
+                }
             }
             long endNanos = System.nanoTime();
             // A scan may have waited for a lock.
@@ -140,18 +144,9 @@ final class SinkWriter implements AutoCloseable {
         return cursors.describesTables(appendChecksums(tableOids));
     }
 
-    /** Returns tableOids, followed by the checksums of the tables without an index. */
+    /** Returns tableOids, followed by the checksums of the tables. */
     private List<Long> appendChecksums(List<Long> tableOids) {
-        return Stream.concat(
-                        tableOids.stream(),
-                        listUnindexedTables(tableOids).stream().map(TargetTable::getChecksum))
-                .toList();
-    }
-
-    private List<TargetTable> listUnindexedTables(List<Long> tableOids) {
-        return IntStream.range(0, tables.size())
-                .filter(index -> tableOids.get(index) < 0)
-                .mapToObj(tables::get)
+        return Stream.concat(tableOids.stream(), tables.stream().map(TargetTable::getChecksum))
                 .toList();
     }
 

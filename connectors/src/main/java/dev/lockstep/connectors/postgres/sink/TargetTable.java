@@ -52,6 +52,9 @@ final class TargetTable {
     /** The sum of {@link #computeChecksum} over the written rows, modulo 2^64. Valid after a snapshot or {@link #loadChecksum}. */
     private long checksum;
 
+    /** The server's count of inserted rows before the last scan, plus those that this sink has inserted since. Negative before a scan. */
+    private long expectedInsertCount = Long.MIN_VALUE;
+
     TargetTable(Connection connection, String qualifiedName, List<Column> columns) {
         this.connection = connection;
         this.name = qualifiedName;
@@ -93,6 +96,19 @@ final class TargetTable {
                                 .formatted(HASH_COLUMN, name),
                         row -> row.getBigDecimal(1).longValue())
                 .getFirst();
+    }
+
+    /** Calls {@link #loadChecksum} unless the server's statistics show only this sink's insertions since the last call. */
+    void loadChecksumAfterForeignInserts() throws SQLException {
+        // The second term counts the insertions that this session has not reported yet.
+        long insertCount =
+                queryRows(connection, """
+                SELECT pg_stat_get_tuples_inserted(target) + pg_stat_get_xact_tuples_inserted(target)
+                FROM to_regclass(?) AS target""", row -> row.getLong(1), name).getFirst();
+        if (insertCount != expectedInsertCount) {
+            loadChecksum();
+            expectedInsertCount = insertCount;
+        }
     }
 
     void addRows(byte[] encodedRows) {
@@ -185,6 +201,7 @@ final class TargetTable {
         while (insertions.hasNext()) {
             Change change = insertions.next();
             String hash = hashRow(change.row());
+            expectedInsertCount += change.weight();
             checksum += change.weight() * computeChecksum(hash);
             byte[] line = (change.row() + hash + "\n").getBytes(UTF_8);
             for (long remainingCount = change.weight(); remainingCount > 0; remainingCount--) {

@@ -9,6 +9,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -27,6 +28,16 @@ record CatalogIndexes(Connection connection) {
     private static final String MEMBERSHIP_KEYS_QUERY = """
             SELECT relid::oid, p.oid FROM pg_partition_ancestors(?::oid) AS relid, pg_publication p
             WHERE CASE relid::oid WHEN ?::oid THEN ? ELSE ? END AND pubname = ?""";
+
+    /** Lists a schema name and, unless it qualifies a text, those of the search path, each with its schema's OID or NULL. */
+    private static final String CANDIDATE_SCHEMAS_QUERY = """
+            SELECT name, (SELECT oid FROM pg_namespace WHERE nspname = name)
+            FROM (SELECT ?::name, ?::text) AS target(schema_name, object_text), LATERAL (
+                SELECT schema_name UNION SELECT 'pg_catalog' UNION SELECT current_user UNION
+                SELECT coalesce(replace(parts[1], '""', '"'), lower(parts[2] COLLATE "C"))::name
+                FROM regexp_matches(current_setting('search_path'), '"((?:[^"]|"")*)"|([^",[:space:]]+)', 'g') AS parts
+            ) AS candidate(name)
+            WHERE name = schema_name OR NOT starts_with(object_text, quote_ident(schema_name) || '.')""";
 
     /** rowCount counts the entries whose rows are visible and pass the conditions that the index cannot evaluate. */
     private record Scan(long entryCount, long rowCount) {
@@ -84,7 +95,12 @@ record CatalogIndexes(Connection connection) {
             throws SQLException {
         String condition = type.getNameColumn() + " = " + SqlText.quoteLiteral(object.name());
         if (mayHaveNewText || type.isRole()) {
-            return scanIndex(type.getCatalogName(), condition).entryCount > 1;
+            if (scanIndex(type.getCatalogName(), condition).entryCount <= 1) {
+                return false;
+            }
+            return type.isRole()
+                    ? mayHaveRenamedOrDroppedRole()
+                    : type == ObjectNameType.REGNAMESPACE || mayHaveSharedQualifier(type, condition, object);
         }
         if (type.isAmbiguous()) {
             return scanIndex(type.getCatalogName(), condition).countOtherEntries() > 0;
@@ -98,6 +114,71 @@ record CatalogIndexes(Connection connection) {
         return false;
     }
 
+    /**
+     * Returns false only if at most one entry that matches nameCondition is in a schema that has had the qualifier of object's
+     * text since the slot's position or, for an unqualified text, a name of the search path.
+     */
+    private boolean mayHaveSharedQualifier(
+            ObjectNameType type, String nameCondition, ObjectNameVerifier.NamedObject object) throws SQLException {
+        long entryCount = 0;
+        for (Map.Entry<String, Long> schema : queryRows(
+                connection,
+                CANDIDATE_SCHEMAS_QUERY,
+                row -> Map.entry(row.getString(1), row.getLong(2)),
+                object.schemaName(),
+                object.text())) {
+            long schemaOid = schema.getValue();
+            String condition = "%s AND %s = '%d'".formatted(nameCondition, type.getSchemaColumn(), schemaOid);
+            entryCount += scanIndex(type.getCatalogName(), condition).entryCount;
+            if (countSchemaEntries(schema.getKey()) > (schemaOid == 0 ? 0 : 1)) {
+                return true;
+            }
+        }
+        return entryCount > 1;
+    }
+
+    /**
+     * Returns false only if no role has been renamed or dropped since the slot's position. The name that the last such statement
+     * released either has no role now, or one that was created later, and so has more entries than that role's OID. Any other
+     * ALTER ROLE adds an entry to both indexes or to neither.
+     */
+    private boolean mayHaveRenamedOrDroppedRole() throws SQLException {
+        // Entries may be added or discarded between the scans, so the total is counted both first and last.
+        long totalCount = countRoleEntries("rolname >= ''");
+        List<Map.Entry<String, Long>> roles = queryRows(
+                connection, "SELECT rolname, oid FROM pg_roles", row -> Map.entry(row.getString(1), row.getLong(2)));
+        return hasReusedRoleName(roles)
+                || scanRoleNames(roles).entryCount < Math.max(totalCount, countRoleEntries("rolname >= ''"));
+    }
+
+    /** Returns whether one of roles has more entries with its name than with its OID. It bisects roles. */
+    private boolean hasReusedRoleName(List<Map.Entry<String, Long>> roles) throws SQLException {
+        if (roles.size() == 1) {
+            return countRoleEntries("oid = '%d'".formatted(roles.getFirst().getValue()))
+                    < scanRoleNames(roles).entryCount;
+        }
+        int middleIndex = roles.size() / 2;
+        return scanRoleNames(roles).countOtherEntries() > 0
+                && (hasReusedRoleName(roles.subList(0, middleIndex))
+                        || hasReusedRoleName(roles.subList(middleIndex, roles.size())));
+    }
+
+    private Scan scanRoleNames(List<Map.Entry<String, Long>> roles) throws SQLException {
+        return scanIndex(
+                "pg_roles",
+                roles.stream()
+                        .map(role -> SqlText.quoteLiteral(role.getKey()))
+                        .collect(Collectors.joining(",", "rolname = ANY (ARRAY[", "]::name[])")));
+    }
+
+    private long countRoleEntries(String condition) throws SQLException {
+        return scanIndex("pg_roles", condition).entryCount;
+    }
+
+    private long countSchemaEntries(String schemaName) throws SQLException {
+        return scanIndex("pg_namespace", "nspname = " + SqlText.quoteLiteral(schemaName)).entryCount;
+    }
+
     /** Returns false only if no other column of the table has had columnName since the slot's position. */
     boolean mayHaveSharedName(SourceTable table, String columnName) throws SQLException {
         String condition = "attrelid = '%d' AND attname = %s".formatted(table.oid(), SqlText.quoteLiteral(columnName));
@@ -106,7 +187,7 @@ record CatalogIndexes(Connection connection) {
 
     /** Returns false only if no other schema has had schemaName since the slot's position. */
     boolean mayHaveSharedSchemaName(String schemaName) throws SQLException {
-        return scanIndex("pg_namespace", "nspname = " + SqlText.quoteLiteral(schemaName)).entryCount > 1;
+        return countSchemaEntries(schemaName) > 1;
     }
 
     /** Returns whether pg_publication_rel has a deleted or uncommitted row whose OID is not among oids. */

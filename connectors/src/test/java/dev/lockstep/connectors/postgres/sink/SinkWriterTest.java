@@ -3,10 +3,11 @@ package dev.lockstep.connectors.postgres.sink;
 import static dev.lockstep.connectors.ConnectorCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.lockstep.testing.KnownBug;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class SinkWriterTest extends SinkFixture {
     @Test
@@ -78,14 +79,15 @@ final class SinkWriterTest extends SinkFixture {
         waitForValue("1");
     }
 
-    @Test
-    void takesNoSnapshotForItsOwnChangesOfATableWithoutAnIndex() throws SQLException {
+    @ParameterizedTest
+    @ValueSource(strings = {"", "CREATE INDEX ON $v (lockstep_row_hash)"})
+    void takesNoSnapshotForItsOwnChanges(String indexCreation) throws SQLException {
         CLUSTER.execute(expandName("CREATE TABLE $v_rows (value int)"));
         CLUSTER.execute(expandName("INSERT INTO $v_rows VALUES (1)"));
         CLUSTER.execute(expandName("CREATE MATERIALIZED VIEW $v AS SELECT value FROM $v_rows"));
         createSink(CLUSTER, "$v");
         waitForValue("1");
-        executeInTarget("DROP TABLE $v; CREATE TABLE $v (value int, lockstep_row_hash uuid)");
+        executeInTarget("DROP TABLE $v; CREATE TABLE $v (value int, lockstep_row_hash uuid);" + indexCreation);
         waitForValue("1");
         List<String> versions = queryTarget("SELECT xmin FROM $v");
 
@@ -119,7 +121,6 @@ final class SinkWriterTest extends SinkFixture {
     }
 
     @Test
-    @KnownBug(id = "W89", failure = "the rows after the restore")
     void deletesTheRowsThatAnUnindexedDumpLoadsIntoItsNewTable() throws SQLException {
         createViewAndSink(CLUSTER, "1");
         waitForValue("1");

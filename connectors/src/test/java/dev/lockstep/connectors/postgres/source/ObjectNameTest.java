@@ -83,6 +83,9 @@ final class ObjectNameTest extends MirrorFixture {
     @ValueSource(
             strings = {
                 "$swap",
+                "CREATE SCHEMA a CREATE TABLE b (); INSERT INTO $t VALUES (3, 'a.b'); ALTER SCHEMA a RENAME TO c; CREATE SCHEMA a CREATE TABLE b ()",
+                "CREATE SCHEMA postgres CREATE TABLE b (); INSERT INTO $t VALUES (3, 'b'); ALTER SCHEMA postgres RENAME TO c; CREATE TABLE b ()",
+                "CREATE TABLE b (); INSERT INTO $t VALUES (3, 'b'); CREATE SCHEMA postgres CREATE TABLE b ()",
                 "$swap; INSERT INTO $t VALUES (3, 'orders'); $swap",
                 "INSERT INTO $t VALUES (3, 'staging'); ALTER TABLE staging RENAME TO loaded; CREATE TABLE staging ()",
                 "CREATE SCHEMA postgres; CREATE TABLE staging (); INSERT INTO $t VALUES (3, 'staging'); DROP TABLE staging"
@@ -121,7 +124,6 @@ final class ObjectNameTest extends MirrorFixture {
     }
 
     @Test
-    @KnownBug(id = "R113", failure = "the slots after the new schema")
     void takesNoSnapshotForATableOfTheSameNameInANewSchema() throws Exception {
         startMirror();
         List<String> slots = listSlots();
@@ -134,8 +136,28 @@ final class ObjectNameTest extends MirrorFixture {
     }
 
     @Test
-    @KnownBug(id = "R114", failure = "the slots after the password change")
     void takesNoSnapshotAfterAReferencedRoleGetsAPassword() throws Exception {
+        assertNoSnapshotAfterRoleChange("ALTER ROLE role_200 PASSWORD 'rotated'");
+    }
+
+    @Test
+    @KnownBug(id = "R114", failure = "the slots after the password change")
+    void takesNoSnapshotAfterAPasswordChangeAndADroppedRole() throws Exception {
+        assertNoSnapshotAfterRoleChange("ALTER ROLE role_200 PASSWORD 'rotated'; DROP ROLE role_1");
+    }
+
+    @Test
+    void noticesThatANewRoleHasTakenAName() throws Exception {
+        useOwnServer();
+        executeUpstream("CREATE ROLE $t_a");
+        startEmptyMirror("regrole");
+
+        executeUpstream("INSERT INTO $t VALUES (1, '$t_a'); ALTER ROLE $t_a RENAME TO $t_b; CREATE ROLE $t_a");
+
+        assertEqualityAtMarker(101);
+    }
+
+    private void assertNoSnapshotAfterRoleChange(String change) throws Exception {
         useOwnServer();
         // The roles fill a page of pg_authid, so the update adds an index entry. The idle slot retains the old one.
         executeUpstream(
@@ -144,7 +166,7 @@ final class ObjectNameTest extends MirrorFixture {
         startEmptyMirror("regrole");
         List<String> slots = listSlots();
 
-        executeUpstream("ALTER ROLE role_200 PASSWORD 'rotated'", "INSERT INTO $t VALUES (1, 'role_200')");
+        executeUpstream(change, "INSERT INTO $t VALUES (1, 'role_200')");
 
         waitUntil(() -> assertThat(!listSlots().containsAll(slots)
                         || !queryLocally("TABLE $t").isEmpty())
