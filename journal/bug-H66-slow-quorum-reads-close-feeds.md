@@ -5,9 +5,16 @@
 **How it showed.** While each fsync of the sequencers took 1.3 s, writes and reads completed slowly, but HTTP feeds were closed, and a Java subscription got no event for 59 to 75 s of 75.
 It continued once the disks were fast again.
 
-**Cause**, from reading. `Gateway.getOutageMillis` includes the catalog's age, which counts from the start of the last quorum read and so reaches twice its duration. Above 5 s, `SubscribeEndpoint` and
-`BinaryConnection` close their feeds, and a reconnection needs several more quorum reads.
+**Cause.** `Gateway.getOutageMillis` included the catalog's age, which counts from the start of the last quorum read and so reaches twice its duration or more. Above 5 s, `SubscribeEndpoint` and
+`BinaryConnection` closed their feeds. A Java login also had 10 s in all, about as long as its strict read then takes.
 
-**Not fixed.** No fix was attempted. Holding each event until a confirmation, as SQL feeds do, would keep the bound on revocations without closing the feed.
+**Fix, in part.** The outage counts from the leader's last answer to a quorum read or a probe. The bound on revocations is now in `ChannelFeedSink`: each write waits for a catalog that is confirmed as of at most 5 s before
+the wait began, as a cursor's fetch does. A slow confirmation covers only the events that were queued then, and only until the socket blocks. A login's quorum read no longer counts towards its timeout.
 
-**Test.** `GatewayPartitionTest.reportsNoOutageWhileSlowQuorumReadsSucceed` is the expected failure. It checks the reported outage, and opens no feed.
+**Result** on real processes. With fsyncs of 0.6, 0.8 and then 1.3 s, HTTP feeds were closed once, resumed, and stayed open, with gaps of up to 12 s. A cut-off gateway still closed its feed. With 1.3 s from the start, the Java feed got
+17 to 22 events in 75 s, against none, but only after 44 to 52 s. The tester's script exited 0 with and without the fix, because too few writes completed, so its status proves nothing.
+
+**Still open.** When the disks become slow, publication pauses by the rise in latency, 13 to 18 s at 1.3 s. That closes HTTP feeds; the wait for [the seal](bug-W24-foreign-cursors.md) is part of it. The Java feed was also
+disconnected once, after 6 s, for a reason that was not determined. Resuming takes several strict reads of 10 s each.
+
+**Tests.** `GatewayPartitionTest.reportsNoOutageWhileSlowQuorumReadsSucceed`, and `ChannelFeedSinkTest` for the held events. `GatewayPartitionTest.reportsNoOutageWhenTheSequencersBecomeSlow` is the expected failure.

@@ -185,7 +185,12 @@ public final class Gateway implements Backend {
 
     /** Returns how long the gateway has been without new timestamps or without the sequencers, whichever is longer. */
     public long getOutageMillis() {
-        return Math.max(getStallMillis(), catalogs.getAgeMillis());
+        return Math.max(getStallMillis(), getSequencerOutageMillis());
+    }
+
+    /** Returns the time since the leader last answered a quorum read or a probe. It does not bound the catalog's age; see {@link #awaitRecentCatalog}. */
+    public long getSequencerOutageMillis() {
+        return Math.min(catalogs.getMillisSinceResponse(), sequencer.getMillisSinceLeaderProbe());
     }
 
     /** Returns whether users can log in, the views are upgraded and current timestamps are being published. */
@@ -193,7 +198,7 @@ public final class Gateway implements Backend {
         return getCachedCatalog().getVersion() > 0
                 && snapshots.isCaughtUp()
                 && !ViewRebuilds.hasOldBindings(getCachedCatalog())
-                && getOutageMillis() < MAX_HEALTHY_STALL_MILLIS;
+                && Math.max(getStallMillis(), catalogs.getAgeMillis()) < MAX_HEALTHY_STALL_MILLIS;
     }
 
     @Override
@@ -325,6 +330,12 @@ public final class Gateway implements Backend {
     @Override
     public CompletableFuture<Void> awaitRecentCatalog() {
         return catalogs.awaitRecentCatalog();
+    }
+
+    /** Like {@link #awaitRecentCatalog}, but a wait ends only after the new catalog's revocations have reached the feeds' sinks. */
+    public CompletableFuture<Void> awaitRecentFeedCatalog() {
+        CompletableFuture<Void> confirmation = awaitRecentCatalog();
+        return confirmation.isDone() ? confirmation : confirmation.thenCompose(_ -> feeds.awaitAppliedCatalogs());
     }
 
     @Override

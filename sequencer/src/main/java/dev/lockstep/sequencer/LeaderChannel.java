@@ -94,11 +94,13 @@ final class LeaderChannel {
     private int leaderTerm;
     private long lastProbeMillis = Long.MIN_VALUE;
     private boolean isPollScheduled;
+    private volatile long leaderStatusMillis;
 
     LeaderChannel(Messenger messenger, List<Address> seeds, Supplier<SequencerProtocol.LeaderProbe> probeFactory) {
         this.probeFactory = probeFactory;
         this.messenger = messenger;
         this.environment = messenger.getEnvironment();
+        this.leaderStatusMillis = environment.getClock().getMonotonicMillis();
         this.members = seeds;
         this.aliases = new HashSet<>(seeds);
         environment.getNetwork().setAliases(aliases);
@@ -110,6 +112,10 @@ final class LeaderChannel {
 
     void setMembers(List<Address> newMembers) {
         members = newMembers;
+    }
+
+    long getMillisSinceLeaderProbe() {
+        return getNowMillis() - leaderStatusMillis;
     }
 
     /** Calls the leader. {@code request} is evaluated for each attempt. */
@@ -185,6 +191,9 @@ final class LeaderChannel {
         members = Stream.concat(members.stream(), status.members().stream())
                 .distinct()
                 .toList();
+        if (status.isLeader() && status.term() >= leaderTerm) {
+            leaderStatusMillis = getNowMillis();
+        }
         if (status.isLeader() && status.term() > leaderTerm) {
             leader = member;
             leaderTerm = status.term();

@@ -99,6 +99,11 @@ public final class SequencerClient {
         return channel.getMembers();
     }
 
+    /** Returns the time since the leader answered a probe. Probes are sent only while a call is overdue. Thread-safe. */
+    public long getMillisSinceLeaderProbe() {
+        return channel.getMillisSinceLeaderProbe();
+    }
+
     /** Returns the cluster's history as of the last strict read or heartbeat. Thread-safe. */
     public ClusterHistory getHistory() {
         return history;

@@ -82,20 +82,31 @@ class GatewayPartitionTest {
 
     /** HTTP and Java feeds are closed once the reported outage exceeds 5 s. */
     @Test
-    @KnownBug(id = "H66", failure = "the longest reported outage")
     void reportsNoOutageWhileSlowQuorumReadsSucceed() {
+        assertNoOutage(Duration.ofMillis(1500), Duration.ofSeconds(20));
+    }
+
+    @Test
+    @KnownBug(id = "H66", failure = "the time since a publication")
+    void reportsNoOutageWhenTheSequencersBecomeSlow() {
+        assertNoOutage(Duration.ofSeconds(2), Duration.ZERO);
+    }
+
+    private void assertNoOutage(Duration extraDelay, Duration warmUpDuration) {
         try (SimulatedCluster _ = engine.getCluster()) {
             simulation.runFor(Duration.ofSeconds(1));
             Gateway gateway = engine.pickGateway();
             simulation.runUntil(gateway::isServing, TIMEOUT);
             listAddresses(NodeRole.GATEWAY)
-                    .forEach(address -> simulation.getNetwork().setExtraDelay(address, Duration.ofMillis(1500)));
-            simulation.runFor(Duration.ofSeconds(20));
+                    .forEach(address -> simulation.getNetwork().setExtraDelay(address, extraDelay));
+            simulation.runFor(warmUpDuration);
 
             long maxOutageMillis = 0;
             for (int sampleIndex = 0; sampleIndex < 100; sampleIndex++) {
                 simulation.runFor(Duration.ofMillis(100));
-                assertThat(gateway.getStallMillis()).isLessThan(5000);
+                assertThat(gateway.getStallMillis())
+                        .as("the time since a publication")
+                        .isLessThan(5000);
                 maxOutageMillis = Math.max(maxOutageMillis, gateway.getOutageMillis());
             }
 

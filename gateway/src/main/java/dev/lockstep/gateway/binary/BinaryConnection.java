@@ -289,15 +289,15 @@ final class BinaryConnection extends ChannelDuplexHandler implements ProducerSes
             outageReportMillis = 0;
             sendMessage(new Message.Heartbeat(outageMillis));
         }
-        // The feed may have a backlog, which its user must not receive after a revocation that this gateway has missed.
+        // The feed's sink holds its events meanwhile, so the client should resume on another gateway.
         if (state == State.STREAMING
                 && producer == null
-                && outageMillis > CatalogCache.MAX_AGE_MILLIS
-                && !context.gateway().awaitRecentCatalog().isDone()) {
+                && context.gateway().getSequencerOutageMillis() > CatalogCache.MAX_AGE_MILLIS) {
             failConnection(new LockstepException(
                     ErrorCode.UNAVAILABLE, "the gateway does not reach the sequencers, so its grants may be outdated"));
         }
-        if (state.compareTo(State.AUTHENTICATED) < 0
+        // The quorum read of LOADING_CATALOG has its own timeout.
+        if ((state == State.AWAITING_HELLO || state == State.AWAITING_PROOF)
                 && (unauthenticatedMillis += Ticker.TICK_MILLIS) > AUTHENTICATION_TIMEOUT_MILLIS) {
             channel.close();
         }

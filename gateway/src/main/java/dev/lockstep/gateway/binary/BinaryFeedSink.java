@@ -65,6 +65,7 @@ final class BinaryFeedSink extends ChannelFeedSink {
         new BinaryFeedSink(connection, views, request.viewIds() != null)
                 .openFeed(
                         connection.context.gateway().getFeeds(),
+                        connection.context.gateway()::awaitRecentFeedCatalog,
                         new FeedRequest(
                                 connection.getUserName(),
                                 views,

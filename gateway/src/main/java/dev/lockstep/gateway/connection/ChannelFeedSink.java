@@ -16,10 +16,12 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,7 +61,16 @@ public abstract class ChannelFeedSink extends ChannelInboundHandlerAdapter imple
     private String userName = "";
     private volatile boolean isRefused;
 
-    /** The failure that has ended the user's access. It replaces the queued events and any earlier failure. */
+    private Supplier<CompletableFuture<Void>> catalogConfirmer = CompletableFuture::new;
+    private boolean isAwaitingCatalog;
+
+    /** How much of the queue an awaited confirmation covers, even if that was too slow to make the catalog recent. */
+    private long confirmedBytes;
+
+    /** A queued UNAVAILABLE failure, which does not wait behind events that lack a confirmation. */
+    private volatile @Nullable LockstepException outage;
+
+    /** The failure that has ended the user's access, or left it unconfirmed. It replaces the queued events and any earlier failure. */
     private volatile @Nullable LockstepException revocation;
 
     protected ChannelFeedSink(Channel channel, AtomicLong sharedQueuedBytes) {
@@ -67,8 +78,13 @@ public abstract class ChannelFeedSink extends ChannelInboundHandlerAdapter imple
         this.sharedQueuedBytes = sharedQueuedBytes;
     }
 
-    /** Opens the feed, which lasts until the channel closes. Call it on the channel's event loop. */
-    public final void openFeed(FeedService service, FeedRequest request) {
+    /**
+     * Opens the feed, which lasts until the channel closes. Call it on the channel's event loop. Each write waits for a result of
+     * {@code catalogConfirmer}, so that a gateway that may have missed a revocation sends nothing.
+     */
+    public final void openFeed(
+            FeedService service, Supplier<CompletableFuture<Void>> catalogConfirmer, FeedRequest request) {
+        this.catalogConfirmer = catalogConfirmer;
         userName = request.userName();
         FeedService.Feed opened = service.openFeed(request, this);
         feed = opened;
@@ -102,7 +118,7 @@ public abstract class ChannelFeedSink extends ChannelInboundHandlerAdapter imple
 
     @Override
     public final void handleStart() {
-        enqueueItem(new Item(this::encodeStart, 0, null));
+        enqueueItem(new Item(this::encodeStart, EVENT_OVERHEAD_BYTES, null));
     }
 
     @Override
@@ -125,12 +141,14 @@ public abstract class ChannelFeedSink extends ChannelInboundHandlerAdapter imple
     public final void handleFailure(LockstepException failure) {
         if (failure.getCode().getCategory() == ErrorCode.Category.ACCESS) {
             revocation = failure;
+        } else if (failure.getCode() == ErrorCode.UNAVAILABLE) {
+            outage = failure;
         }
         enqueueItem(new Item(
                 _ -> {
                     throw requireNonNullElse(revocation, failure);
                 },
-                0,
+                EVENT_OVERHEAD_BYTES,
                 null));
     }
 
@@ -183,21 +201,57 @@ public abstract class ChannelFeedSink extends ChannelInboundHandlerAdapter imple
     private void drainQueue() {
         isDrainScheduled.set(false);
         boolean isDiscarding = hasEnded || !channel.isActive();
-        if (isDiscarding || channel.isWritable()) {
-            writeItems(isDiscarding);
+        long maxBytes = isDiscarding ? Long.MAX_VALUE : channel.isWritable() ? authorizeQueuedBytes() : 0;
+        if (maxBytes > 0) {
+            writeItems(isDiscarding, maxBytes);
             if (!queue.isEmpty()) {
                 scheduleDrain();
             }
+        }
+        if (!channel.isWritable()) {
+            // The client decides when the rest is written, which may be long after the confirmation.
+            confirmedBytes = 0;
         }
         if (needsResume.get() && hasCapacity(2) && needsResume.compareAndSet(true, false)) {
             requireNonNull(feed).resume();
         }
     }
 
-    private void writeItems(boolean isDiscarding) {
+    /** Returns how many queued bytes may be written now. If that is 0, another drain follows the catalog's confirmation. */
+    private long authorizeQueuedBytes() {
+        if (revocation != null) {
+            return Long.MAX_VALUE;
+        }
+        if (confirmedBytes > 0) {
+            return confirmedBytes;
+        }
+        if (!isAwaitingCatalog) {
+            long sizeBytes = queuedBytes.get();
+            CompletableFuture<Void> confirmation = catalogConfirmer.get();
+            if (confirmation.isDone()) {
+                return Long.MAX_VALUE;
+            }
+            isAwaitingCatalog = true;
+            confirmation.thenRun(() -> ChannelTasks.tryExecute(channel, () -> {
+                isAwaitingCatalog = false;
+                confirmedBytes = sizeBytes;
+                drainQueue();
+            }));
+        }
+        if (outage == null) {
+            return 0;
+        }
+        revocation = requireNonNullElse(revocation, outage);
+        return Long.MAX_VALUE;
+    }
+
+    private void writeItems(boolean isDiscarding, long maxBytes) {
         ByteWriter writer = WRITERS.get();
         writer.clear();
-        for (Item item; writer.getSize() < WRITE_BYTES && (item = queue.poll()) != null; ) {
+        long remainingBytes = maxBytes;
+        for (Item item; remainingBytes > 0 && writer.getSize() < WRITE_BYTES && (item = queue.poll()) != null; ) {
+            remainingBytes -= item.sizeBytes();
+            confirmedBytes = Math.max(0, confirmedBytes - item.sizeBytes());
             queuedBytes.addAndGet(-item.sizeBytes());
             sharedQueuedBytes.addAndGet(-item.sizeBytes());
             if (item.event() != null) {

@@ -19,6 +19,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
@@ -126,6 +127,11 @@ public final class FeedHub implements FeedService {
             subscribers.forEach(subscriber -> checkAccess(subscriber, catalog));
             revocations.applyCatalog(catalog);
         });
+    }
+
+    /** Completes once the sinks know of the revocations in all earlier calls of {@link #applyCatalog}. */
+    public CompletableFuture<Void> awaitAppliedCatalogs() {
+        return CompletableFuture.runAsync(() -> {}, context.liveExecutor());
     }
 
     /** Ends the running feeds, and refuses cursors up to {@code timestamp}, because a replay has contradicted their output. */

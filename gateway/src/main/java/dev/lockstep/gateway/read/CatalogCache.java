@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The newest catalog that this gateway knows, and its predecessors back to the published timestamp. Confined to the event loop,
- * except for {@link #getCatalog}, {@link #getLease}, {@link #getAgeMillis} and {@link #awaitRecentCatalog}.
+ * except for {@link #getCatalog}, {@link #getLease}, {@link #getAgeMillis}, {@link #getMillisSinceResponse} and {@link #awaitRecentCatalog}.
  */
 public final class CatalogCache {
     /** How long the catalog authorizes reads without a confirmation. It covers an election of the sequencers. */
@@ -43,6 +43,7 @@ public final class CatalogCache {
     private @Nullable CompletableFuture<Void> load;
     private CompletableFuture<?> upgrade = CompletableFuture.completedFuture(null);
     private volatile long confirmationMillis;
+    private volatile long responseMillis;
     private volatile CompletableFuture<Void> nextConfirmation = new CompletableFuture<>();
 
     /** Passes each newer catalog to listener before any other thread can see it. */
@@ -53,6 +54,7 @@ public final class CatalogCache {
         this.listener = listener;
         this.clock = environment.getClock();
         this.confirmationMillis = clock.getMonotonicMillis();
+        this.responseMillis = confirmationMillis;
         this.lease = new CatalogLease(
                 environment, () -> EventLoopCalls.callOnEventLoop(environment, this::acquireStrictSnapshot));
     }
@@ -68,6 +70,11 @@ public final class CatalogCache {
     /** Returns the time since the catalog was last known to be the newest. */
     public long getAgeMillis() {
         return clock.getMonotonicMillis() - confirmationMillis;
+    }
+
+    /** Returns the time since a quorum read last completed. {@link #getAgeMillis} counts from its start. */
+    public long getMillisSinceResponse() {
+        return clock.getMonotonicMillis() - responseMillis;
     }
 
     /** Completes once the catalog is confirmed as of at most {@link #MAX_AGE_MILLIS} before this call, however long that takes. */
@@ -129,6 +136,7 @@ public final class CatalogCache {
     }
 
     private void recordConfirmation(long startMillis) {
+        responseMillis = clock.getMonotonicMillis();
         if (startMillis > confirmationMillis) {
             confirmationMillis = startMillis;
             CompletableFuture<Void> confirmation = nextConfirmation;

@@ -13,6 +13,7 @@ import dev.lockstep.query.feed.FeedService;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,6 +23,7 @@ class ChannelFeedSinkTest {
     private final EmbeddedChannel embedded = new EmbeddedChannel();
     private final AtomicLong queuedBytes = new AtomicLong();
     private final List<String> sent = new ArrayList<>();
+    private CompletableFuture<Void> confirmation = CompletableFuture.completedFuture(null);
 
     private final class RecordingSink extends ChannelFeedSink {
         RecordingSink() {
@@ -58,11 +60,79 @@ class ChannelFeedSinkTest {
         public void close() {}
     }
 
+    private RecordingSink openSink() {
+        RecordingSink sink = new RecordingSink();
+        sink.openFeed((_, _) -> new IdleFeed(), () -> confirmation, new FeedRequest("reader", List.of(), null, 0));
+        return sink;
+    }
+
+    private RecordingSink openSinkWithHeldEvent() {
+        confirmation = new CompletableFuture<>();
+        RecordingSink sink = openSink();
+        sink.handleEvent(new FeedEvent(8, false, true, true, List.of(), List.of()));
+        embedded.runPendingTasks();
+        assertThat(sent).isEmpty();
+        return sink;
+    }
+
+    /** Completes the awaited confirmation, after which the catalog is still not recent. */
+    private void completeSlowConfirmation() {
+        CompletableFuture<Void> awaited = confirmation;
+        confirmation = new CompletableFuture<>();
+        awaited.complete(null);
+        embedded.runPendingTasks();
+    }
+
+    @Test
+    void sendsOnlyTheEventsThatWereQueuedWhenAConfirmationWasRequested() {
+        RecordingSink sink = openSinkWithHeldEvent();
+        sink.handleEvent(new FeedEvent(9, false, true, true, List.of(), List.of()));
+
+        completeSlowConfirmation();
+        assertThat(sent).containsExactly("event");
+        completeSlowConfirmation();
+        assertThat(sent).containsExactly("event", "event");
+    }
+
+    @Test
+    void requiresAnotherConfirmationAfterTheChannelWasUnwritable() {
+        openSinkWithHeldEvent();
+        embedded.unsafe().outboundBuffer().setUserDefinedWritability(1, false);
+        completeSlowConfirmation();
+        embedded.unsafe().outboundBuffer().setUserDefinedWritability(1, true);
+        embedded.runPendingTasks();
+
+        assertThat(sent).isEmpty();
+        completeSlowConfirmation();
+        assertThat(sent).containsExactly("event");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "UNAVAILABLE, failure, failure",
+        "PERMISSION_DENIED, failure, failure",
+        "VIEW_DROPPED, '', event failure"
+    })
+    void discardsHeldEventsOnlyAtAnOutageOrRevocation(ErrorCode code, String expectedAtOnce, String expectedAtEnd) {
+        openSinkWithHeldEvent().handleFailure(new LockstepException(code, "the feed ends"));
+        embedded.runPendingTasks();
+        assertThat(String.join(" ", sent)).isEqualTo(expectedAtOnce);
+
+        completeSlowConfirmation();
+        completeSlowConfirmation();
+
+        assertThat(String.join(" ", sent)).isEqualTo(expectedAtEnd);
+        assertThat(queuedBytes).hasValue(0);
+    }
+
     @ParameterizedTest
     @CsvSource({"PERMISSION_DENIED, failure", "AUTHENTICATION_FAILED, failure", "VIEW_DROPPED, event failure"})
     void discardsQueuedEventsOnlyWhenAccessEnds(ErrorCode code, String expected) {
         RecordingSink sink = new RecordingSink();
-        sink.openFeed((_, _) -> new IdleFeed(), new FeedRequest("reader", List.of(), null, 0, false, 0, 0));
+        sink.openFeed(
+                (_, _) -> new IdleFeed(),
+                () -> confirmation,
+                new FeedRequest("reader", List.of(), null, 0, false, 0, 0));
         embedded.unsafe().outboundBuffer().setUserDefinedWritability(1, false);
         sink.handleEvent(new FeedEvent(8, false, true, true, List.of(), List.of()));
         sink.handleFailure(new LockstepException(code, "the feed ends"));
@@ -76,8 +146,7 @@ class ChannelFeedSinkTest {
 
     @Test
     void discardsQueuedEventsAtARevocationAfterAnotherFailure() {
-        RecordingSink sink = new RecordingSink();
-        sink.openFeed((_, _) -> new IdleFeed(), new FeedRequest("reader", List.of(), null, 0));
+        RecordingSink sink = openSink();
         embedded.unsafe().outboundBuffer().setUserDefinedWritability(1, false);
         sink.handleEvent(new FeedEvent(8, false, true, true, List.of(), List.of()));
         sink.handleFailure(new LockstepException(ErrorCode.VIEW_DROPPED, "the view was dropped"));
