@@ -12,3 +12,5 @@ timestamp, and counts that suspension as one.
 current functions, as it does for timestamps before the checkpoint. Timestamps from the logging of the suspension until the rebuild were published with the error, and keep it.
 
 **Test.** `AsOfBeforeUpgradeIT`.
+
+**Check.** An independent model-run test read seven views, including dependent, failing and dropped ones, as of five timestamps after real upgrades from 0.1.0 and 5d6bf181, and got the rows and errors from before the upgrade.

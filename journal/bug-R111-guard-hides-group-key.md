@@ -17,3 +17,5 @@ Build 5d6bf181 guarded only subqueries that can fail on a value of the outer que
 
 Of 144 directed queries on a real cluster, 136 have the rows of PostgreSQL 18. In the other 8, a `ROLLUP` key is nothing but an uncorrelated subquery. Lockstep, like build 5d6bf181, reads NULL wherever that key is omitted,
 with or without a guard. PostgreSQL does so only for the first output column that is exactly the key: `SELECT k, k` has one NULL and one value.
+
+**Check.** An independent model-run test compared 3,631 random grouped queries on a real cluster with PostgreSQL 18 and found no regression from 5d6bf181, but the older [R115](bug-R115-having-repeats-negated-group-key.md).

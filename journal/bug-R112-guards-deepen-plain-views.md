@@ -12,3 +12,5 @@ After the upgrade, a materialized view over six of them reports `0A000`. Without
 **Cost.** Such a statement binds those views each time, and can report an error that the guards would have hidden, which is the open part of R106.
 
 **Test.** `GuardedSubqueryDepthTest.plansNestedPlainViewsWhoseOperandsAreSubqueries`, which failed before. The view survives a real upgrade from 5d6bf181.
+
+**Check.** An independent model-run test upgraded stacks of up to eight such views from 0.1.0 and 5d6bf181, and found the rows of PostgreSQL 18 in two time zones, with grants required on exactly the relations that a statement names.

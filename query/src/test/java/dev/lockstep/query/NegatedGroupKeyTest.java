@@ -1,0 +1,44 @@
+package dev.lockstep.query;
+
+import static dev.lockstep.query.Scripts.runScript;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lockstep.testing.KnownBug;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A HAVING that repeats a group key which is a NOT IN subquery. The expected rows are those of PostgreSQL 18. */
+final class NegatedGroupKeyTest {
+    private static final String KEY = "id NOT IN (SELECT order_id FROM refunds)";
+
+    @AutoClose
+    private final EmbeddedBackend backend = new EmbeddedBackend(2);
+
+    private final SqlSession session = backend.openSession();
+
+    @BeforeEach
+    void createTables() {
+        runScript(session, """
+                CREATE TABLE orders (id integer);
+                CREATE TABLE refunds (order_id integer);
+                INSERT INTO orders VALUES (1), (2), (3);
+                INSERT INTO refunds VALUES (1)""");
+    }
+
+    @Test
+    @KnownBug(id = "R115", failure = "must appear in the GROUP BY clause")
+    void filtersGroupsByTheKey() {
+        String query = "SELECT count(*) FROM orders GROUP BY %1$s HAVING %1$s".formatted(KEY);
+
+        assertThat(runScript(session, query)).containsExactly("2");
+    }
+
+    @Test
+    @KnownBug(id = "R115", failure = "could not find the following elements")
+    void keepsTheSubtotalOfTheKey() {
+        String query = "SELECT count(*) FROM orders GROUP BY ROLLUP (%1$s, id) HAVING %1$s".formatted(KEY);
+
+        assertThat(runScript(session, query)).containsExactlyInAnyOrder("1", "1", "2");
+    }
+}
