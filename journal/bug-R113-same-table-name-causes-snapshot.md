@@ -10,3 +10,5 @@
 A `GRANT` on such a schema that finds its page of `pg_namespace` full looks like that, so it can still cause one snapshot.
 
 **Test.** `ObjectNameTest.takesNoSnapshotForATableOfTheSameNameInANewSchema`; `noticesThatANameHasMovedToAnotherTable` has the cases that still need a snapshot.
+
+**Check of the fix.** An independent model-run test on real processes found a stale name after a reload of `search_path` (W90).

@@ -12,3 +12,5 @@ Other `ALTER ROLE` statements add an entry to both indexes. That check bisects t
 **Still open.** If any role was also dropped or renamed, the entry still counts, since only a superuser can read the `xmin` that would identify the role. Ignoring it would miss a reverted swap of names, which gives wrong values.
 
 **Test.** `ObjectNameTest.takesNoSnapshotAfterAReferencedRoleGetsAPassword` and `noticesThatANewRoleHasTakenAName`. `takesNoSnapshotAfterAPasswordChangeAndADroppedRole` is the expected failure.
+
+**Check of the fix.** An independent model-run test on real processes found that the check takes quadratic time if many written roles are altered (H69).

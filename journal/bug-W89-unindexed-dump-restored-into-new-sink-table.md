@@ -11,3 +11,5 @@
 **Cost.** One scan of each table at each connection, a statistics query for each table for at most a twentieth of the time, and one more statement in each commit that changes rows. The effect on throughput is not measured.
 
 **Test.** `SinkWriterTest.deletesTheRowsThatAnUnindexedDumpLoadsIntoItsNewTable`.
+
+**Check of the fix.** An independent model-run test on real processes found equal rows and only the upgrade's snapshot across an upgrade, reconnections, crashes and a pause, but the dump's rows remain with `track_counts = off` (W91).

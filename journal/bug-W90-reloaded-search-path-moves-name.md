@@ -1,0 +1,13 @@
+# W90: a reloaded search path gives a copied name to another object
+
+**Found by** an independent model-run test of the connectors, which checked the fix of R113.
+
+**Symptom.** A script created `v2.orders`, wrote a row with the `regclass` of `public.orders`, and reloaded the configuration with `search_path = v2`. The mirror kept `orders`
+where the upstream printed `public.orders`, and the source was `running`. It showed on PostgreSQL 15 and 18 with a gateway paused for 2 s, and on 15 without a pause.
+Before the fix of R113, the source took a snapshot.
+
+**Cause.** The name is printed with the old search path, and first resolved with the new one. `CatalogIndexes.mayHaveSharedQualifier` counts only the entries in the schemas of the new path.
+
+**Fix.** None has been attempted. The source could count the entries of all schemas if the search path differs from that of its previous verification.
+
+**Test.** `ObjectNameVerificationTest.noticesThatAReloadedSearchPathHasMovedAName`, an expected failure.
