@@ -3,7 +3,6 @@ package dev.lockstep.query;
 import static dev.lockstep.query.Scripts.runScript;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.lockstep.testing.KnownBug;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -27,7 +26,6 @@ final class NegatedGroupKeyTest {
     }
 
     @Test
-    @KnownBug(id = "R115", failure = "must appear in the GROUP BY clause")
     void filtersGroupsByTheKey() {
         String query = "SELECT count(*) FROM orders GROUP BY %1$s HAVING %1$s".formatted(KEY);
 
@@ -35,10 +33,16 @@ final class NegatedGroupKeyTest {
     }
 
     @Test
-    @KnownBug(id = "R115", failure = "could not find the following elements")
     void keepsTheSubtotalOfTheKey() {
         String query = "SELECT count(*) FROM orders GROUP BY ROLLUP (%1$s, id) HAVING %1$s".formatted(KEY);
 
         assertThat(runScript(session, query)).containsExactlyInAnyOrder("1", "1", "2");
+    }
+
+    @Test
+    void filtersGroupsByTheNegatedKey() {
+        String query = "SELECT count(*) FROM orders GROUP BY %1$s HAVING NOT (%1$s)".formatted(KEY);
+
+        assertThat(runScript(session, query)).containsExactly("1");
     }
 }

@@ -158,9 +158,7 @@ final class RowSource {
 
     /** Keeps the rows that satisfy {@code predicate}. An EXISTS or NOT EXISTS conjunct becomes a semi or anti join. */
     void filter(Expression predicate) {
-        if (isGrouped
-                && Expressions.containsNode(
-                        predicate, node -> node instanceof Expression.Connective && findPosition(node) != null)) {
+        if (isGrouped && containsLogicalKey(predicate)) {
             // The operands of a key are not available by themselves.
             filterRows(List.of(predicate));
             return;
@@ -178,6 +176,16 @@ final class RowSource {
             }
         }
         filterRows(remaining);
+    }
+
+    /** Returns whether {@code predicate} has a group key that its splitting or {@link TwoValuedLogic} could decompose. */
+    private boolean containsLogicalKey(Expression predicate) {
+        boolean isSimplified = hasSubquery(predicate);
+        return Expressions.containsNode(predicate, node -> {
+            boolean isNegation = node instanceof Expression.Call call && call.function() == ScalarFunction.NOT;
+            return (node instanceof Expression.Connective || (isSimplified && isNegation))
+                    && findPosition(node) != null;
+        });
     }
 
     /** Returns whether lowering {@code expression} would join a subquery. */
