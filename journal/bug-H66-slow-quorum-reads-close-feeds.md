@@ -18,3 +18,6 @@ the wait began, as a cursor's fetch does. A slow confirmation covers only the ev
 disconnected once, after 6 s, for a reason that was not determined. Resuming takes several strict reads of 10 s each.
 
 **Tests.** `GatewayPartitionTest.reportsNoOutageWhileSlowQuorumReadsSucceed`, and `ChannelFeedSinkTest` for the held events. `GatewayPartitionTest.reportsNoOutageWhenTheSequencersBecomeSlow` is the expected failure.
+
+**Check of the fix.** In an independent model-run test on real processes, with slow fsyncs, cut links and paused nodes, no HTTP or Java feed skipped or reordered an event, and 5 s after a cut a revoked or dropped user's
+stalled feed delivered only about 4 MB, the size of the socket buffers. The gateway's tests and `GatewayPartitionTest` still pass if the leader's probes are not counted, or if the login's quorum read counts towards its timeout.

@@ -50,14 +50,18 @@ class GatewayPartitionTest {
             CompletableFuture<Snapshot> bounded = gateway.acquireSnapshot(BOUNDED);
             CompletableFuture<Snapshot> earlier = gateway.acquireSnapshot(new ReadOptions(timestamp, null, 0));
             CompletableFuture<Void> cursor = gateway.awaitRecentCatalog();
+            CompletableFuture<Void> feedConfirmation = gateway.awaitRecentFeedCatalog();
             simulation.runFor(Duration.ofSeconds(1));
 
             assertThat(bounded).isCompletedExceptionally();
             assertThat(earlier).isNotDone();
             assertThat(cursor).isNotDone();
+            assertThat(feedConfirmation).isNotDone();
             assertThat(gateway.getOutageMillis()).isGreaterThanOrEqualTo(7000);
+            assertThat(gateway.getSequencerOutageMillis()).isGreaterThan(5000);
             simulation.getNetwork().heal();
             simulation.runUntilComplete(cursor, TIMEOUT);
+            simulation.runUntilComplete(feedConfirmation, TIMEOUT);
             simulation.runUntilComplete(gateway.acquireSnapshot(BOUNDED), TIMEOUT);
         }
     }
