@@ -9,6 +9,6 @@ Before the fix of R114, they arrived with a snapshot, after 49 s. The machine wa
 **Cause.** `ObjectNameVerifier.checkNewUses` reaches `CatalogIndexes.mayHaveRenamedOrDroppedRole` for each written role with a second index entry. Each call bisects all roles down to
 every altered one, so the number of queries is quadratic.
 
-**Fix.** None has been attempted. The result does not depend on the name, so one call for each verification would do.
+**Fix.** The result does not depend on the name, so `checkNewUses` calls it once, after it has scanned all names.
 
-**Test.** `ObjectNameVerificationTest.examinesAlteredRolesOncePerVerification`, an expected failure.
+**Test.** `ObjectNameVerificationTest.examinesAlteredRolesOncePerVerification`.

@@ -6,8 +6,10 @@
 
 **Cause.** If an object or its schema has been written since the slot's position, `CatalogIndexes.mayHaveSharedText` counts all index entries of the unqualified name, including those of live objects in other schemas that have not changed.
 
-**Fix.** Only the entries in the object's own schema and, for an unqualified text, in those of the search path count, unless another schema may have had one of those names.
+**Fix, in part.** For a qualified text, only the entries in the object's own schema count, unless another schema may have had its name.
 A `GRANT` on such a schema that finds its page of `pg_namespace` full looks like that, so it can still cause one snapshot.
+
+**Still open** for an unqualified text. Counting only the schemas of the search path caused W90, and was undone. `ObjectNameTest.takesNoSnapshotForAnUnqualifiedNameThatAnotherSchemaHas` is the expected failure.
 
 **Test.** `ObjectNameTest.takesNoSnapshotForATableOfTheSameNameInANewSchema`; `noticesThatANameHasMovedToAnotherTable` has the cases that still need a snapshot.
 

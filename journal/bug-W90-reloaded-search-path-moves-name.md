@@ -8,6 +8,10 @@ Before the fix of R113, the source took a snapshot.
 
 **Cause.** The name is printed with the old search path, and first resolved with the new one. `CatalogIndexes.mayHaveSharedQualifier` counts only the entries in the schemas of the new path.
 
-**Fix.** None has been attempted. The source could count the entries of all schemas if the search path differs from that of its previous verification.
+**Fix.** For an unqualified text, the entries of all schemas count again. Once `search_path` differs from its value at the start of the connection, that check also applies to old objects.
 
-**Test.** `ObjectNameVerificationTest.noticesThatAReloadedSearchPathHasMovedAName`, an expected failure.
+**Cost.** A snapshot if a new or altered object is written with an unqualified name that another schema also has.
+
+**Not tested.** With two old objects, the source does not see a path that is changed and reverted between two verifications, or changed while it is disconnected with a name whose hash it has not saved.
+
+**Test.** `ObjectNameVerificationTest.noticesThatAReloadedSearchPathHasMovedAName`.

@@ -6,6 +6,6 @@
 
 **Cause.** The server's count of inserted rows is constant, so `TargetTable.loadChecksumAfterForeignInserts` scans only after the sink's own insertions, and when it connects.
 
-**Fix.** None has been attempted. The sink could scan periodically while `track_counts` is off, as it does for a table without an index.
+**Fix.** While `track_counts` is off in the sink's session, the sink scans periodically, as it does for a table without an index.
 
-**Test.** `DisabledStatisticsTest.deletesTheRowsThatAnUnindexedDumpLoads`, an expected failure.
+**Test.** `DisabledStatisticsTest.deletesTheRowsThatAnUnindexedDumpLoads`.

@@ -100,12 +100,13 @@ final class TargetTable {
 
     /** Calls {@link #loadChecksum} unless the server's statistics show only this sink's insertions since the last call. */
     void loadChecksumAfterForeignInserts() throws SQLException {
-        // The second term counts the insertions that this session has not reported yet.
+        // The second term counts the insertions that this session has not reported yet. -1 means that none are counted.
         long insertCount =
                 queryRows(connection, """
-                SELECT pg_stat_get_tuples_inserted(target) + pg_stat_get_xact_tuples_inserted(target)
+                SELECT CASE WHEN current_setting('track_counts')::boolean
+                    THEN pg_stat_get_tuples_inserted(target) + pg_stat_get_xact_tuples_inserted(target) ELSE -1 END
                 FROM to_regclass(?) AS target""", row -> row.getLong(1), name).getFirst();
-        if (insertCount != expectedInsertCount) {
+        if (insertCount < 0 || insertCount != expectedInsertCount) {
             loadChecksum();
             expectedInsertCount = insertCount;
         }

@@ -29,16 +29,6 @@ record CatalogIndexes(Connection connection) {
             SELECT relid::oid, p.oid FROM pg_partition_ancestors(?::oid) AS relid, pg_publication p
             WHERE CASE relid::oid WHEN ?::oid THEN ? ELSE ? END AND pubname = ?""";
 
-    /** Lists a schema name and, unless it qualifies a text, those of the search path, each with its schema's OID or NULL. */
-    private static final String CANDIDATE_SCHEMAS_QUERY = """
-            SELECT name, (SELECT oid FROM pg_namespace WHERE nspname = name)
-            FROM (SELECT ?::name, ?::text) AS target(schema_name, object_text), LATERAL (
-                SELECT schema_name UNION SELECT 'pg_catalog' UNION SELECT current_user UNION
-                SELECT coalesce(replace(parts[1], '""', '"'), lower(parts[2] COLLATE "C"))::name
-                FROM regexp_matches(current_setting('search_path'), '"((?:[^"]|"")*)"|([^",[:space:]]+)', 'g') AS parts
-            ) AS candidate(name)
-            WHERE name = schema_name OR NOT starts_with(object_text, quote_ident(schema_name) || '.')""";
-
     /** rowCount counts the entries whose rows are visible and pass the conditions that the index cannot evaluate. */
     private record Scan(long entryCount, long rowCount) {
         long countOtherEntries() {
@@ -87,7 +77,7 @@ record CatalogIndexes(Connection connection) {
 
     /**
      * Returns false only if no object that lacks the text of object now has had it since the slot's position. Such an object has
-     * an entry with the same unqualified name.
+     * an entry with the same unqualified name. For a role, {@link #mayHaveRenamedOrDroppedRole} may still rule it out.
      *
      * @param mayHaveNewText false if the xids of object show that it has kept its name and schema since that position
      */
@@ -99,8 +89,8 @@ record CatalogIndexes(Connection connection) {
                 return false;
             }
             return type.isRole()
-                    ? mayHaveRenamedOrDroppedRole()
-                    : type == ObjectNameType.REGNAMESPACE || mayHaveSharedQualifier(type, condition, object);
+                    || type == ObjectNameType.REGNAMESPACE
+                    || mayHaveSharedQualifier(type, condition, object);
         }
         if (type.isAmbiguous()) {
             return scanIndex(type.getCatalogName(), condition).countOtherEntries() > 0;
@@ -115,26 +105,23 @@ record CatalogIndexes(Connection connection) {
     }
 
     /**
-     * Returns false only if at most one entry that matches nameCondition is in a schema that has had the qualifier of object's
-     * text since the slot's position or, for an unqualified text, a name of the search path.
+     * Returns false only if object's text is qualified, and at most one entry that matches nameCondition is in a schema that has
+     * had that qualifier since the slot's position. An unqualified text may have been printed with any search path.
      */
     private boolean mayHaveSharedQualifier(
             ObjectNameType type, String nameCondition, ObjectNameVerifier.NamedObject object) throws SQLException {
-        long entryCount = 0;
-        for (Map.Entry<String, Long> schema : queryRows(
+        List<Long> schemaOids = queryRows(
                 connection,
-                CANDIDATE_SCHEMAS_QUERY,
-                row -> Map.entry(row.getString(1), row.getLong(2)),
+                "SELECT oid FROM pg_namespace WHERE nspname = ?::name AND starts_with(?, quote_ident(nspname) || '.')",
+                row -> row.getLong(1),
                 object.schemaName(),
-                object.text())) {
-            long schemaOid = schema.getValue();
-            String condition = "%s AND %s = '%d'".formatted(nameCondition, type.getSchemaColumn(), schemaOid);
-            entryCount += scanIndex(type.getCatalogName(), condition).entryCount;
-            if (countSchemaEntries(schema.getKey()) > (schemaOid == 0 ? 0 : 1)) {
-                return true;
-            }
+                object.text());
+        if (schemaOids.isEmpty()) {
+            return true;
         }
-        return entryCount > 1;
+        String condition = "%s AND %s = '%d'".formatted(nameCondition, type.getSchemaColumn(), schemaOids.getFirst());
+        return scanIndex(type.getCatalogName(), condition).entryCount > 1
+                || mayHaveSharedSchemaName(object.schemaName());
     }
 
     /**
@@ -142,7 +129,7 @@ record CatalogIndexes(Connection connection) {
      * released either has no role now, or one that was created later, and so has more entries than that role's OID. Any other
      * ALTER ROLE adds an entry to both indexes or to neither.
      */
-    private boolean mayHaveRenamedOrDroppedRole() throws SQLException {
+    boolean mayHaveRenamedOrDroppedRole() throws SQLException {
         // Entries may be added or discarded between the scans, so the total is counted both first and last.
         long totalCount = countRoleEntries("rolname >= ''");
         List<Map.Entry<String, Long>> roles = queryRows(

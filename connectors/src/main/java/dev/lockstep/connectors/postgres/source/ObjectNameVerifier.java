@@ -84,6 +84,7 @@ final class ObjectNameVerifier {
     private final Connection connection;
     private final SourceWriter writer;
     private final ReplicationSlots slots;
+    private final String initialSearchPath;
     private final Map<String, List<Optional<Consumer<String>>>> parsersByTableName = new HashMap<>();
     private final Map<ObjectNameType, Map<String, CopiedName>> namesByType = new EnumMap<>(ObjectNameType.class);
 
@@ -96,6 +97,7 @@ final class ObjectNameVerifier {
         this.connection = slots.connection();
         this.writer = writer;
         this.slots = slots;
+        this.initialSearchPath = fetchSearchPath(connection);
         ObjectNameParser parser = new ObjectNameParser(connection, this::recordName);
         for (TableMapping mapping : mappings) {
             List<Optional<Consumer<String>>> parsers = new ArrayList<>();
@@ -258,17 +260,36 @@ final class ObjectNameVerifier {
         int horizonXid = Positions.fetchHorizonXid(writer, slots);
         Probe probe = Probe.fetchProbe(connection);
         CatalogIndexes indexes = new CatalogIndexes(connection);
+        boolean hasNewSearchPath = !fetchSearchPath(connection).equals(initialSearchPath);
+        List<CopiedName> sharedRoleNames = new ArrayList<>();
         for (CopiedName name : usedNames) {
             for (NamedObject object : objectsByText.get(name.text)) {
-                boolean mayHaveNewText = object.xids.stream().anyMatch(xid -> probe.isWrittenSince(xid, horizonXid));
+                boolean mayHaveNewText =
+                        hasNewSearchPath || object.xids.stream().anyMatch(xid -> probe.isWrittenSince(xid, horizonXid));
                 if (indexes.mayHaveSharedText(name.type, object, mayHaveNewText)) {
-                    throw createFailure(
-                            name,
-                            "which may have been that of another object (if this repeats, VACUUM the upstream's catalog once all slots are current)");
+                    if (!name.type.isRole()) {
+                        throw createSharedNameFailure(name);
+                    }
+                    sharedRoleNames.add(name);
                 }
             }
-            name.hasNewUse = false;
         }
+        // This check examines all roles, so it runs once for all names.
+        if (!sharedRoleNames.isEmpty() && indexes.mayHaveRenamedOrDroppedRole()) {
+            throw createSharedNameFailure(sharedRoleNames.getFirst());
+        }
+        usedNames.forEach(name -> name.hasNewUse = false);
+    }
+
+    private static String fetchSearchPath(Connection connection) throws SQLException {
+        return queryRows(connection, "SHOW search_path", row -> row.getString(1))
+                .getFirst();
+    }
+
+    private static DivergenceException createSharedNameFailure(CopiedName name) {
+        return createFailure(
+                name,
+                "which may have been that of another object (if this repeats, VACUUM the upstream's catalog once all slots are current)");
     }
 
     private static DivergenceException createFailure(CopiedName name, String problem) {

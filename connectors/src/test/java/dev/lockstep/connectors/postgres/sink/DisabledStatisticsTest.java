@@ -3,7 +3,6 @@ package dev.lockstep.connectors.postgres.sink;
 import static dev.lockstep.connectors.ConnectorCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.lockstep.testing.KnownBug;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -11,7 +10,6 @@ import org.junit.jupiter.api.Test;
 /** With {@code track_counts = off}, the statistics of a sink's table count no insertions. */
 final class DisabledStatisticsTest extends SinkFixture {
     @Test
-    @KnownBug(id = "W91", failure = "the rows after the restore")
     void deletesTheRowsThatAnUnindexedDumpLoads() throws SQLException {
         executeInTarget("ALTER DATABASE %s SET track_counts = off; SET track_counts = off"
                 .formatted(queryTarget("SELECT current_database()").getFirst()));

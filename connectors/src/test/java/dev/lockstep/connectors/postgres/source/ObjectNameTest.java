@@ -125,11 +125,22 @@ final class ObjectNameTest extends MirrorFixture {
 
     @Test
     void takesNoSnapshotForATableOfTheSameNameInANewSchema() throws Exception {
+        assertNoSnapshotAfterNewSchema(
+                "CREATE SCHEMA tenant; CREATE TABLE tenant.orders (); INSERT INTO $t VALUES (2, 'tenant.orders')");
+    }
+
+    @Test
+    @KnownBug(id = "R113", failure = "the slots after the new schema")
+    void takesNoSnapshotForAnUnqualifiedNameThatAnotherSchemaHas() throws Exception {
+        assertNoSnapshotAfterNewSchema(
+                "CREATE SCHEMA tenant CREATE TABLE items (); CREATE TABLE items (); INSERT INTO $t VALUES (2, 'items')");
+    }
+
+    private void assertNoSnapshotAfterNewSchema(String change) throws Exception {
         startMirror();
         List<String> slots = listSlots();
 
-        executeUpstream(
-                "CREATE SCHEMA tenant; CREATE TABLE tenant.orders (); INSERT INTO $t VALUES (2, 'tenant.orders')");
+        executeUpstream(change);
 
         assertEqualityAtMarker(101);
         assertThat(listSlots()).as("the slots after the new schema").isEqualTo(slots);

@@ -4,14 +4,12 @@ import static dev.lockstep.connectors.ConnectorCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.connectors.postgres.PostgresDatabase;
-import dev.lockstep.testing.KnownBug;
 import java.sql.Connection;
 import org.junit.jupiter.api.Test;
 
 /** The cost of {@link ObjectNameVerifier}, and changes between the decoding of a name and its verification. */
 final class ObjectNameVerificationTest extends MirrorFixture {
     @Test
-    @KnownBug(id = "H69", failure = "the scans of the roles' OID index")
     void examinesAlteredRolesOncePerVerification() throws Exception {
         useOwnServer();
         executeLocally("CREATE TABLE $t (id int PRIMARY KEY, account text)");
@@ -40,7 +38,6 @@ final class ObjectNameVerificationTest extends MirrorFixture {
     }
 
     @Test
-    @KnownBug(id = "W90", failure = "the rows at marker 101")
     void noticesThatAReloadedSearchPathHasMovedAName() throws Exception {
         useOwnServer();
         executeLocally("CREATE TABLE $t (id int PRIMARY KEY, account text, value text)");
