@@ -14,3 +14,5 @@ They also keep the lower settings after the cluster has shrunk below the thresho
 **Cost.** A local cluster that grows past the threshold in small steps keeps normal workers until it is stopped and started.
 
 **Test.** `LocalClusterTest.startsWorkersWithThePriorityAndCompilerOfTheRunningOnes`. The command above passes with the fix: 4 resizes and 2.7 million transactions. The first failure's logs were not available, so that it had this cause follows only from the message and the node count of a second resize.
+
+**Check.** In an independent model-run test on 4 cores without sustained load, all workers had the same niceness after growth from 15 to 17 nodes, after a full restart, and after the restart of a killed worker at each priority.

@@ -10,3 +10,5 @@ evaluated from the subtotal's NULL `a`, so that row is omitted. PostgreSQL 18 re
 **Fix.** `RowSource.containsLogicalKey` also finds a key that is a negation, in a predicate with a subquery.
 
 **Tests.** `NegatedGroupKeyTest`.
+
+**Check.** An independent model-run test compared 979 grouped queries, and 60 materialized views after an upgrade from build 5d6bf181, with PostgreSQL 18: it saw no wrong rows, but found the regression [R116](bug-R116-logical-group-key-disables-having-guard.md).

@@ -1,0 +1,41 @@
+package dev.lockstep.query;
+
+import static dev.lockstep.query.Scripts.runScript;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lockstep.testing.KnownBug;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A conjunct of HAVING rejects the group for which a correlated subquery fails. The expected rows are those of PostgreSQL. */
+final class HavingGuardTest {
+    private static final String QUERY = """
+            SELECT quantity FROM orders GROUP BY quantity, %s
+            HAVING NOT is_cancelled AND EXISTS (SELECT FROM offers WHERE price < 6 / quantity)""";
+
+    @AutoClose
+    private final EmbeddedBackend backend = new EmbeddedBackend(2);
+
+    private final SqlSession session = backend.openSession();
+
+    @BeforeEach
+    void createTables() {
+        runScript(session, """
+                CREATE TABLE orders (quantity integer, is_cancelled boolean);
+                CREATE TABLE offers (price integer);
+                INSERT INTO orders VALUES (1, false), (0, true);
+                INSERT INTO offers VALUES (1)""");
+    }
+
+    @Test
+    void guardsTheSubqueryWithAColumnKey() {
+        assertThat(runScript(session, QUERY.formatted("is_cancelled"))).containsExactly("1");
+    }
+
+    @Test
+    @KnownBug(id = "R116", failure = "division by zero")
+    void guardsTheSubqueryWithANegatedKey() {
+        assertThat(runScript(session, QUERY.formatted("NOT is_cancelled"))).containsExactly("1");
+    }
+}
