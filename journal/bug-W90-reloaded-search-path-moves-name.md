@@ -15,3 +15,5 @@ Before the fix of R113, the source took a snapshot.
 **Not tested.** With two old objects, the source does not see a path that is changed and reverted between two verifications, or changed while it is disconnected with a name whose hash it has not saved.
 
 **Test.** `ObjectNameVerificationTest.noticesThatAReloadedSearchPathHasMovedAName`.
+
+**Check of the fix.** An independent model-run test on real processes passed the original case, and confirmed that of the reverted path (W92).

@@ -9,3 +9,5 @@
 **Fix.** While `track_counts` is off in the sink's session, the sink scans periodically, as it does for a table without an index.
 
 **Test.** `DisabledStatisticsTest.deletesTheRowsThatAnUnindexedDumpLoads`.
+
+**Check of the fix.** An independent model-run test on real processes passed the original case.

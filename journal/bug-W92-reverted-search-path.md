@@ -1,0 +1,12 @@
+# W92: a name that a reverted search path has printed stays in the mirror
+
+**Found by** an independent model-run test of the connectors, which checked the fix of W90. That fix's journal file had predicted it.
+
+**Symptom.** While the gateway was paused for 3 s, the upstream reloaded `search_path = v2`, wrote a row with the `regclass` of `v2.orders`, and reloaded its former path.
+The mirror kept `orders`, which is another table, and the source was `running`. Both tables were older than the source.
+
+**Cause.** `ObjectNameVerifier.checkNewUses` sees the initial search path and an old object, so it does not look for others of that name.
+
+**Fix.** None has been attempted. The source could set the search path in its sessions, so that a reload does not affect the decoding.
+
+**Test.** `RevertedSearchPathTest.noticesANameThatARevertedSearchPathHasPrinted`, an expected failure.
