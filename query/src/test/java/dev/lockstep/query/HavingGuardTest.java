@@ -3,7 +3,6 @@ package dev.lockstep.query;
 import static dev.lockstep.query.Scripts.runScript;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.lockstep.testing.KnownBug;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -34,7 +33,6 @@ final class HavingGuardTest {
     }
 
     @Test
-    @KnownBug(id = "R116", failure = "division by zero")
     void guardsTheSubqueryWithANegatedKey() {
         assertThat(runScript(session, QUERY.formatted("NOT is_cancelled"))).containsExactly("1");
     }

@@ -158,17 +158,16 @@ final class RowSource {
 
     /** Keeps the rows that satisfy {@code predicate}. An EXISTS or NOT EXISTS conjunct becomes a semi or anti join. */
     void filter(Expression predicate) {
-        if (isGrouped && containsLogicalKey(predicate)) {
-            // The operands of a key are not available by themselves.
-            filterRows(List.of(predicate));
-            return;
-        }
         Map<Boolean, List<Expression>> bySubqueryUse =
-                Expressions.splitConjuncts(predicate).stream().collect(Collectors.partitioningBy(this::hasSubquery));
+                splitOutsideKeys(predicate).stream().collect(Collectors.partitioningBy(this::hasSubquery));
         filterRows(bySubqueryUse.getOrDefault(false, List.of()));
         domainSource = plan;
         List<Expression> remaining = new ArrayList<>();
         for (Expression conjunct : bySubqueryUse.getOrDefault(true, List.of())) {
+            if (containsLogicalKey(conjunct)) {
+                remaining.add(conjunct);
+                continue;
+            }
             for (Expression simplified : Expressions.splitConjuncts(TwoValuedLogic.simplify(conjunct))) {
                 if (!tryJoinExistence(simplified) && !tryJoinThreshold(simplified)) {
                     remaining.add(simplified);
@@ -178,14 +177,25 @@ final class RowSource {
         filterRows(remaining);
     }
 
+    /** Returns the conjuncts of {@code predicate}. A group key stays whole, since its operands are not available by themselves. */
+    private List<Expression> splitOutsideKeys(Expression predicate) {
+        if (!containsLogicalKey(predicate)) {
+            return Expressions.splitConjuncts(predicate);
+        }
+        return predicate instanceof Expression.And conjunction && findPosition(predicate) == null
+                ? conjunction.operands().stream()
+                        .flatMap(operand -> splitOutsideKeys(operand).stream())
+                        .toList()
+                : List.of(predicate);
+    }
+
     /** Returns whether {@code predicate} has a group key that its splitting or {@link TwoValuedLogic} could decompose. */
     private boolean containsLogicalKey(Expression predicate) {
-        boolean isSimplified = hasSubquery(predicate);
-        return Expressions.containsNode(predicate, node -> {
-            boolean isNegation = node instanceof Expression.Call call && call.function() == ScalarFunction.NOT;
-            return (node instanceof Expression.Connective || (isSimplified && isNegation))
-                    && findPosition(node) != null;
-        });
+        return isGrouped
+                && Expressions.containsNode(predicate, node -> {
+                    boolean isNegation = node instanceof Expression.Call call && call.function() == ScalarFunction.NOT;
+                    return (node instanceof Expression.Connective || isNegation) && findPosition(node) != null;
+                });
     }
 
     /** Returns whether lowering {@code expression} would join a subquery. */
