@@ -7,6 +7,8 @@ The mirror kept `orders`, which is another table, and the source was `running`. 
 
 **Cause.** `ObjectNameVerifier.checkNewUses` sees the initial search path and an old object, so it does not look for others of that name.
 
-**Fix.** None has been attempted. The source could set the search path in its sessions, so that a reload does not affect the decoding.
+**Fix.** The replication session sets the verifier's initial search path, so a reload does not affect the decoding.
 
-**Test.** `RevertedSearchPathTest.noticesANameThatARevertedSearchPathHasPrinted`, an expected failure.
+**Not tested.** A path that is reloaded and reverted between the `COPY` statements of one snapshot.
+
+**Test.** `RevertedSearchPathTest.noticesANameThatARevertedSearchPathHasPrinted`.

@@ -281,6 +281,11 @@ final class ObjectNameVerifier {
         usedNames.forEach(name -> name.hasNewUse = false);
     }
 
+    /** Makes {@code replication} print names with the initial search path, since no verification may see a path that is reloaded and reverted. */
+    void pinSearchPath(Connection replication) throws SQLException {
+        queryRows(replication, "SELECT set_config('search_path', ?, false)", _ -> true, initialSearchPath);
+    }
+
     private static String fetchSearchPath(Connection connection) throws SQLException {
         return queryRows(connection, "SHOW search_path", row -> row.getString(1))
                 .getFirst();

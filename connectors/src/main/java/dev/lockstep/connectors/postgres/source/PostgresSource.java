@@ -171,6 +171,7 @@ public final class PostgresSource implements Connector {
             }
             CatalogVerifier catalog = new CatalogVerifier(database, connection, publication, writer, formerMemberships);
             catalog.verifyCatalog(false);
+            catalog.getObjectNames().pinSearchPath(replication);
             if (Positions.findPublication(writer).isEmpty()) {
                 Positions.putPublication(writer, publication.getName());
                 writer.commitPart();

@@ -4,7 +4,6 @@ import static dev.lockstep.connectors.ConnectorCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.connectors.postgres.PostgresDatabase;
-import dev.lockstep.testing.KnownBug;
 import java.sql.Connection;
 import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
@@ -12,7 +11,6 @@ import org.junit.jupiter.api.Test;
 /** A name is printed with a search path that no verification sees. */
 final class RevertedSearchPathTest extends MirrorFixture {
     @Test
-    @KnownBug(id = "W92", failure = "the rows at marker 101")
     void noticesANameThatARevertedSearchPathHasPrinted() throws Exception {
         useOwnServer();
         executeLocally("CREATE TABLE $t (id int PRIMARY KEY, account text, value text)");
