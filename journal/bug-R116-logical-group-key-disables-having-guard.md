@@ -11,3 +11,5 @@ The fix of R115 extended that case from keys that are an `AND` or `OR` to negati
 **Fix.** `filter` splits the conjuncts without descending into keys, and skips `TwoValuedLogic.simplify` only for those that contain one.
 
 **Test.** `HavingGuardTest.guardsTheSubqueryWithANegatedKey`.
+
+**Check.** In an independent model-run test on running clusters, the original case and 60 views stored by build 5d6bf181 passed, and about 3,000 queries compared with PostgreSQL 18 found R117 and R118.

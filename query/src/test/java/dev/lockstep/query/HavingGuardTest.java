@@ -3,6 +3,7 @@ package dev.lockstep.query;
 import static dev.lockstep.query.Scripts.runScript;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lockstep.testing.KnownBug;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -12,6 +13,15 @@ final class HavingGuardTest {
     private static final String QUERY = """
             SELECT quantity FROM orders GROUP BY quantity, %s
             HAVING NOT is_cancelled AND EXISTS (SELECT FROM offers WHERE price < 6 / quantity)""";
+
+    private static final String THRESHOLD_QUERY = """
+            SELECT quantity FROM orders GROUP BY quantity, %s
+            HAVING quantity BETWEEN 0 AND 5 AND sum(quantity) >= (SELECT min(price) FROM offers)
+                AND count(*) < (SELECT sum(price + 6 / quantity) FROM offers)""";
+
+    private static final String DISJUNCTION_QUERY = """
+            SELECT quantity FROM orders GROUP BY quantity, %s
+            HAVING NOT (quantity NOT IN (1, 2) OR EXISTS (SELECT FROM offers WHERE price > 6 / quantity))""";
 
     @AutoClose
     private final EmbeddedBackend backend = new EmbeddedBackend(2);
@@ -35,5 +45,25 @@ final class HavingGuardTest {
     @Test
     void guardsTheSubqueryWithANegatedKey() {
         assertThat(runScript(session, QUERY.formatted("NOT is_cancelled"))).containsExactly("1");
+    }
+
+    @Test
+    @KnownBug(id = "R117", failure = "division by zero")
+    void hidesTheErrorOfAThresholdWithAConjunctionKey() {
+        assertThat(runScript(session, THRESHOLD_QUERY.formatted("quantity BETWEEN 0 AND 5")))
+                .containsExactly("1");
+    }
+
+    @Test
+    void guardsTheNegatedDisjunctionWithAColumnKey() {
+        assertThat(runScript(session, DISJUNCTION_QUERY.formatted("is_cancelled")))
+                .containsExactly("1");
+    }
+
+    @Test
+    @KnownBug(id = "R118", failure = "division by zero")
+    void guardsTheNegatedDisjunctionWithANegatedKey() {
+        assertThat(runScript(session, DISJUNCTION_QUERY.formatted("quantity NOT IN (1, 2)")))
+                .containsExactly("1");
     }
 }
