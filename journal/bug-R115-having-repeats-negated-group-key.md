@@ -7,7 +7,7 @@ evaluated from the subtotal's NULL `a`, so that row is omitted. PostgreSQL 18 re
 
 **Cause.** `RowSource.filter` kept a predicate intact only if it contained a key that is an `AND` or `OR`. This key is the negation of one, so `TwoValuedLogic.simplify` rewrote it before it was compared with the keys.
 
-**Fix.** `RowSource.containsLogicalKey` also finds a key that is a negation, in a predicate with a subquery.
+**Fix.** `TwoValuedLogic.simplify` keeps a negation that is a group key whole. A first fix, which skipped the simplification, caused R116.
 
 **Tests.** `NegatedGroupKeyTest`.
 

@@ -5,10 +5,10 @@
 **How it shows.** `GROUP BY a, NOT f HAVING NOT f AND EXISTS (SELECT FROM u WHERE x < 6 / a)` gets `22012` for a group that `NOT f` rejects. PostgreSQL and build 5d6bf181 return rows,
 and a materialized view of that build is in error after the upgrade. Keys with `IS NOT NULL`, `NOT IN (0, 2)` or `OR` also cause the error. With `GROUP BY a, f`, the rows are correct.
 
-**Cause.** If `RowSource.containsLogicalKey` held, `RowSource.filter` did not apply the conjuncts without subqueries first, so a correlated subquery was evaluated for every group.
+**Cause.** With a logical key, `RowSource.filter` did not apply the conjuncts without subqueries first, so a correlated subquery was evaluated for every group.
 The fix of R115 extended that case from keys that are an `AND` or `OR` to negations.
 
-**Fix.** `filter` splits the conjuncts without descending into keys, and skips `TwoValuedLogic.simplify` only for those that contain one.
+**Fix.** `filter` splits the conjuncts without descending into keys, and applies those without subqueries first.
 
 **Test.** `HavingGuardTest.guardsTheSubqueryWithANegatedKey`.
 

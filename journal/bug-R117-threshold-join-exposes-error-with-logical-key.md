@@ -8,6 +8,6 @@ PostgreSQL and build 5d6bf181 return rows, and a materialized view of that build
 **Cause.** From reading the code: since the fix of R116, `RowSource.filter` tries threshold joins also if a key is an `AND` or `OR`. Their `domainSource` includes the groups that other conjuncts with subqueries reject.
 Before, all conjuncts formed one filter, in which a false operand hid the error.
 
-**Not fixed.** No fix has been attempted.
+**Fix.** With a key that is an `AND` or `OR`, the conjuncts with subqueries form one filter again.
 
-**Test.** `HavingGuardTest.hidesTheErrorOfAThresholdWithAConjunctionKey` is an expected failure.
+**Test.** `HavingGuardTest.hidesTheErrorOfAThresholdWithAConjunctionKey`.

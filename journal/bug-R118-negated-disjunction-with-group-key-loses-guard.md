@@ -7,6 +7,6 @@ PostgreSQL and build 5d6bf181 return rows, and a materialized view of that build
 
 **Cause.** Probably, from reading the code: `RowSource.splitOutsideKeys` splits only an `AND`, so a negated `OR` that contains a key stays one conjunct, and its operand without a subquery is not applied first.
 
-**Not fixed.** No fix has been attempted. `splitOutsideKeys` could also split a negated `OR`, unless the negation or the `OR` is itself a key.
+**Fix.** `TwoValuedLogic.simplify` also runs on a conjunct with a negated key, and keeps only that key whole.
 
-**Test.** `HavingGuardTest.guardsTheNegatedDisjunctionWithANegatedKey` is an expected failure.
+**Test.** `HavingGuardTest.guardsTheNegatedDisjunctionWithANegatedKey`.

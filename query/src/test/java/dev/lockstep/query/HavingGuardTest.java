@@ -3,7 +3,6 @@ package dev.lockstep.query;
 import static dev.lockstep.query.Scripts.runScript;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.lockstep.testing.KnownBug;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -48,7 +47,6 @@ final class HavingGuardTest {
     }
 
     @Test
-    @KnownBug(id = "R117", failure = "division by zero")
     void hidesTheErrorOfAThresholdWithAConjunctionKey() {
         assertThat(runScript(session, THRESHOLD_QUERY.formatted("quantity BETWEEN 0 AND 5")))
                 .containsExactly("1");
@@ -61,7 +59,6 @@ final class HavingGuardTest {
     }
 
     @Test
-    @KnownBug(id = "R118", failure = "division by zero")
     void guardsTheNegatedDisjunctionWithANegatedKey() {
         assertThat(runScript(session, DISJUNCTION_QUERY.formatted("quantity NOT IN (1, 2)")))
                 .containsExactly("1");

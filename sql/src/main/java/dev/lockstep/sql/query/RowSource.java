@@ -162,14 +162,16 @@ final class RowSource {
                 splitOutsideKeys(predicate).stream().collect(Collectors.partitioningBy(this::hasSubquery));
         filterRows(bySubqueryUse.getOrDefault(false, List.of()));
         domainSource = plan;
+        if (containsConnectiveKey(predicate)) {
+            // Simplification would merge the key with the connectives around it.
+            filterRows(bySubqueryUse.getOrDefault(true, List.of()));
+            return;
+        }
         List<Expression> remaining = new ArrayList<>();
         for (Expression conjunct : bySubqueryUse.getOrDefault(true, List.of())) {
-            if (containsLogicalKey(conjunct)) {
-                remaining.add(conjunct);
-                continue;
-            }
-            for (Expression simplified : Expressions.splitConjuncts(TwoValuedLogic.simplify(conjunct))) {
-                if (!tryJoinExistence(simplified) && !tryJoinThreshold(simplified)) {
+            for (Expression simplified :
+                    Expressions.splitConjuncts(TwoValuedLogic.simplify(conjunct, this::isGroupKey))) {
+                if (isGroupKey(simplified) || (!tryJoinExistence(simplified) && !tryJoinThreshold(simplified))) {
                     remaining.add(simplified);
                 }
             }
@@ -179,7 +181,7 @@ final class RowSource {
 
     /** Returns the conjuncts of {@code predicate}. A group key stays whole, since its operands are not available by themselves. */
     private List<Expression> splitOutsideKeys(Expression predicate) {
-        if (!containsLogicalKey(predicate)) {
+        if (!containsConnectiveKey(predicate)) {
             return Expressions.splitConjuncts(predicate);
         }
         return predicate instanceof Expression.And conjunction && findPosition(predicate) == null
@@ -189,13 +191,14 @@ final class RowSource {
                 : List.of(predicate);
     }
 
-    /** Returns whether {@code predicate} has a group key that its splitting or {@link TwoValuedLogic} could decompose. */
-    private boolean containsLogicalKey(Expression predicate) {
+    private boolean containsConnectiveKey(Expression predicate) {
         return isGrouped
-                && Expressions.containsNode(predicate, node -> {
-                    boolean isNegation = node instanceof Expression.Call call && call.function() == ScalarFunction.NOT;
-                    return (node instanceof Expression.Connective || isNegation) && findPosition(node) != null;
-                });
+                && Expressions.containsNode(
+                        predicate, node -> node instanceof Expression.Connective && isGroupKey(node));
+    }
+
+    private boolean isGroupKey(Expression expression) {
+        return isGrouped && !(expression instanceof ColumnReference) && findPosition(expression) != null;
     }
 
     /** Returns whether lowering {@code expression} would join a subquery. */
