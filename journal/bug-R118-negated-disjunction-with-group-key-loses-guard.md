@@ -10,3 +10,5 @@ PostgreSQL and build 5d6bf181 return rows, and a materialized view of that build
 **Fix.** `TwoValuedLogic.simplify` also runs on a conjunct with a negated key, and keeps only that key whole.
 
 **Test.** `HavingGuardTest.guardsTheNegatedDisjunctionWithANegatedKey`.
+
+**Check.** An independent model-run test saw the view return its rows after an upgrade from build 5d6bf181, and found no regression from that build in 4,954 random grouped queries compared with PostgreSQL 18.

@@ -3,6 +3,7 @@ package dev.lockstep.query;
 import static dev.lockstep.query.Scripts.runScript;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lockstep.testing.KnownBug;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -10,6 +11,8 @@ import org.junit.jupiter.api.Test;
 /** A HAVING that repeats a group key which is a NOT IN subquery. The expected rows are those of PostgreSQL 18. */
 final class NegatedGroupKeyTest {
     private static final String KEY = "id NOT IN (SELECT order_id FROM refunds)";
+    private static final String DISJUNCTION_QUERY =
+            "SELECT id FROM orders WHERE id = 3 GROUP BY id, ROLLUP (id IS NOT NULL) HAVING NOT (id IS NULL OR count(*) > %s)";
 
     @AutoClose
     private final EmbeddedBackend backend = new EmbeddedBackend(2);
@@ -44,5 +47,18 @@ final class NegatedGroupKeyTest {
         String query = "SELECT count(*) FROM orders GROUP BY %1$s HAVING NOT (%1$s)".formatted(KEY);
 
         assertThat(runScript(session, query)).containsExactly("1");
+    }
+
+    @Test
+    void keepsTheSubtotalOfANegatedDisjunction() {
+        assertThat(runScript(session, DISJUNCTION_QUERY.formatted("1"))).containsExactly("3", "3");
+    }
+
+    @Test
+    @KnownBug(id = "W94", failure = "the group and its subtotal")
+    void keepsTheSubtotalOfANegatedDisjunctionWithASubquery() {
+        assertThat(runScript(session, DISJUNCTION_QUERY.formatted("(SELECT min(order_id) FROM refunds)")))
+                .as("the group and its subtotal")
+                .containsExactly("3", "3");
     }
 }
