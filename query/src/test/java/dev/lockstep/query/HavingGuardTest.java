@@ -13,11 +13,6 @@ final class HavingGuardTest {
             SELECT quantity FROM orders GROUP BY quantity, %s
             HAVING NOT is_cancelled AND EXISTS (SELECT FROM offers WHERE price < 6 / quantity)""";
 
-    private static final String THRESHOLD_QUERY = """
-            SELECT quantity FROM orders GROUP BY quantity, %s
-            HAVING quantity BETWEEN 0 AND 5 AND sum(quantity) >= (SELECT min(price) FROM offers)
-                AND count(*) < (SELECT sum(price + 6 / quantity) FROM offers)""";
-
     private static final String DISJUNCTION_QUERY = """
             SELECT quantity FROM orders GROUP BY quantity, %s
             HAVING NOT (quantity NOT IN (1, 2) OR EXISTS (SELECT FROM offers WHERE price > 6 / quantity))""";
@@ -48,7 +43,10 @@ final class HavingGuardTest {
 
     @Test
     void hidesTheErrorOfAThresholdWithAConjunctionKey() {
-        assertThat(runScript(session, THRESHOLD_QUERY.formatted("quantity BETWEEN 0 AND 5")))
+        assertThat(runScript(session, """
+            SELECT quantity FROM orders GROUP BY quantity, %s
+            HAVING quantity BETWEEN 0 AND 5 AND sum(quantity) >= (SELECT min(price) FROM offers)
+                AND count(*) < (SELECT sum(price + 6 / quantity) FROM offers)""".formatted("quantity BETWEEN 0 AND 5")))
                 .containsExactly("1");
     }
 
