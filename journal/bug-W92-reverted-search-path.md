@@ -9,6 +9,6 @@ The mirror kept `orders`, which is another table, and the source was `running`. 
 
 **Fix.** The replication session sets the verifier's initial search path, so a reload does not affect the decoding.
 
-**Not tested.** A path that is reloaded and reverted between the `COPY` statements of one snapshot.
+**Check.** An independent test on real processes found correct rows after reverted and permanent reloads, also with empty and quoted paths, roles without superuser rights and a standby; it found W93 and R119.
 
 **Test.** `RevertedSearchPathTest.noticesANameThatARevertedSearchPathHasPrinted`.
