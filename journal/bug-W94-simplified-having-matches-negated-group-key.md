@@ -10,3 +10,6 @@ With `ROLLUP (a, NOT (a IN (0, 2)))` and `HAVING NOT (a IN (0, 2) OR ...)`, it r
 **Not fixed.** No fix has been attempted. Group keys could be resolved before the simplification.
 
 **Test.** `NegatedGroupKeyTest.keepsTheSubtotalOfANegatedDisjunctionWithASubquery` is an expected failure.
+
+**Similar differences, not reduced.** The same comparison saw extra subtotals for `ROLLUP (a, NOT (a IN (0, 2)))` with `HAVING NOT (a IN (0, 2) OR subquery)`, and other rows under
+`ROLLUP` or `CUBE` for an `OR` key with `EXISTS` that is repeated as the left operand of another `OR`. Build 5d6bf181 also differs from PostgreSQL 18 there.
