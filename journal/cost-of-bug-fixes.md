@@ -4,7 +4,7 @@ Build 5d6bf181 precedes the fixes in `bug-*.md`. It was compared with f6cf41e4, 
 benchmark. Fixes after b3e8a74b are not measured.
 
 Up to 5e148831 all ranges overlapped. Commit b3e8a74b was slower in every pair: in the two on a quiet host, by 7 and 11 ms of visible p99, and by 20% and 9% of the
-SQL transfers. The likely cause is the quorum write before each publication ([W24](bug-W24-foreign-cursors.md)); it was not measured alone. Two more costs are suspected, and
+SQL transfers. The likely cause is the quorum write before each publication ([W24](bugs/W24-foreign-cursors.md)); it was not measured alone. Two more costs are suspected, and
 neither was profiled: more CPU at the peak load, and a slower drain of a Kafka backlog.
 
 ## With the seal before publication

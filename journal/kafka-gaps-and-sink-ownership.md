@@ -17,7 +17,7 @@ is not enough, because the consumer reconnects by itself, so it is also read aft
 
 A consumer sees a compacted record and a transaction marker alike, as a skipped offset. Refusing every compacted topic would have
 broken sources that keep up with the head of the log. A skip is therefore a gap only if the topic's policy is `compact`. A topic that
-was compacted and then changed to `delete` cannot be recognized. That was [replaced](bug-L20-kafka-skips-records.md) by reading the raw
+was compacted and then changed to `delete` cannot be recognized. That was [replaced](bugs/L20-kafka-skips-records.md) by reading the raw
 batches, and the epoch no longer stands in for a record that was deleted unseen.
 
 ## Sink ownership

@@ -48,6 +48,6 @@ A text key costs two more cache misses to intern, and one for each stored handle
 
 ## Not solved
 
-- Row bitmaps and delta tables' buckets are on the heap and not counted. For the other holders, see bug-H3 and bug-H21.
+- Row bitmaps and delta tables' buckets are on the heap and not counted. For the other holders, see bugs/H3 and bugs/H21.
 - History is not yet flat. At scale 0.02 and 60,000 transactions/s, state grew by 2.4 MB/s over three minutes, of which 1.8 spilled.
   The rest is probably the delta tables' unpacked rows, which was not measured.

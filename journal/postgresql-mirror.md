@@ -37,7 +37,7 @@ hash matches. That kept 0.1.0's stored values, and works for enum labels too. A 
 | No row is older than the attachment | Wrong: an update after the attachment hides an old row, and a subtransaction before it has a newer id. |
 | Its file is empty | Right, but the first insert usually arrives before the check. |
 | A column's catalog row has the same transaction and command id as that of `ctid` | It was created as a partition, since `ATTACH` updates every column's row. |
-| The row at `(0,1)` came from a streamed transaction after the attachment | Wrong, since `VACUUM` frees that slot; [removed](bug-L6-attached-partition-rows.md). |
+| The row at `(0,1)` came from a streamed transaction after the attachment | Wrong, since `VACUUM` frees that slot; [removed](bugs/L6-attached-partition-rows.md). |
 
 `VACUUM FULL` and `TRUNCATE` of a partition both replace its file, and `reltuples` tells them apart only until the next `ANALYZE`. A
 row from before the last check proves that nothing was truncated. An empty partition has none, so the source remembers which are empty.
@@ -50,7 +50,7 @@ would be right, but would follow each `TRUNCATE`. Any one of these avoids it:
 | The publication names the table | Right: PostgreSQL then refuses `SET UNLOGGED`. |
 | The TOAST table has kept its OID | Right, also across a disconnection: only `ALTER` replaces it. |
 | A row is older than the last check, or the file was and is empty | Right while connected. |
-| A streamed `TRUNCATE` made the file | Wrong alone: bulk loads run `TRUNCATE; SET UNLOGGED; COPY; SET LOGGED` in one transaction. Requiring a first row newer than the `pg_class` row was [wrong too](bug-W14-mirror-keeps-what-upstream-lacks.md); the file must be empty. |
+| A streamed `TRUNCATE` made the file | Wrong alone: bulk loads run `TRUNCATE; SET UNLOGGED; COPY; SET LOGGED` in one transaction. Requiring a first row newer than the `pg_class` row was [wrong too](bugs/W14-mirror-keeps-what-upstream-lacks.md); the file must be empty. |
 
 The wait for visibility first gave up after 2 s and checked the old catalog, which a slow synchronous standby turned into a wrong
 total. An unbounded wait would block the upstream's commits if it counts the source as that standby. A timeout now ends the attempt.

@@ -4,9 +4,9 @@ Independent model-run tests listed these from reading the code or from one obser
 
 | Lead | Why it is not a bug | Evidence |
 |---|---|---|
-| A log node whose drain failed stays departed, and so does not block the drain of a second dead node | It does not block it, but since [L33](bug-L33-drain-of-dead-log-node-with-only-copies.md) each such drain asks the running nodes for every blob of the checkpoints and the input. A departed node is not asked, so a blob that only the two have fails the drain | `LogMembershipTest.refusesTheDrainOfADeadNodeThatSharesItsBlobsWithDepartedNodes` |
-| Any exception in an `AS OF` replay halts the workers | Since [H34](bug-H34-replay-of-create-source-halts-workers.md), a `RuntimeException` on the replay's thread fails only its reads. A JVM `Error` still ends the worker, as on any thread | Reading of `ShardReplay.runTask`; no test provokes one |
-| A cut-off gateway sends a revoked user's Java feed later changes | A timestamp is published only with its catalog, which ends the feed. Its earlier backlog was exposed: [S11](bug-S11-java-feed-outlives-catalog.md) | Reading of `Publisher` |
+| A log node whose drain failed stays departed, and so does not block the drain of a second dead node | It does not block it, but since [L33](bugs/L33-drain-of-dead-log-node-with-only-copies.md) each such drain asks the running nodes for every blob of the checkpoints and the input. A departed node is not asked, so a blob that only the two have fails the drain | `LogMembershipTest.refusesTheDrainOfADeadNodeThatSharesItsBlobsWithDepartedNodes` |
+| Any exception in an `AS OF` replay halts the workers | Since [H34](bugs/H34-replay-of-create-source-halts-workers.md), a `RuntimeException` on the replay's thread fails only its reads. A JVM `Error` still ends the worker, as on any thread | Reading of `ShardReplay.runTask`; no test provokes one |
+| A cut-off gateway sends a revoked user's Java feed later changes | A timestamp is published only with its catalog, which ends the feed. Its earlier backlog was exposed: [S11](bugs/S11-java-feed-outlives-catalog.md) | Reading of `Publisher` |
 | A restarted worker gets no shards for over 70 s | A replaced straggler gets none for 10 minutes ([workers](../docs/workers.md)) | The tester's reading; not run again |
 | A `WITH HOLD` cursor gets `57P03` after 80 s without a fetch | A scan keeps its timestamp for 30 s after each page ([storage](../docs/storage.md#reading-the-past)), and then fails instead of returning other rows | Documented |
 | `--replace` waits if two of three sequencers are gone | No majority remains, which is beyond the failure model | Documented |

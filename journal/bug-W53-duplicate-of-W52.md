@@ -1,3 +1,0 @@
-# W53: the same bug as W52
-
-See [W52](bug-W52-parameter-typed-by-later-use.md).

@@ -1,0 +1,22 @@
+# W69: the upgrade bound a view in UTC if its zone had decided only a folded condition
+
+**Found by** an independent model-run test of the operator's tools.
+
+**How it showed.** A view of build 5d6bf181 in `Europe/Rome` chose a fee by the weekday of a constant instant. After the upgrade it had the other fee, without an error.
+
+**Cause.** That build stored no zone. The folded condition leaves neither a call nor a constant in the plan, so UTC was the only candidate, and nothing contradicted it.
+
+**Fix.** Unless UTC or a zone that the plan names reproduces the stored plan, the view is also bound at every offset in steps of 15 minutes. A binding that equals the stored plan wins. Otherwise these
+bindings compete by their traces, so a view whose plan this release corrects, and whose condition differs between zones, reports `0A000` instead of taking a guess.
+
+**Cost.** 105 more bindings, once, for each view that depends on its zone and whose plan changes or has zoned constants. Such a corrected view must be created again even if its zone was UTC.
+
+**Limit.** Constants on both sides of a daylight-saving transition fit no fixed offset, and were matched by their traces alone until [W78](W78-upgrade-binds-view-at-fixed-offset.md).
+
+**Test.** `ViewUpgradeTest.infersAZoneThatDecidedOnlyAFoldedCondition`.
+
+**Still open.** The expected failure of the refused view is `ViewUpgradeTest.rebuildsACorrectedViewWhoseZoneDecidedAFoldedCondition`.
+
+**No complete fix is possible.** Take `rate::real = ANY (ARRAY[0.3, CASE WHEN timestamptz '2026-01-04 23:00+00' >= '2026-01-05' THEN 0.1 ELSE 0.10000000149011612 END])`. Build 5d6bf181 rounds both
+branches to one `real` (W64), and its `EXPLAIN` is identical in UTC and in `Europe/Rome`, whereas PostgreSQL selects a rate of 0.1 only in UTC. The same text and plan thus need different rows, and only a refusal is never wrong.
+Where the old plans do differ, the old binder could tell the zones apart; shipping it for that was not tried.
