@@ -189,7 +189,11 @@ final class TestCluster implements AutoCloseable {
     }
 
     void runForSeconds(int seconds) {
-        simulation.runFor(Duration.ofSeconds(seconds));
+        runFor(Duration.ofSeconds(seconds));
+    }
+
+    void runFor(Duration duration) {
+        simulation.runFor(duration);
     }
 
     void waitUntil(Predicate<WorkerClusterStatus> condition) {

@@ -83,6 +83,9 @@ public final class WorkerCoordinator {
     private long proposalTimestamp;
     private boolean isCommitting;
 
+    /** Commands and the maintenance of layouts alternate, so that neither starves the other. */
+    private boolean isMaintenanceDue;
+
     /** Starts the coordinator on the event loop of {@code sequencer}. */
     public WorkerCoordinator(Messenger messenger, SequencerNode sequencer, CoordinatorConfiguration configuration) {
         this.messenger = messenger;
@@ -245,9 +248,11 @@ public final class WorkerCoordinator {
             commitTopology(rollBack(topology, "two replicas disagree at a checkpoint"), () -> {});
         } else if (serving != null && complete != null) {
             commitCheckpoint(serving, complete);
-        } else if (!commands.isEmpty()) {
+        } else if (!commands.isEmpty() && !isMaintenanceDue) {
+            isMaintenanceDue = true;
             executeCommands();
         } else {
+            isMaintenanceDue = false;
             commitTopology(serving == null ? createFirstLayout() : maintainLayouts(serving), () -> {});
         }
     }
