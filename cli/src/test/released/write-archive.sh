@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Writes an archive that ReleasedDataIT opens: the data directory of a killed cluster of a release, the directories of its
-# PostgreSQL and Kafka servers, and what that cluster answered last. Run it as root.
+# PostgreSQL and Kafka servers, and what that cluster answered last. Run it as root, and for build 2bbc5462 with
+# FEED_OPTIONS='&fingerprints=true'.
 set -euo pipefail
 if [ $# -ne 3 ]; then
   echo "usage: $0 RELEASE_LAUNCHER KAFKA_CLASSPATH OUTPUT_FILE" >&2
@@ -63,7 +64,10 @@ upstream="host = '127.0.0.1', port = 9432, database = 'postgres', user = 'postgr
 query_cluster -c "CREATE SOURCE mirror FROM postgres INTO mirrored WITH ($upstream, publication = 'changes');
   CREATE SOURCE stream FROM kafka INTO streamed WITH (bootstrap_servers = '127.0.0.1:9433', topic = 'events');
   CREATE SINK report FROM category_totals INTO postgres WITH ($upstream)"
-submit_increment 1 | jq .timestamp >expected/cursor
+submit_increment 1
+# The timeout ends the feed. Releases before build 2bbc5462 have no fingerprints, so their cursor is a bare timestamp.
+{ curl -sN --max-time 3 "$http_url/v1/subscribe?views=category_totals${FEED_OPTIONS:-}" || true; } >feed
+grep -m 1 -oP '^id: \K.*' feed >expected/cursor
 query_cluster -c "SELECT * FROM category_totals" >expected/snapshot
 sleep 10
 query_cluster -c "UPDATE items SET price = price + 3 WHERE id < 40; DELETE FROM items WHERE id > 290"

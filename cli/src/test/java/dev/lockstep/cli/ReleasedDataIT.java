@@ -43,7 +43,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Opens the data directory of a killed cluster of each release, which {@code write-archive.sh} wrote. */
 @ParameterizedClass(name = "{0}")
-@ValueSource(strings = {"0.1.0", "5d6bf181"})
+@ValueSource(strings = {"0.1.0", "5d6bf181", "2bbc5462"})
 @Tag("fixed-ports")
 @Timeout(600)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
