@@ -102,6 +102,7 @@ final class PendingCatalog {
         });
         if (statements.size() == 1) {
             ViewRebuilds.checkBuiltView(backend, waiter, base, committed);
+            ViewRebuilds.checkNotDropped(backend, waiter, base, committed);
         }
         ViewRebuilds.awaitRebuilds(backend, waiter, committed.getVersion());
     }

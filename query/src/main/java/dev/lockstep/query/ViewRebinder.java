@@ -19,12 +19,12 @@ import dev.lockstep.plan.catalog.ConnectorTable;
 import dev.lockstep.plan.logical.LogicalPlan;
 import dev.lockstep.sql.binder.Binder;
 import dev.lockstep.sql.parser.SqlParser;
+import dev.lockstep.sql.query.ViewText;
 import dev.lockstep.sql.statement.BoundStatement;
 import dev.lockstep.sql.statement.Statement.ChangeCatalog;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Gives a view that an earlier release has bound the plan of this release. No view can keep another from being upgraded. */
@@ -110,12 +110,8 @@ final class ViewRebinder {
         String sql = "CREATE %s %s %s AS %s"
                 .formatted(
                         isMaterialized ? "MATERIALIZED VIEW" : "VIEW",
-                        ViewRebuilds.quoteName(TEMPORARY_NAME),
-                        view.columns().isEmpty()
-                                ? ""
-                                : view.columns().stream()
-                                        .map(column -> ViewRebuilds.quoteName(column.name()))
-                                        .collect(Collectors.joining(", ", "(", ")")),
+                        ViewText.quoteName(TEMPORARY_NAME),
+                        ViewText.formatColumnList(view),
                         view.queryText());
         ChangeCatalog change = (ChangeCatalog)
                 bindWithinLimits(() -> Binder.bind(catalog, SqlParser.parse(sql).getFirst(), List.of(), zone))

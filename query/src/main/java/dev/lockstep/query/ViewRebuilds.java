@@ -15,6 +15,7 @@ import dev.lockstep.plan.catalog.Privilege;
 import dev.lockstep.plan.logical.LogicalPlans;
 import dev.lockstep.sql.binder.Binder;
 import dev.lockstep.sql.parser.SqlParser;
+import dev.lockstep.sql.query.ViewText;
 import dev.lockstep.sql.statement.Statement.ChangeCatalog;
 import java.util.ArrayDeque;
 import java.util.Collection;
@@ -97,9 +98,7 @@ public final class ViewRebuilds {
     /** Waits for {@code activation}, or drops the one statement's new view and throws as soon as its backfill has failed. */
     static void watchBackfill(
             Backend backend, Waiter waiter, Catalog base, Catalog next, CompletableFuture<Void> activation) {
-        List<CatalogView> newViews = next.listChangedViews(base).stream()
-                .filter(view -> view.materialized() && base.findRelation(view.id()) == null)
-                .toList();
+        List<CatalogView> newViews = listNewViews(base, next);
         while (!newViews.isEmpty() && !activation.isDone()) {
             waiter.awaitCommit(activation
                     .thenApply(_ -> true)
@@ -109,6 +108,25 @@ public final class ViewRebuilds {
                             && view.equals(backend.getCachedCatalog().findRelation(view.id())))) {
                 checkBuiltView(backend, waiter, base, next);
                 return;
+            }
+        }
+    }
+
+    private static List<CatalogView> listNewViews(Catalog base, Catalog next) {
+        return next.listChangedViews(base).stream()
+                .filter(view -> view.materialized() && base.findRelation(view.id()) == null)
+                .toList();
+    }
+
+    /** Throws VIEW_DROPPED if the one statement's new view no longer exists. A drop ends the backfill, and so activates {@code next} too. */
+    static void checkNotDropped(Backend backend, Waiter waiter, Catalog base, Catalog next) {
+        for (CatalogView view : listNewViews(base, next)) {
+            Catalog current = waiter.awaitCommit(backend.fetchCatalog().exceptionally(_ -> backend.getCachedCatalog()));
+            if (current.getVersion() > next.getVersion() && current.findRelation(view.id()) == null) {
+                throw LockstepException.format(
+                        ErrorCode.VIEW_DROPPED,
+                        "view \"%s\" was dropped by another session during its backfill",
+                        view.name());
             }
         }
     }
@@ -146,7 +164,7 @@ public final class ViewRebuilds {
             PendingCatalog drop = new PendingCatalog(backend, waiter);
             drop.apply(catalog -> catalog.findRelation(view.id()) == null
                     ? new ChangeCatalog("DROP", null, List.of())
-                    : bindChange(catalog, "DROP MATERIALIZED VIEW " + quoteName(view.name())));
+                    : bindChange(catalog, "DROP MATERIALIZED VIEW " + ViewText.quoteName(view.name())));
             drop.apply(catalog -> rebuildSuspendedViews(backend, catalog, cause::equals));
             drop.commit();
             rebuildAfterRestart(backend, waiter, cause, drop.getCatalog().getVersion());
@@ -189,9 +207,5 @@ public final class ViewRebuilds {
     private static ChangeCatalog bindChange(Catalog catalog, String sql) {
         return (ChangeCatalog)
                 Binder.bind(catalog, SqlParser.parse(sql).getFirst(), List.of()).statement();
-    }
-
-    static String quoteName(String name) {
-        return '"' + name.replace("\"", "\"\"") + '"';
     }
 }

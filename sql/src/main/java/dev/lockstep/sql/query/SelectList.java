@@ -147,7 +147,7 @@ final class SelectList {
         };
     }
 
-    private static String getName(SelectItem item) {
+    static String getName(SelectItem item) {
         String name = item.alias() != null ? item.alias() : findName(item.expression());
         if (name != null) {
             return name;
@@ -173,13 +173,21 @@ final class SelectList {
     }
 
     private static String getFirstColumnName(QuerySyntax query) {
+        if (getNamingQuery(query) instanceof SelectSyntax select) {
+            return select.items().isEmpty()
+                    ? DEFAULT_NAME
+                    : getName(select.items().getFirst());
+        }
+        return "column1";
+    }
+
+    /** Returns the SELECT or VALUES from which {@code query} takes its column names. */
+    static QuerySyntax getNamingQuery(QuerySyntax query) {
         return switch (query) {
-            case SelectSyntax select ->
-                select.items().isEmpty() ? DEFAULT_NAME : getName(select.items().getFirst());
-            case ValuesSyntax _ -> "column1";
-            case SetOperation operation -> getFirstColumnName(operation.left());
-            case WithQuery with -> getFirstColumnName(with.body());
-            case OrderedQuery ordered -> getFirstColumnName(ordered.body());
+            case SelectSyntax _, ValuesSyntax _ -> query;
+            case SetOperation operation -> getNamingQuery(operation.left());
+            case WithQuery with -> getNamingQuery(with.body());
+            case OrderedQuery ordered -> getNamingQuery(ordered.body());
         };
     }
 }

@@ -14,6 +14,7 @@ import dev.lockstep.plan.catalog.CatalogUser;
 import dev.lockstep.plan.catalog.CatalogView;
 import dev.lockstep.plan.logical.LogicalPlan;
 import dev.lockstep.sql.query.BoundQuery;
+import dev.lockstep.sql.query.ViewText;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
@@ -39,15 +40,18 @@ final class SystemTables {
         }
     }
 
-    private static final List<Field<CatalogRelation>> RELATION_FIELDS = List.of(
-            new Field<>("oid", DataType.INTEGER, SystemTables::getOid),
-            new Field<>("name", DataType.TEXT, CatalogRelation::name),
-            new Field<>("kind", DataType.TEXT, SystemTables::getKind),
-            new Field<>(
-                    "definition",
-                    DataType.TEXT,
-                    relation -> relation instanceof CatalogView view ? view.queryText() : null),
-            new Field<>("primary_key", DataType.TEXT, SystemTables::formatPrimaryKey));
+    private static List<Field<CatalogRelation>> listRelationFields(Catalog catalog) {
+        return List.of(
+                new Field<>("oid", DataType.INTEGER, SystemTables::getOid),
+                new Field<>("name", DataType.TEXT, CatalogRelation::name),
+                new Field<>("kind", DataType.TEXT, SystemTables::getKind),
+                new Field<>(
+                        "definition",
+                        DataType.TEXT,
+                        relation ->
+                                relation instanceof CatalogView view ? ViewText.formatDefinition(view, catalog) : null),
+                new Field<>("primary_key", DataType.TEXT, SystemTables::formatPrimaryKey));
+    }
 
     private static final List<Field<Attribute>> COLUMN_FIELDS = List.of(
             new Field<>("relation_oid", DataType.INTEGER, attribute -> getOid(attribute.relation())),
@@ -89,7 +93,7 @@ final class SystemTables {
 
     static @Nullable BoundQuery findTable(String name, Catalog catalog) {
         return switch (name) {
-            case "lockstep.relations" -> createTable(RELATION_FIELDS, catalog.getRelations().stream());
+            case "lockstep.relations" -> createTable(listRelationFields(catalog), catalog.getRelations().stream());
             case "lockstep.columns" ->
                 createTable(
                         COLUMN_FIELDS,
