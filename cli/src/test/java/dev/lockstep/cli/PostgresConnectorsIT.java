@@ -99,14 +99,15 @@ final class PostgresConnectorsIT {
         long slotCount = postgres.queryLong(slotQuery);
 
         postgres.execute(
-                "ALTER TABLE prices ALTER cents TYPE bigint USING cents * 100; INSERT INTO prices VALUES (2, 700)");
+                "ALTER TABLE prices ALTER cents TYPE numeric USING cents * 100; INSERT INTO prices VALUES (2, 700)");
 
-        waitForFailure("prices", "incompatible schema: source table \"prices\" has changed the type of a column");
+        waitForFailure("prices", "incompatible schema: source table \"prices\" has values in column \"cents\"");
         assertThatThrownBy(() -> lockstep.queryRows("SELECT * FROM prices")).hasMessageContaining("unavailable");
         lockstep.execute("DROP SOURCE prices");
         lockstep.waitForRows("SELECT * FROM prices", List.of("1|5"));
         postgres.waitForRows(slotQuery, List.of(Long.toString(slotCount - 1)));
         lockstep.waitForRows("SELECT name FROM lockstep.connectors WHERE name = 'prices'", List.of());
+        postgres.execute("ALTER TABLE prices ALTER cents TYPE bigint");
         createSource("prices");
         lockstep.waitForRows("SELECT * FROM prices", List.of("1|500", "2|700"));
     }
@@ -150,8 +151,8 @@ final class PostgresConnectorsIT {
     @Test
     void keepsStreamingThroughMaintenanceThatChangesNoRow() throws Exception {
         createTables("CREATE TABLE maintained (id int PRIMARY KEY)");
-        postgres.execute("INSERT INTO maintained VALUES (1)");
-        createSource("maintained");
+        postgres.execute("INSERT INTO maintained VALUES (1); CREATE PUBLICATION maintained FOR TABLE maintained");
+        createSource("maintained", "maintained");
         lockstep.waitForRows("SELECT * FROM maintained", List.of("1"));
         String versionQuery =
                 "SELECT value FROM lockstep.source_positions WHERE name IN ('file of %1$s', 'columns of %1$s')"

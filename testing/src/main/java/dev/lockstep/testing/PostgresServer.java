@@ -87,6 +87,24 @@ public final class PostgresServer implements AutoCloseable {
         return server;
     }
 
+    /** Starts a streaming standby of this server, which logs in as {@code userName}. */
+    public PostgresServer startStandby(String userName) throws IOException {
+        PostgresServer standby = createServer(ReservedPorts.reservePort());
+        standby.programFinder = programFinder;
+        standby.runProgram(
+                "pg_basebackup",
+                "--dbname=host=127.0.0.1 port=%d user=%s".formatted(port, userName),
+                "--write-recovery-conf",
+                "--checkpoint=fast",
+                "--no-sync");
+        Files.write(
+                standby.getDataDirectory().resolve("postgresql.conf"),
+                List.of("port = " + standby.port, "hot_standby_feedback = on"),
+                StandardOpenOption.APPEND);
+        standby.restart();
+        return standby;
+    }
+
     private static PostgresServer createServer(int port) throws IOException {
         Path directory = Files.createTempDirectory("lockstep-postgres");
         if (IS_ROOT) {

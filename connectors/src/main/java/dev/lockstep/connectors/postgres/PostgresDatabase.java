@@ -1,5 +1,6 @@
 package dev.lockstep.connectors.postgres;
 
+import com.google.common.net.InetAddresses;
 import dev.lockstep.connectors.runtime.ConnectorContext;
 import dev.lockstep.connectors.runtime.SqlText;
 import java.sql.Connection;
@@ -8,13 +9,17 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.postgresql.ds.PGSimpleDataSource;
 import org.postgresql.jdbc.PreferQueryMode;
+import org.postgresql.ssl.DefaultJavaSSLFactory;
 
 /** The database of a source or sink, and shorthands for JDBC. */
 public record PostgresDatabase(ConnectorContext context) {
     private static final int LOGIN_TIMEOUT_SECONDS = 10;
     private static final int SOCKET_TIMEOUT_MILLIS = 300_000;
+    private static final String VERIFY_FULL = "verify-full";
+    private static final Pattern TLS_FAILURE = Pattern.compile("does not support SSL|SSL error|could not be verified");
 
     /** The text formats that Lockstep reads and writes, durable commits, no timeout, and an error instead of hidden rows. */
     private static final String SESSION_OPTIONS = "-c IntervalStyle=postgres -c standard_conforming_strings=on"
@@ -82,6 +87,19 @@ public record PostgresDatabase(ConnectorContext context) {
                 WHERE application_name = ANY (?) AND usename = current_user AND pid <> pg_backend_pid()""", row -> row.getBoolean(1), (Object) sessionNames);
     }
 
+    /** The sources of earlier releases lack the option. */
+    public boolean hasPrimaryHost() {
+        return !context.getDefinition()
+                .options()
+                .getOrDefault("primary_host", "")
+                .isEmpty();
+    }
+
+    /** Connects to the primary of a source's standby. */
+    public Connection connectToPrimary() throws SQLException {
+        return connect(createDataSource(context.getOption("primary_host"), context.getOption("primary_port")));
+    }
+
     public Connection connectForReplication() throws SQLException {
         PGSimpleDataSource dataSource = createDataSource();
         dataSource.setReplication("database");
@@ -125,7 +143,7 @@ public record PostgresDatabase(ConnectorContext context) {
 
     /** The driver sends the JVM's time zone at startup, which overrides the options. */
     private static Connection connect(PGSimpleDataSource dataSource) throws SQLException {
-        Connection connection = dataSource.getConnection();
+        Connection connection = openConnection(dataSource);
         try {
             executeUpdate(connection, "SET TIME ZONE 'UTC'");
             connection.setNetworkTimeout(Runnable::run, SOCKET_TIMEOUT_MILLIS);
@@ -136,22 +154,61 @@ public record PostgresDatabase(ConnectorContext context) {
         }
     }
 
-    private PGSimpleDataSource createDataSource() {
-        PGSimpleDataSource dataSource = new PGSimpleDataSource();
-        dataSource.setServerNames(new String[] {context.getOption("host")});
-        dataSource.setPortNumbers(new int[] {Integer.parseInt(context.getOption("port"))});
-        dataSource.setDatabaseName(context.getOption("database"));
-        dataSource.setUser(context.getOption("user"));
-        dataSource.setPassword(context.getOption("password"));
+    private static Connection openConnection(PGSimpleDataSource dataSource) throws SQLException {
+        try {
+            return dataSource.getConnection();
+        } catch (SQLException failure) {
+            // The driver has no SQLSTATE for the failures of TLS.
+            if (VERIFY_FULL.equals(dataSource.getSslMode())
+                    && TLS_FAILURE.matcher(String.valueOf(failure.getMessage())).find()) {
+                throw new SQLException(
+                        "cannot verify the TLS certificate of host=%s; set sslrootcert to the file of its authority, or choose another sslmode"
+                                .formatted(dataSource.getServerNames()[0]),
+                        failure.getSQLState(),
+                        failure);
+            }
+            throw failure;
+        }
+    }
+
+    /** It resolves no name, since whoever can forge a server may forge the answer too. */
+    private static boolean isLoopback(String host) {
+        return host.equalsIgnoreCase("localhost")
+                || (InetAddresses.isUriInetAddress(host)
+                        && InetAddresses.forUriString(host).isLoopbackAddress());
+    }
+
+    private void configureTls(PGSimpleDataSource dataSource, String host) {
         String sslMode = context.getOption("sslmode");
+        String rootCertificate = context.getOption("sslrootcert");
+        if (sslMode.equals("auto")) {
+            sslMode = isLoopback(host) ? "prefer" : VERIFY_FULL;
+            if (sslMode.equals(VERIFY_FULL) && rootCertificate.isEmpty()) {
+                dataSource.setSslfactory(DefaultJavaSSLFactory.class.getName());
+            }
+        }
         dataSource.setSslMode(sslMode);
-        if (!context.getOption("sslrootcert").isEmpty()) {
+        if (!rootCertificate.isEmpty()) {
             // Unlike libpq, the driver ignores the certificate in these modes.
             if (sslMode.equals("prefer") || sslMode.equals("require")) {
                 dataSource.setSslMode("verify-ca");
             }
-            dataSource.setSslRootCert(context.getOption("sslrootcert"));
+            dataSource.setSslRootCert(rootCertificate);
         }
+    }
+
+    private PGSimpleDataSource createDataSource() {
+        return createDataSource(context.getOption("host"), context.getOption("port"));
+    }
+
+    private PGSimpleDataSource createDataSource(String host, String port) {
+        PGSimpleDataSource dataSource = new PGSimpleDataSource();
+        dataSource.setServerNames(new String[] {host});
+        dataSource.setPortNumbers(new int[] {Integer.parseInt(port)});
+        dataSource.setDatabaseName(context.getOption("database"));
+        dataSource.setUser(context.getOption("user"));
+        dataSource.setPassword(context.getOption("password"));
+        configureTls(dataSource, host);
         dataSource.setApplicationName(getInstanceName());
         dataSource.setOptions(SESSION_OPTIONS);
         dataSource.setSocketTimeout(LOGIN_TIMEOUT_SECONDS);

@@ -127,6 +127,11 @@ public final class ConnectorContext {
         reportError(State.FAILED, message);
     }
 
+    /** Reports a problem that does not stop progress. */
+    public void reportWarning(String message) {
+        reportError(status.state(), message);
+    }
+
     void reportError(State state, String message) {
         status = new Status(state, status.position(), redactSecrets(message), status.currentAsOf());
     }

@@ -98,20 +98,26 @@ final class ConnectorOptions {
 
     private void bindPostgresOptions(Direction direction) {
         takeMatching("host", null, HOST, "one host name or address");
-        long port = options.takeNonNegativeInteger("port", DEFAULT_POSTGRES_PORT);
-        if (port == 0 || port > MAX_PORT) {
-            throw Options.createInvalidValue("port", "must be in [1, " + MAX_PORT + "]");
-        }
-        values.put("port", Long.toString(port));
+        takePort("port");
         takeText("database", null);
         takeText("user", null);
         takePassword(false);
         takeText("schema", "public");
-        takeChoice("sslmode", "prefer", "disable", "require", "verify-ca", "verify-full");
+        takeChoice("sslmode", "auto", "prefer", "disable", "require", "verify-ca", "verify-full");
         takeText("sslrootcert", "");
         if (direction == Direction.SOURCE) {
             takeMatching("publication", null, "[\\w$-]++", "a name of letters, digits, _, - and $");
+            takeMatching("primary_host", "", HOST + "?", "one host name or address");
+            takePort("primary_port");
         }
+    }
+
+    private void takePort(String name) {
+        long port = options.takeNonNegativeInteger(name, DEFAULT_POSTGRES_PORT);
+        if (port == 0 || port > MAX_PORT) {
+            throw Options.createInvalidValue(name, "must be in [1, " + MAX_PORT + "]");
+        }
+        values.put(name, Long.toString(port));
     }
 
     private void bindKafkaOptions() {

@@ -1,14 +1,11 @@
 package dev.lockstep.connectors.postgres.source;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.HashMultimap;
-import com.google.common.collect.Lists;
-import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
 import dev.lockstep.connectors.postgres.PostgresDatabase;
-import dev.lockstep.connectors.postgres.source.Positions.TableValue;
+import dev.lockstep.connectors.postgres.source.Publication.CatalogState;
 import dev.lockstep.connectors.postgres.source.SourceTable.Partition;
 import dev.lockstep.connectors.runtime.ConnectorException;
 import dev.lockstep.connectors.runtime.IntervalTimer;
@@ -16,24 +13,18 @@ import dev.lockstep.connectors.source.SourceWriter;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.IntFunction;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the changes of rows that logical replication does not report. Invariant: a transaction is sent only after the
  * catalog, read once that transaction was visible, has shown no such change. A mirror therefore never has a later
- * transaction without an earlier, unreported one.
+ * transaction without an earlier, unreported one. One read covers all transactions that it sees, so a backlog needs no other.
  */
 final class CatalogVerifier {
     /** A commit is logged before it is visible, which it becomes once the synchronous standbys have confirmed it. */
@@ -47,73 +38,58 @@ final class CatalogVerifier {
 
     private static final Duration VISIBILITY_POLL_INTERVAL = Duration.ofMillis(1);
 
-    /** The least time for which the stream may deliver what shows a change of partitions to be harmless. */
-    private static final Duration EVIDENCE_TIMEOUT = Duration.ofSeconds(2);
-
-    /** A row of pg_attribute, and the transaction that last wrote it. */
-    private record Attribute(String name, boolean isDropped, long xid) {}
-
     private final PostgresDatabase database;
     private final Connection connection;
     private final Publication publication;
     private final SourceWriter writer;
-    private final CatalogIndexes indexes;
-    private final ReplicationSlots slots;
 
-    /** What has arrived since the last verification. */
-    private final Set<Integer> xids = new HashSet<>();
+    /** The transactions that have begun in the stream, and that the last read of the catalog may not have seen. */
+    private final Set<Integer> uncoveredXids = new HashSet<>();
 
+    /** The descriptions that have arrived since the last verification, and by OID the oldest transaction that had one. */
     private final SetMultimap<String, Relation> relationsByTableName = HashMultimap.create();
 
-    /** The tables as whose changes those of each partition have arrived. A later catalog may show it in a mirrored table. */
-    private final SetMultimap<Long, Long> rootOidsByPartitionOid = HashMultimap.create();
+    private final Map<Long, Integer> writerXidsByOid = new HashMap<>();
 
-    /** For each unverified list of partitions, an LSN after the change that has led to it. */
-    private final Map<List<Partition>, Long> lsnsByPartitions = new HashMap<>();
-
-    private final Map<String, PartitionVerifier> partitionVerifiers = new HashMap<>();
     private final Map<String, LabelVerifier> labelVerifiers = new HashMap<>();
 
-    private final RewriteVerifier rewrites = new RewriteVerifier();
+    /** The verified signatures, by position name. */
+    private Map<String, Long> tableValues;
 
-    /** Verified table values that await the end of the open transaction. */
-    private Map<String, Long> uncommittedValues = Map.of();
-
-    /** The OIDs of the memberships that were deleted before the snapshot, and whose entries every verification has found. */
-    private List<Long> formerMemberships;
-
+    private boolean hasUncommittedValues;
     private List<TableMapping> mappings = List.of();
-    private List<String> verifiedDescriptions = List.of();
-    private @Nullable ObjectNameVerifier objectNames;
-    private @Nullable Probe verifiedProbe;
-    private @Nullable IntervalTimer evidenceTimer;
+    private @Nullable CatalogState verifiedState;
     private long classVersions;
     private boolean mayHaveHadDescendants;
-    private long verifiedSequence;
-    private long receivedLsn;
 
-    /** formerMemberships must have been listed through connection, since any number of OIDs may be assigned during a disconnection. */
-    CatalogVerifier(
-            PostgresDatabase database,
-            Connection connection,
-            Publication publication,
-            SourceWriter writer,
-            List<Long> formerMemberships) {
+    /** The flushed LSN of the read before the last one. On a standby, the last read has seen every commit before it. */
+    private long previousFlushedLsn;
+
+    /** Any other call must follow {@link #verifyCatalog}. */
+    CatalogVerifier(PostgresDatabase database, Connection connection, Publication publication, SourceWriter writer) {
         this.database = database;
         this.connection = connection;
         this.publication = publication;
         this.writer = writer;
-        indexes = new CatalogIndexes(connection);
-        slots = new ReplicationSlots(connection, database.getInstanceName());
-        this.formerMemberships = formerMemberships;
+        tableValues = Map.copyOf(writer.getPositions());
     }
 
-    /** Returns the tables as of the last verification. */
+    /** Returns the tables as of the last read of the catalog. */
     List<TableMapping> getMappings() {
         return mappings;
     }
 
-    /** Returns the {@link Positions#CLASS_VERSIONS} as of the last verification. */
+    /** Returns a probe that sees exactly the transactions that the verified catalog reflects. */
+    Probe getProbe() {
+        return requireNonNull(verifiedState).probe();
+    }
+
+    /** Returns an LSN before which a standby had replayed its log at the last read of the catalog. */
+    long getReplayedLsn() {
+        return previousFlushedLsn;
+    }
+
+    /** Returns the {@link Positions#CLASS_VERSIONS} as of the last read of the catalog. */
     long getClassVersions() {
         return classVersions;
     }
@@ -122,152 +98,102 @@ final class CatalogVerifier {
         return mayHaveHadDescendants;
     }
 
-    /** Returns whether a table has a new file that only {@link #verifyCatalogAtSnapshot} can verify. */
-    boolean hasUnverifiedRewrites() {
-        return !rewrites.isEmpty();
+    /** Returns whether {@link #verifyTransactions} would read the catalog. */
+    boolean hasUncoveredTransactions() {
+        return !uncoveredXids.isEmpty();
     }
 
-    /** Notes that every transaction before lsn has arrived. */
-    void setReceivedLsn(long lsn) {
-        receivedLsn = lsn;
-    }
-
-    void addTransaction(int xid) {
-        xids.add(xid);
-        getObjectNames().endTransaction();
-        partitionVerifiers.values().forEach(verifier -> verifier.getWrites().endTransaction(xid));
-    }
-
-    StreamedWrites getWrites(String tableName) {
-        return getPartitionVerifier(tableName).getWrites();
-    }
-
-    /** Notes the description of a table, or of one of its partitions, under which changes have arrived. */
-    void addRelation(String tableName, Relation relation) {
-        relationsByTableName.put(tableName, relation);
-        getPartitionVerifier(tableName).recordChange(relation.oid());
-    }
-
-    /** Notes a table's own description, which a partition's may follow before the next change. */
-    void addRootRelation(String tableName, Relation relation) {
-        relationsByTableName.put(tableName, relation);
-    }
-
-    /** Notes that a change of a partition has arrived with the OID of its root. Throws if a mirror misses it. */
-    void addPublishedRoot(long partitionOid, long rootOid) {
-        if (rootOidsByPartitionOid.put(partitionOid, rootOid)) {
-            mappings.forEach(this::checkPublishedRoots);
+    void addTransaction(PgoutputDecoder.Begin begin) {
+        Probe probe = getProbe();
+        if (!probe.isVisible(begin.xid()) || (probe.isStandby() && begin.commitLsn() >= previousFlushedLsn)) {
+            uncoveredXids.add(begin.xid());
         }
     }
 
-    /** It exists from the first verification on. */
-    ObjectNameVerifier getObjectNames() {
-        return requireNonNull(objectNames);
+    /** Notes the description of a table, or of one of its partitions, under which changes of transaction xid arrive. */
+    void addRelation(String tableName, Relation relation, int xid) {
+        relationsByTableName.put(tableName, relation);
+        writerXidsByOid.merge(relation.oid(), xid, Probe::getOlderXid);
     }
 
     LabelVerifier getLabelVerifier(TableMapping mapping) {
         return labelVerifiers.computeIfAbsent(mapping.table().name(), _ -> new LabelVerifier(mapping));
     }
 
+    /** Verifies what has arrived in the stream, and reads the catalog only if that is necessary. It throws like {@link #verifyCatalog}. */
+    void verifyTransactions() throws SQLException {
+        if (hasUncoveredTransactions()) {
+            verifyCatalog();
+        }
+        mappings.forEach(this::checkStreamedChanges);
+        labelVerifiers.values().forEach(LabelVerifier::clearLabels);
+        relationsByTableName.clear();
+        writerXidsByOid.clear();
+    }
+
     /**
-     * Verifies the committed transactions. Returns false if that needs more of the stream and canWait allows it.
+     * Reads the catalog once all streamed transactions are visible. That takes one round trip unless the catalog has changed.
      *
      * @throws DivergenceException if rows may have changed unreported, or a table has become incompatible
      * @throws ConnectorException if a transaction does not become visible
      */
-    boolean verifyCatalog(boolean canWait) throws SQLException {
-        return (verifiedSequence == writer.getSequence() && relationsByTableName.isEmpty())
-                || compareCatalog(awaitVisibility(), canWait);
-    }
-
-    /**
-     * Verifies like {@link #verifyCatalog(boolean)}, and returns a probe that sees exactly the transactions that the verified
-     * catalog reflects, or null if that needs more of the stream.
-     */
-    @Nullable
-    Probe verifyCatalogAtSnapshot() throws SQLException {
-        awaitVisibility();
-        connection.setAutoCommit(false);
-        PostgresDatabase.executeUpdate(connection, "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ ONLY");
-        Probe probe = Probe.fetchProbe(connection);
-        boolean isVerified = compareCatalog(probe, true) && rewrites.verifyRewrites(mappings, probe, receivedLsn);
-        connection.setAutoCommit(true);
-        return isVerified ? probe : null;
-    }
-
-    private boolean compareCatalog(Probe probe, boolean canWait) throws SQLException {
-        boolean hasCommits = probe.hasCommitsSince(verifiedProbe);
-        List<String> descriptions = hasCommits ? publication.fetchDescriptions() : verifiedDescriptions;
-        Probe laterProbe = probe;
-        if (mappings.isEmpty() || !descriptions.equals(verifiedDescriptions)) {
-            laterProbe = Probe.fetchProbe(connection);
-            List<TableMapping> newMappings = publication.mapTables(descriptions);
-            for (TableMapping mapping : newMappings) {
-                checkColumns(mapping);
-                checkPublishedRoots(mapping);
-                checkFormerParents(mapping);
-                if (!checkPartitions(mapping, laterProbe, canWait)) {
-                    return false;
-                }
-                checkPersistence(mapping, laterProbe);
-            }
-            adoptMappings(newMappings);
-        }
-        for (TableMapping mapping : mappings) {
-            checkStreamedChanges(mapping, laterProbe);
-            if (hasCommits) {
-                checkFormerMemberships(mapping);
-            }
-        }
-        checkObjectNames(hasCommits);
-        formerMemberships = indexes.filterIndexedMemberships(formerMemberships);
-        partitionVerifiers.forEach((name, verifier) -> {
-            if (!rewrites.hasRewrite(name)) {
-                verifier.getWrites().clearTransactions();
-            }
-        });
-        labelVerifiers.values().forEach(LabelVerifier::clearLabels);
-        xids.clear();
-        relationsByTableName.clear();
-        evidenceTimer = null;
-        lsnsByPartitions.clear();
-        verifiedDescriptions = descriptions;
-        verifiedProbe = probe;
-        verifiedSequence = writer.getSequence();
-        return true;
-    }
-
-    /**
-     * Adds the changed values to the open transaction, which the caller commits next. A later attempt could not repeat a verification
-     * that rests on that transaction's changes.
-     */
-    void putTableValues() {
-        if (!hasUnverifiedRewrites()) {
-            Maps.filterEntries(uncommittedValues, entry -> !entry.getValue().equals(writer.getPosition(entry.getKey())))
-                    .forEach(writer::putPosition);
-        }
+    void verifyCatalog() throws SQLException {
+        CatalogState previous = verifiedState;
+        CatalogState state = awaitVisibility();
+        verifiedState = previous != null && state.descriptions().equals(previous.descriptions())
+                ? state
+                : verifyChangedCatalog();
+        previousFlushedLsn = previous == null ? 0 : previous.probe().flushedLsn();
+        uncoveredXids.clear();
     }
 
     /** Commits the values that harmless statements have changed. No transaction may be open. */
     void commitTableValues() {
-        Map<String, Long> values = uncommittedValues;
-        values.forEach((name, value) -> {
-            if (!value.equals(writer.getPosition(name))) {
-                writer.commitTransaction(name, value);
-            }
-        });
-        // A commit that fills the segment verifies again.
-        uncommittedValues = uncommittedValues.equals(values) ? Map.of() : uncommittedValues;
-        getObjectNames().commitHashes();
+        if (hasUncommittedValues) {
+            hasUncommittedValues = false;
+            // The rules compare several values, so one transaction has them all.
+            tableValues.forEach(writer::putPosition);
+            writer.commitTransaction(Positions.LSN, Positions.getValue(writer, Positions.LSN));
+        }
     }
 
-    private Probe awaitVisibility() throws SQLException {
+    /** Reads the catalog again, since all queries of the comparison must have one snapshot. */
+    private CatalogState verifyChangedCatalog() throws SQLException {
+        connection.setAutoCommit(false);
+        PostgresDatabase.executeUpdate(connection, "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ ONLY");
+        CatalogState state = publication.fetchState(null);
+        try {
+            adoptMappings(publication.mapTables(state.descriptions()));
+        } catch (DivergenceException divergence) {
+            connection.setAutoCommit(true);
+            throw divergence;
+        }
+        connection.setAutoCommit(true);
+        return state;
+    }
+
+    private void adoptMappings(List<TableMapping> newMappings) throws SQLException {
+        for (int index = 0; index < newMappings.size(); index++) {
+            new SignatureVerifier(newMappings.get(index), tableValues)
+                    .checkSignature(
+                            mappings.isEmpty() ? null : mappings.get(index).source(),
+                            new PartitionVerifier(connection));
+        }
+        mappings = newMappings;
+        classVersions = Positions.hashClassVersions(mappings);
+        mayHaveHadDescendants =
+                mappings.stream().anyMatch(mapping -> mapping.source().mayHaveHadDescendants());
+        tableValues = Positions.computeTableValues(mappings);
+        hasUncommittedValues = !writer.getPositions().entrySet().containsAll(tableValues.entrySet());
+    }
+
+    private CatalogState awaitVisibility() throws SQLException {
         IntervalTimer timer = new IntervalTimer(VISIBILITY_TIMEOUT);
         IntervalTimer standbyTimer = new IntervalTimer(STANDBY_CHECK_INTERVAL);
         while (true) {
-            Probe probe = Probe.fetchProbe(connection);
-            if (probe.areVisible(xids)) {
-                return probe;
+            CatalogState state = publication.fetchState(verifiedState);
+            if (uncoveredXids.stream().allMatch(state.probe()::isVisible)) {
+                return state;
             }
             if (timer.restartIfElapsed()
                     || (standbyTimer.restartIfElapsed()
@@ -283,275 +209,26 @@ final class CatalogVerifier {
         }
     }
 
-    /** probe was taken after the catalog that mapping describes. */
-    private void checkStreamedChanges(TableMapping mapping, Probe probe) throws SQLException {
+    private void checkStreamedChanges(TableMapping mapping) {
         SourceTable source = mapping.source();
-        if (!relationsByTableName.get(source.name()).stream().allMatch(mapping::isCompatible)
-                || mayHaveSwappedColumns(mapping)) {
-            throw createFailure(
-                    mapping, "was written while it had other columns, partitions or another replica identity");
+        if (!relationsByTableName.get(source.name()).stream().allMatch(mapping::isCompatible)) {
+            throw DivergenceException.createUnreported(
+                    source.name(), "was written while it had other columns, partitions or another replica identity");
         }
-        if (getPartitionVerifier(source.name()).mayBeTruncatedByCreator(source.partitions(), probe)) {
-            throw createFailure(mapping, "has a new partition that the transaction which added it may have truncated");
+        if (!writerXidsByOid.isEmpty() && source.partitions().stream().anyMatch(this::mayBeWrittenByCreator)) {
+            throw DivergenceException.createUnreported(
+                    source.name(),
+                    "has a new partition that the transaction which added it may have written and truncated");
         }
-        if (!getLabelVerifier(mapping).hasOnlyCurrentLabels(source, probe)) {
-            throw createFailure(mapping, "was written with an enum label that may have been renamed since");
-        }
-    }
-
-    /**
-     * Returns whether a streamed description may have a copied name on a column that is not copied. The stream has no column numbers, but
-     * that takes a change of both columns, and either a dropped column or a description that is no prefix of the current one.
-     */
-    private boolean mayHaveSwappedColumns(TableMapping mapping) throws SQLException {
-        SourceTable source = mapping.source();
-        List<List<String>> descriptions = relationsByTableName.get(source.name()).stream()
-                .filter(relation -> relation.oid() == source.oid())
-                .map(relation -> Lists.transform(relation.columns(), SourceColumn::name))
-                .toList();
-        if (descriptions.isEmpty()) {
-            return false;
-        }
-        List<String> currentNames = Lists.transform(source.columns(), SourceColumn::name);
-        boolean arePrefixes =
-                descriptions.stream().allMatch(names -> Collections.indexOfSubList(currentNames, names) == 0);
-        List<String> copiedNames = TableMapping.listColumnNames(mapping.table());
-        List<Attribute> attributes = fetchChangedAttributes(source);
-        if (attributes.stream()
-                .anyMatch(other -> other.isDropped || (!arePrefixes && !copiedNames.contains(other.name)))) {
-            for (Attribute attribute : attributes) {
-                if (copiedNames.contains(attribute.name) && indexes.mayHaveSharedName(source, attribute.name)) {
-                    return true;
-                }
-            }
-        }
-        return false;
-    }
-
-    /** Returns the columns that may have changed since the unverified rows were written. */
-    private List<Attribute> fetchChangedAttributes(SourceTable source) throws SQLException {
-        int horizonXid = Positions.fetchHorizonXid(writer, slots);
-        List<Attribute> attributes = PostgresDatabase.queryRows(
-                connection,
-                "SELECT attname, attisdropped, xmin::text::bigint FROM pg_attribute WHERE attrelid = ?::oid AND attnum > 0",
-                row -> new Attribute(row.getString(1), row.getBoolean(2), row.getLong(3)),
-                source.oid());
-        Probe probe = Probe.fetchProbe(connection);
-        return attributes.stream()
-                .filter(attribute -> probe.isWrittenSince(attribute.xid, horizonXid))
-                .toList();
-    }
-
-    private void checkObjectNames(boolean hasCommits) throws SQLException {
-        if (objectNames == null) {
-            objectNames = new ObjectNameVerifier(slots, writer, mappings);
-            if (objectNames.lacksSavedNames()) {
-                throw new DivergenceException(
-                        "an earlier release has not tracked the names in reg* and aclitem values", false);
-            }
-        }
-        objectNames.verifyNames(hasCommits);
-    }
-
-    private void checkPublishedRoots(TableMapping mapping) {
-        SourceTable source = mapping.source();
-        if (Stream.concat(Stream.of(source.getRootPartition()), source.partitions().stream())
-                .flatMap(partition -> rootOidsByPartitionOid.get(partition.oid()).stream())
-                .anyMatch(rootOid -> rootOid != source.oid())) {
-            throw createFailure(mapping, "was written while its changes were published as those of another table");
+        if (!getLabelVerifier(mapping).hasOnlyCurrentLabels(source, getProbe())) {
+            throw DivergenceException.createUnreported(
+                    source.name(), "was written with an enum label that may have been renamed since");
         }
     }
 
-    /**
-     * Another root's row filter keeps the changes of a table that is briefly its partition out of the stream. Attaching and detaching
-     * a table update the catalog rows of all its columns.
-     */
-    private void checkFormerParents(TableMapping mapping) {
-        Long verifiedXids = getVerifiedValue(TableValue.ROOT_COLUMNS, mapping);
-        if (verifiedXids == null || !mapping.source().isPublishedViaRoot()) {
-            return;
-        }
-        long changedBits = verifiedXids ^ TableValue.ROOT_COLUMNS.computeValue(mapping);
-        if ((int) changedBits != 0 && changedBits >>> Integer.SIZE != 0) {
-            throw createFailure(mapping, "may have been written while it was a partition of another published table");
-        }
-    }
-
-    /** A membership that came and went may have had a row filter. */
-    private void checkFormerMemberships(TableMapping mapping) throws SQLException {
-        if (indexes.mayHaveBeenFiltered(mapping.source(), publication.getName())
-                && indexes.hasInvisibleMembershipExcept(formerMemberships)) {
-            throw createFailure(
-                    mapping, "may have been written while the publication named it or an ancestor with a row filter");
-        }
-    }
-
-    private void checkColumns(TableMapping mapping) {
-        if (!HistoryVerifier.isSameTable(writer, mapping)) {
-            throw HistoryVerifier.createReplacementFailure(mapping);
-        }
-        if (hasChanged(TableValue.FINGERPRINT, mapping)) {
-            throw DivergenceException.createGap(
-                    "incompatible schema: source table \"%s\" has changed the type of a column since the snapshot",
-                    mapping.table().name());
-        }
-        // A rewrite changes values only together with an ALTER of their column, so either one alone is harmless.
-        if (hasChanged(TableValue.COLUMNS, mapping) && hasChanged(TableValue.FILE, mapping)) {
-            throw createFailure(mapping, "was rewritten");
-        }
-        if (getVerifiedValue(TableValue.KEY, mapping) != null && hasChanged(TableValue.KEY, mapping)) {
-            throw createFailure(mapping, "has a new key constraint, so it may have had duplicate keys");
-        }
-        Long bindingsHash = getVerifiedValue(TableValue.BINDINGS, mapping);
-        if (bindingsHash == null) {
-            List<SourceType> types = mapping.listBaseTypes();
-            if (IntStream.range(0, types.size())
-                    .anyMatch(index -> types.get(index)
-                            .needsCast(mapping.table().columns().get(index).type()))) {
-                throw createFailure(mapping, "has char(n) or real values that release 0.1.0 has copied incorrectly");
-            }
-        } else {
-            checkBindings(mapping, bindingsHash);
-        }
-    }
-
-    private void checkBindings(TableMapping mapping, long bindingsHash) {
-        SourceTable source = mapping.source();
-        int knownCount = findPrefixLength(source.labels().size(), source::describeBindings, bindingsHash);
-        Long versionsHash = getVerifiedValue(TableValue.LABELS, mapping);
-        if (knownCount < 0
-                || (versionsHash != null
-                        && versionsHash != Positions.hashText(source.describeLabelVersions(knownCount)))) {
-            throw createFailure(mapping, "has a renamed column or enum label or an altered type, or was detached");
-        }
-        if (source.labels().stream().skip(knownCount).anyMatch(SourceTable.Label::isNested)) {
-            throw createFailure(mapping, "has a new enum label inside a domain, range or composite type");
-        }
-    }
-
-    private boolean checkPartitions(TableMapping mapping, Probe probe, boolean canWait) throws SQLException {
-        List<Partition> known = listKnownPartitions(mapping);
-        List<Partition> current = mapping.source().partitions();
-        if (known.equals(current)) {
-            return true;
-        }
-        PartitionVerifier verifier = getPartitionVerifier(mapping.table().name());
-        if ((verifiedProbe == null
-                        || verifier.haveKeptRows(known, current, verifiedProbe.getHorizonXid(), isCaughtUp(current)))
-                && verifier.wereAddedEmpty(listAdded(known, current), probe)) {
-            return true;
-        }
-        evidenceTimer = requireNonNullElse(evidenceTimer, new IntervalTimer(EVIDENCE_TIMEOUT));
-        if (!canWait || (isCaughtUp(current) && evidenceTimer.restartIfElapsed())) {
-            throw createFailure(
-                    mapping, "may have gained or lost rows with an attached, removed or truncated partition");
-        }
-        return false;
-    }
-
-    /**
-     * SET UNLOGGED and SET LOGGED rewrite the table, and the writes between them are not in the log. An unreported TRUNCATE also
-     * leaves a new file.
-     */
-    private void checkPersistence(TableMapping mapping, Probe probe) throws SQLException {
-        if (!hasChanged(TableValue.FILE, mapping)) {
-            return;
-        }
-        SourceTable source = mapping.source();
-        PartitionVerifier verifier = getPartitionVerifier(source.name());
-        boolean hasStayedLogged = source.isListed()
-                || (source.toastOid() != 0 && !hasChanged(TableValue.TOAST, mapping))
-                || !indexes.mayHaveBeenRewritten(source);
-        boolean hasKeptRows = !rewrites.hasRewrite(source.name())
-                && ((hasStayedLogged && !source.mayPublishViaAncestor())
-                        || (verifiedProbe != null && verifier.hasOldRow(source.getRootPartition(), verifiedProbe)));
-        if (!hasKeptRows) {
-            rewrites.addRewrite(source.name(), verifier, probe);
-        }
-    }
-
-    /** Returns whether every transaction before the change that has led to these files has arrived. */
-    private boolean isCaughtUp(List<Partition> partitions) throws SQLException {
-        return receivedLsn
-                >= lsnsByPartitions.merge(
-                        partitions, Probe.fetchProbe(connection).flushedLsn(), Math::min);
-    }
-
-    /** Returns the verified partitions. Only their hash is saved, so an attempt's first check allows only additions. */
-    private List<Partition> listKnownPartitions(TableMapping mapping) {
-        SourceTable source = mapping.source();
-        SourceTable verified = findVerifiedTable(source.name());
-        if (verified != null && verified.structure().equals(source.structure())) {
-            return verified.partitions();
-        }
-        int knownCount = findPrefixLength(
-                source.partitions().size(),
-                source::describeStructure,
-                requireNonNull(getVerifiedValue(TableValue.STRUCTURE, mapping)));
-        if (knownCount < 0) {
-            throw createFailure(
-                    mapping, "has a replaced column or a removed or rewritten partition, or has left its publication");
-        }
-        return source.partitions().subList(0, knownCount);
-    }
-
-    private void adoptMappings(List<TableMapping> newMappings) throws SQLException {
-        for (TableMapping mapping : newMappings) {
-            SourceTable verified = findVerifiedTable(mapping.table().name());
-            PartitionVerifier verifier = getPartitionVerifier(mapping.table().name());
-            if (verified == null && !rewrites.hasRewrite(mapping.table().name())) {
-                verifier.addPartitions(List.of(mapping.source().getRootPartition()));
-            }
-            verifier.addPartitions(listAdded(
-                    verified == null ? List.of() : verified.partitions(),
-                    mapping.source().partitions()));
-        }
-        mappings = newMappings;
-        classVersions = Positions.hashClassVersions(mappings, indexes);
-        mayHaveHadDescendants =
-                mappings.stream().anyMatch(mapping -> mapping.source().mayHaveHadDescendants());
-        uncommittedValues = Positions.computeTableValues(mappings);
-    }
-
-    private static List<Partition> listAdded(List<Partition> known, List<Partition> current) {
-        Set<Long> knownOids = known.stream().map(Partition::oid).collect(Collectors.toSet());
-        return current.stream()
-                .filter(partition -> !knownOids.contains(partition.oid()))
-                .toList();
-    }
-
-    private @Nullable SourceTable findVerifiedTable(String name) {
-        return mappings.stream()
-                .map(TableMapping::source)
-                .filter(source -> source.name().equals(name))
-                .findFirst()
-                .orElse(null);
-    }
-
-    private PartitionVerifier getPartitionVerifier(String tableName) {
-        return partitionVerifiers.computeIfAbsent(
-                tableName, name -> new PartitionVerifier(connection, database.qualifyName(name)));
-    }
-
-    /** Returns the length of the prefix whose description has expectedHash, or -1 if the list has not merely grown. */
-    private static int findPrefixLength(int maxLength, IntFunction<String> describer, long expectedHash) {
-        int length = maxLength;
-        while (length >= 0 && Positions.hashText(describer.apply(length)) != expectedHash) {
-            length--;
-        }
-        return length;
-    }
-
-    private boolean hasChanged(TableValue value, TableMapping mapping) {
-        return !Objects.equals(getVerifiedValue(value, mapping), value.computeValue(mapping));
-    }
-
-    private @Nullable Long getVerifiedValue(TableValue value, TableMapping mapping) {
-        String name = value.getPositionName(mapping);
-        return uncommittedValues.isEmpty() ? writer.getPosition(name) : uncommittedValues.get(name);
-    }
-
-    private static DivergenceException createFailure(TableMapping mapping, String change) {
-        return DivergenceException.createUnreported(mapping.table().name(), change);
+    /** The transaction that creates a partition truncates it in place, which neither the stream nor the catalog shows. */
+    private boolean mayBeWrittenByCreator(Partition partition) {
+        Integer xid = writerXidsByOid.get(partition.oid());
+        return xid != null && getProbe().isWrittenSince(partition.attachmentXid(), xid);
     }
 }

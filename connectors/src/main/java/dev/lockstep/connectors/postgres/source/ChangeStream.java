@@ -2,6 +2,7 @@ package dev.lockstep.connectors.postgres.source;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.lockstep.connectors.postgres.source.PrimaryMonitor.Watermark;
 import dev.lockstep.connectors.runtime.ConnectorContext;
 import dev.lockstep.connectors.runtime.ConnectorException;
 import dev.lockstep.connectors.runtime.IntervalTimer;
@@ -15,23 +16,32 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** Reads a replication slot, sends the verified transactions, and measures how far they are behind the upstream. */
+/**
+ * Reads a replication slot, sends the verified transactions, and measures how far they are behind the upstream. Each read of the
+ * catalog is also a probe, and stops the stream for a round trip, so the delay until the next one counts from its end.
+ */
 final class ChangeStream {
     /** How long a server may be silent before the attempt ends. */
     static final Duration NETWORK_TIMEOUT = Duration.ofSeconds(20);
 
-    private static final Duration PROBE_INTERVAL = Duration.ofMillis(100);
+    static final Duration PROBE_INTERVAL = Duration.ofMillis(100);
     private static final Duration IDLE_POSITION_INTERVAL = Duration.ofSeconds(1);
     private static final int MAX_PROBE_COUNT = 10_000;
 
     /** Bounds the share of time in which the upstream runs the catalog query, unless segments fill up. */
     private static final int IDLE_TO_VERIFICATION_RATIO = 3;
 
+    /** Bounds the share of time in which a backlog waits for probes, up to the interval after it. */
+    private static final int BACKLOG_TO_PROBE_RATIO = 15;
+
+    private static final Duration MAX_PROBE_INTERVAL = Duration.ofSeconds(3);
+
     private final ConnectorContext context;
     private final Connection connection;
     private final SourceWriter writer;
     private final CatalogVerifier catalog;
     private final HistoryVerifier history;
+    private final PrimaryMonitor primary;
     private final PgoutputDecoder decoder;
     private final TransactionMerger merger;
     private final IntervalTimer idlePositionTimer = new IntervalTimer(IDLE_POSITION_INTERVAL);
@@ -42,21 +52,24 @@ final class ChangeStream {
     /** The first probe that has seen the upstream's latest commit. */
     private @Nullable Probe commitProbe;
 
-    private long flushedLsn;
+    /** The stream is behind the last probe until it has reached this LSN. */
+    private long targetLsn;
+
     private long receivedLsn;
-    private long nextSendNanos = System.nanoTime();
 
     ChangeStream(
             ConnectorContext context,
             Connection connection,
             SourceWriter writer,
             CatalogVerifier catalog,
-            HistoryVerifier history) {
+            HistoryVerifier history,
+            PrimaryMonitor primary) {
         this.context = context;
         this.connection = connection;
         this.writer = writer;
         this.catalog = catalog;
         this.history = history;
+        this.primary = primary;
         decoder = new PgoutputDecoder(context.getCluster(), writer, new SourceState(context, writer), catalog, history);
         merger = decoder.getMerger();
     }
@@ -64,13 +77,14 @@ final class ChangeStream {
     /** Returns only if the thread is interrupted, or if the stream is behind and delivers nothing for stallTimeout. */
     void copyChanges(Connection replication, String slotName, Duration stallTimeout) throws SQLException {
         connection.setNetworkTimeout(Runnable::run, (int) NETWORK_TIMEOUT.toMillis());
-        writer.setSendCheck(this::verifyCatalog);
+        writer.setSendCheck(this::checkSend);
         ReplicationStream stream =
                 new ReplicationStream(replication, slotName, context.getOption("publication"), decoder::isCopied);
-        IntervalTimer probeTimer = new IntervalTimer(PROBE_INTERVAL);
-        long stalledProbeCount = 0;
+        IntervalTimer statusTimer = new IntervalTimer(PROBE_INTERVAL);
+        long stalledIntervalCount = 0;
+        probeUpstream();
         while (!Thread.currentThread().isInterrupted()
-                && stalledProbeCount * PROBE_INTERVAL.toMillis() < stallTimeout.toMillis()) {
+                && stalledIntervalCount * PROBE_INTERVAL.toMillis() < stallTimeout.toMillis()) {
             long previousLsn = receivedLsn;
             ByteBuffer message = stream.readMessage();
             if (message != null) {
@@ -80,17 +94,16 @@ final class ChangeStream {
                 commitProgress(stream.getReceivedLsn());
             }
             if (message == null || !decoder.isInTransaction()) {
-                sendIfDue();
+                if (System.nanoTime() - catalog.getProbe().replyNanos() >= computeProbeDelayNanos()) {
+                    probeUpstream();
+                }
+                sendIfCovered();
             }
-            if (message != null
-                    || receivedLsn > previousLsn
-                    || receivedLsn >= flushedLsn
-                    || timestampsByLsn.isEmpty()) {
-                stalledProbeCount = 0;
+            if (message != null || receivedLsn > previousLsn || receivedLsn >= targetLsn) {
+                stalledIntervalCount = 0;
             }
-            if (probeTimer.restartIfElapsed()) {
-                stalledProbeCount++;
-                probeUpstream();
+            if (statusTimer.restartIfElapsed()) {
+                stalledIntervalCount++;
                 confirmPosition(stream);
             }
         }
@@ -107,14 +120,16 @@ final class ChangeStream {
 
     private void commitProgress(long lsn) {
         receivedLsn = Math.max(receivedLsn, lsn);
-        catalog.setReceivedLsn(receivedLsn);
         history.advanceTo(receivedLsn);
         merger.commitAt(receivedLsn);
-        if (!history.isVerified() || merger.isMerging() || catalog.hasUnverifiedRewrites()) {
+        if (!history.isVerified() || merger.isMerging()) {
             return;
         }
         catalog.commitTableValues();
-        while (!timestampsByLsn.isEmpty() && timestampsByLsn.firstKey() <= receivedLsn) {
+        // A standby's catalog must have been verified after it has replayed the primary's LSN.
+        long verifiedLsn =
+                catalog.getProbe().isStandby() ? Math.min(receivedLsn, catalog.getReplayedLsn()) : receivedLsn;
+        while (!timestampsByLsn.isEmpty() && timestampsByLsn.firstKey() <= verifiedLsn) {
             writer.commitCurrentAsOf(
                     requireNonNull(timestampsByLsn.pollFirstEntry()).getValue());
         }
@@ -124,32 +139,43 @@ final class ChangeStream {
         }
     }
 
-    private void sendIfDue() throws SQLException {
-        long startNanos = System.nanoTime();
-        boolean needsBoundary = merger.needsBoundary() && history.isVerified() && !decoder.isInTransaction();
-        if ((needsBoundary || (writer.isIdle() && writer.getBuilder().getTransactionCount() > 0))
-                && startNanos - nextSendNanos >= 0) {
-            boolean isVerified = needsBoundary ? verifyBoundary() : catalog.verifyCatalog(true);
-            long endNanos = System.nanoTime();
-            nextSendNanos =
-                    endNanos + Math.min(IDLE_TO_VERIFICATION_RATIO * (endNanos - startNanos), PROBE_INTERVAL.toNanos());
-            if (isVerified && !merger.mustWithholdCommits() && !catalog.hasUnverifiedRewrites()) {
-                writer.sendIfIdle();
-            }
+    private long computeProbeDelayNanos() {
+        long probeNanos = catalog.getProbe().replyNanos() - catalog.getProbe().requestNanos();
+        if (receivedLsn < targetLsn) {
+            return Math.clamp(
+                    BACKLOG_TO_PROBE_RATIO * probeNanos, PROBE_INTERVAL.toNanos(), MAX_PROBE_INTERVAL.toNanos());
+        }
+        return catalog.hasUncoveredTransactions() && (needsBoundary() || canSend())
+                ? Math.min(IDLE_TO_VERIFICATION_RATIO * probeNanos, PROBE_INTERVAL.toNanos())
+                : PROBE_INTERVAL.toNanos();
+    }
+
+    private boolean needsBoundary() {
+        return merger.needsBoundary() && history.isVerified() && !decoder.isInTransaction();
+    }
+
+    private boolean canSend() {
+        return writer.getBuilder().getTransactionCount() > 0 && !merger.mustWithholdCommits() && writer.isIdle();
+    }
+
+    private void sendIfCovered() {
+        if (catalog.hasUncoveredTransactions()) {
+            return;
+        }
+        if (needsBoundary()) {
+            merger.setBoundary(catalog.getProbe());
+        }
+        if (canSend()) {
+            writer.sendIfIdle();
         }
     }
 
-    private boolean verifyBoundary() throws SQLException {
-        Probe boundary = catalog.verifyCatalogAtSnapshot();
-        if (boundary != null) {
-            merger.setBoundary(boundary);
-        }
-        return boundary != null;
-    }
-
-    private void verifyCatalog() {
+    private void checkSend() {
         try {
-            catalog.verifyCatalog(false);
+            if (catalog.hasUncoveredTransactions()) {
+                probeUpstream();
+            }
+            catalog.verifyTransactions();
             merger.checkSend();
         } catch (SQLException failure) {
             throw ConnectorException.createTransient("cannot read the upstream's catalog: %s", failure.getMessage());
@@ -158,14 +184,15 @@ final class ChangeStream {
 
     private void probeUpstream() throws SQLException {
         long timestamp = context.getCluster().gateway().getPublishedTimestamp();
-        Probe probe = Probe.fetchProbe(connection);
-        flushedLsn = probe.flushedLsn();
+        catalog.verifyCatalog();
+        Probe probe = catalog.getProbe();
         merger.addProbe(probe);
-        if (commitProbe == null || probe.hasCommitsSince(commitProbe)) {
-            commitProbe = probe;
-        }
-        if (timestampsByLsn.size() < MAX_PROBE_COUNT) {
-            timestampsByLsn.put(commitProbe.findCoveringLsn(probe), probe.subtractReplayLag(timestamp));
+        commitProbe = probe.selectFirstWithSameCommits(commitProbe);
+        long coveringLsn = commitProbe.findCoveringLsn(probe);
+        targetLsn = Math.min(coveringLsn, probe.flushedLsn());
+        Watermark watermark = probe.isStandby() ? primary.pollWatermark(probe) : new Watermark(coveringLsn, timestamp);
+        if (watermark != null && timestampsByLsn.size() < MAX_PROBE_COUNT) {
+            timestampsByLsn.put(watermark.lsn(), watermark.timestamp());
         }
     }
 

@@ -3,8 +3,8 @@ package dev.lockstep.connectors.postgres.source;
 import static dev.lockstep.connectors.postgres.PostgresDatabase.executeUpdate;
 import static dev.lockstep.connectors.postgres.PostgresDatabase.queryRows;
 
-import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import dev.lockstep.connectors.postgres.PostgresDatabase;
 import dev.lockstep.connectors.runtime.ConnectorException;
 import dev.lockstep.connectors.runtime.GatewayAccess;
@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.StringJoiner;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyOut;
@@ -47,30 +48,46 @@ record InitialSnapshot(
     private static final String CURRENT_TABLES_QUERY = """
             SELECT ?::text::regclass::oid UNION SELECT relid::oid FROM pg_partition_tree(?::oid)""";
 
-    /** Lists the relations of a name, in any schema, that the transaction has read, except a table and its ancestors. */
+    /** Lists the relations of a name, in any schema, that the transaction has read. */
     private static final String LOCKED_TABLES_QUERY = """
             SELECT relation FROM pg_locks WHERE CASE WHEN pid = pg_backend_pid()
-                THEN (pg_identify_object_as_address('pg_class'::regclass, relation, 0)).object_names[2]::name = ?::name END
-            EXCEPT SELECT pg_partition_ancestors(?::oid)::oid""";
+                THEN (pg_identify_object_as_address('pg_class'::regclass, relation, 0)).object_names[2]::name = ?::name END""";
 
     /** Finds the copied columns whose current name differs from that at the snapshot. */
     private static final String RENAMED_COLUMNS_QUERY = """
             SELECT FROM pg_attribute WHERE attrelid = ?::oid AND attname = ANY (?::name[])
                 AND attname <> (pg_identify_object_as_address('pg_class'::regclass, attrelid, attnum)).object_names[3]""";
 
-    /** Returns the OIDs of the deleted memberships that precede the snapshot. */
-    List<Long> copyTables(ReplicationSlots slots) throws SQLException {
+    /**
+     * The tables that the COPY of source may have read. Its locks keep their names, but not their schemas' names.
+     *
+     * @param currentOids the table that had its qualified name after the COPY, and its partitions
+     * @param lockedOids the locked relations with its name in any schema, which count only if its schema may have been renamed
+     */
+    private record CopiedTable(SourceTable source, List<Long> currentOids, List<Long> lockedOids) {
+        /** A statement that has waited for the snapshot's locks may have reverted an attachment or a rename before the verification. */
+        void checkOids(SourceTable verified) {
+            Predicate<Long> isMirrored = oid -> oid == verified.oid() || verified.hasPartition(oid);
+            if (!currentOids.stream().allMatch(isMirrored)
+                    || (source.schemaXid() != verified.schemaXid()
+                            && !lockedOids.stream().allMatch(isMirrored))) {
+                throw DivergenceException.createUnreported(
+                        verified.name(), "was renamed or had another partition during the snapshot");
+            }
+        }
+    }
+
+    void copyTables(ReplicationSlots slots) throws SQLException {
         // A wrong definition fails here, before it hides the tables or leaves a slot behind.
-        List<Long> formerMemberships;
         try {
-            formerMemberships = listFormerMemberships(publication.mapTables(publication.fetchDescriptions()));
+            publication.fetchMappings();
         } catch (DivergenceException failure) {
             throw ConnectorException.createPermanent("%s", failure.getMessage());
         }
         GatewayAccess cluster = database.context().getCluster();
         database.context().reportSnapshotStart();
         long publishedTimestamp = cluster.gateway().getPublishedTimestamp();
-        long startTimestamp = Probe.fetchProbe(connection).subtractReplayLag(publishedTimestamp);
+        long startTimestamp = Probe.fetchProbe(connection).isStandby() ? 0 : publishedTimestamp;
         long lsn = importSnapshot(slots);
         List<TableMapping> mappings = lockTables();
         if (isAutomatic()) {
@@ -81,36 +98,31 @@ record InitialSnapshot(
             }
         }
         Positions.computeTableValues(mappings).forEach(writer::putPosition);
-        writer.putPosition(
-                Positions.CLASS_VERSIONS, Positions.hashClassVersions(mappings, new CatalogIndexes(connection)));
-        writer.putPosition(
-                Positions.SNAPSHOT_HORIZON,
-                queryRows(connection, "SELECT txid_snapshot_xmin(txid_current_snapshot())", row -> row.getLong(1))
-                        .getFirst());
+        writer.putPosition(Positions.CLASS_VERSIONS, Positions.hashClassVersions(mappings));
         state.hideTables(REASON, true);
         writer.commitPart();
-        ObjectNameVerifier objectNames = new ObjectNameVerifier(slots, writer, mappings);
-        objectNames.beginSnapshot();
+        BulkWriter bulkWriter = new BulkWriter(cluster, writer);
+        for (String name : Positions.listObsoleteNames(writer)) {
+            writer.removePosition(name);
+            bulkWriter.sendIfFull();
+        }
 
         // A small table, such as exchange rates, would join with all rows of a large one at a single timestamp.
-        BulkWriter bulkWriter = new BulkWriter(cluster, writer);
         mappings.reversed().forEach(mapping -> bulkWriter.clearTable(mapping.table()));
-        ListMultimap<String, Long> copiedOidsByTableName = ArrayListMultimap.create();
+        List<CopiedTable> copiedTables = new ArrayList<>();
         for (TableMapping mapping : mappings) {
-            copyRows(mapping, new TableWriter(mapping, writer.getBuilder(), objectNames, bulkWriter::sendIfFull));
-            copiedOidsByTableName.putAll(mapping.table().name(), listCopiedTables(mapping.source()));
+            copyRows(mapping, new TableWriter(mapping, writer.getBuilder(), bulkWriter::sendIfFull));
+            copiedTables.add(describeCopy(mapping.source()));
         }
-        objectNames.endSnapshot();
         connection.setAutoCommit(true);
 
         // Queries resolve names and partitions in the current catalog, not in the snapshot's.
-        CatalogVerifier catalog = new CatalogVerifier(database, connection, publication, writer, formerMemberships);
-        catalog.verifyCatalog(false);
-        for (TableMapping mapping : catalog.getMappings()) {
-            checkCopiedTables(
-                    mapping.source(), copiedOidsByTableName.get(mapping.table().name()));
-        }
-        objectNames.verifyNames(true);
+        CatalogVerifier catalog = new CatalogVerifier(database, connection, publication, writer);
+        catalog.verifyCatalog();
+        Map<Long, SourceTable> verifiedByOid =
+                Maps.uniqueIndex(Lists.transform(catalog.getMappings(), TableMapping::source), SourceTable::oid);
+        copiedTables.forEach(
+                copied -> copied.checkOids(Objects.requireNonNull(verifiedByOid.get(copied.source.oid()))));
         slots.dropSlotsBelow(Positions.getValue(writer, Positions.SLOT_GENERATION));
         state.revealTables();
         writer.removePosition(Positions.VERIFIED_START_TIME);
@@ -120,49 +132,23 @@ record InitialSnapshot(
         writer.putPosition(SourceFreshness.POSITION_NAME, startTimestamp);
         writer.commitTransaction(Positions.LSN, lsn);
         writer.saveCommitted();
-        return formerMemberships;
     }
 
-    /** Returns the OIDs of the tables that the COPY of source may have read. Its locks keep their names, but not their schemas' names. */
-    private List<Long> listCopiedTables(SourceTable source) throws SQLException {
-        List<Long> oids = new ArrayList<>(queryRows(
-                connection,
-                CURRENT_TABLES_QUERY,
-                row -> row.getLong(1),
-                database.qualifyName(source.name()),
-                source.oid()));
-        if (new CatalogIndexes(connection)
-                .mayHaveSharedSchemaName(database.context().getOption("schema"))) {
-            oids.addAll(queryRows(connection, LOCKED_TABLES_QUERY, row -> row.getLong(1), source.name(), source.oid()));
-        }
-        return oids;
-    }
-
-    /** A statement that has waited for the snapshot's locks may have reverted an attachment or a rename before the verification. */
-    private static void checkCopiedTables(SourceTable verified, List<Long> copiedOids) {
-        if (!copiedOids.stream().allMatch(oid -> oid == verified.oid() || verified.hasPartition(oid))) {
-            throw DivergenceException.createUnreported(
-                    verified.name(), "was renamed or had another partition during the snapshot");
-        }
+    private CopiedTable describeCopy(SourceTable source) throws SQLException {
+        return new CopiedTable(
+                source,
+                queryRows(
+                        connection,
+                        CURRENT_TABLES_QUERY,
+                        row -> row.getLong(1),
+                        database.qualifyName(source.name()),
+                        source.oid()),
+                queryRows(connection, LOCKED_TABLES_QUERY, row -> row.getLong(1), source.name()));
     }
 
     /** Returns whether the snapshot replaces copied rows without an operator's request. They may be the only copy. */
     private boolean isAutomatic() {
         return Positions.getValue(writer, Positions.LSN) != 0 && !state.isSnapshotRequested();
-    }
-
-    /**
-     * Returns the OIDs of the deleted memberships if one of them may have filtered a table. It must precede the slot, since no
-     * snapshot applies to index entries.
-     */
-    private List<Long> listFormerMemberships(List<TableMapping> mappings) throws SQLException {
-        CatalogIndexes indexes = new CatalogIndexes(connection);
-        for (TableMapping mapping : mappings) {
-            if (indexes.mayHaveBeenFiltered(mapping.source(), publication.getName())) {
-                return indexes.listInvisibleMemberships();
-            }
-        }
-        return List.of();
     }
 
     /** Creates a slot, starts a transaction at its snapshot, and returns its first LSN. */
@@ -210,7 +196,7 @@ record InitialSnapshot(
             queryRows(connection, "SELECT FROM %s LIMIT 0".formatted(database.qualifyName(table.name())), _ -> true);
         }
         Map<TableMapping, Long> sizesBytes = new HashMap<>();
-        for (TableMapping mapping : publication.mapTables(publication.fetchDescriptions())) {
+        for (TableMapping mapping : publication.fetchMappings()) {
             SourceTable source = mapping.source();
             long sizeBytes = queryRows(
                             connection,
@@ -261,7 +247,7 @@ record InitialSnapshot(
                 .copyOut("COPY (SELECT %s FROM %s %s WHERE %s) TO STDOUT"
                         .formatted(
                                 columns,
-                                mapping.source().getRootPartition().hasFile() ? "ONLY" : "",
+                                mapping.source().isPartitioned() ? "" : "ONLY",
                                 database.qualifyName(mapping.table().name()),
                                 formatSizeCheck(unboundedValues)));
         for (byte[] line; (line = copy.readFromCopy()) != null; ) {

@@ -7,12 +7,18 @@ import com.google.common.collect.Table;
 import dev.lockstep.connectors.postgres.source.SourceTable.EnumColumn;
 import dev.lockstep.connectors.postgres.source.SourceTable.Label;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * Checks one table's streamed enum values. The stream prints the name that a label had at the time, and the catalog does not
  * show whether a label that is new to the source has been renamed since.
  */
 final class LabelVerifier {
+    private static final Pattern ARRAY_ELEMENT =
+            Pattern.compile("\"((?:[^\"\\\\]++|\\\\.)*+)\"|[^{},\"]+", Pattern.DOTALL);
+    private static final Pattern ESCAPE = Pattern.compile("\\\\(.)", Pattern.DOTALL);
+
     private final List<EnumColumn> columns;
     private final int[] columnIndexes;
 
@@ -36,7 +42,7 @@ final class LabelVerifier {
         }
     }
 
-    /** Returns whether each recorded name is that of a label which has had it since before its use. probe follows source. */
+    /** Returns whether each recorded name is that of a label which has had it since before its use. probe sees source. */
     boolean hasOnlyCurrentLabels(SourceTable source, Probe probe) {
         int currentCount = 0;
         for (Label label : source.labels()) {
@@ -57,7 +63,15 @@ final class LabelVerifier {
             recordLabel(column, text, xid);
             return;
         }
-        NestedText.listElements(text).forEach(element -> recordLabel(column, element, xid));
+        // The array's bounds may precede its first brace.
+        Matcher element = ARRAY_ELEMENT.matcher(text).region(Math.max(0, text.indexOf('{')), text.length());
+        while (element.find()) {
+            if (element.group(1) != null) {
+                recordLabel(column, ESCAPE.matcher(element.group(1)).replaceAll("$1"), xid);
+            } else if (!element.group().equals("NULL")) {
+                recordLabel(column, element.group(), xid);
+            }
+        }
     }
 
     private void recordLabel(EnumColumn column, String name, int xid) {

@@ -58,8 +58,7 @@ final class PgoutputDecoder {
         RecentRows recentRows = new RecentRows(transactions, writer);
         merger = new TransactionMerger(transactions, recentRows, catalog);
         for (TableMapping mapping : catalog.getMappings()) {
-            TableWriter target =
-                    new TableWriter(mapping, writer.getBuilder(), catalog.getObjectNames(), transactions::sendIfFull);
+            TableWriter target = new TableWriter(mapping, writer.getBuilder(), transactions::sendIfFull);
             tablesByOid.put(
                     (int) mapping.source().oid(), new ReplicatedTable(cluster, writer, mapping, target, recentRows));
         }
@@ -98,12 +97,14 @@ final class PgoutputDecoder {
         history.advanceTo(begin.commitLsn());
         xid = begin.xid();
         isInTransaction = true;
+        if (history.isVerified()) {
+            catalog.addTransaction(begin);
+        }
     }
 
     private void commitTransaction(Commit commit) {
         isInTransaction = false;
         if (history.isVerified()) {
-            catalog.addTransaction(xid);
             merger.endTransaction(commit);
         } else {
             history.addRepeatedTransaction(commit);
@@ -113,11 +114,11 @@ final class PgoutputDecoder {
     private void applyRelation(Relation relation) throws SQLException {
         describedRelation = relation;
         ReplicatedTable table = tablesByOid.get((int) relation.oid());
-        if (table != null && !table.setRelation(relation)) {
-            catalog.addRelation(table.getName(), relation);
-            catalog.verifyCatalog(false);
-        } else if (table != null) {
-            catalog.addRootRelation(table.getName(), relation);
+        if (table != null) {
+            catalog.addRelation(table.getName(), relation, xid);
+            if (!table.setRelation(relation)) {
+                catalog.verifyTransactions();
+            }
         }
     }
 
@@ -128,20 +129,9 @@ final class PgoutputDecoder {
         Relation relation = describedRelation;
         describedRelation = null;
         if (table != null && relation != null) {
-            catalog.addRelation(table.getName(), relation);
+            catalog.addRelation(table.getName(), relation, xid);
         }
-        if (!history.isVerified()) {
-            return;
-        }
-        if (relation != null && (int) relation.oid() != oid) {
-            catalog.addPublishedRoot(relation.oid(), Integer.toUnsignedLong(oid));
-        }
-        if (table != null) {
-            StreamedWrites writes = catalog.getWrites(table.getName());
-            writes.recordChange(type == 'I');
-            if (relation != null && (int) relation.oid() != oid) {
-                writes.recordPartition(relation.oid());
-            }
+        if (table != null && history.isVerified()) {
             Tuple first = table.readTuple(message);
             Tuple last = message.hasRemaining() ? table.readTuple(message) : first;
             catalog.getLabelVerifier(table.getMapping()).recordRow(last, xid);
@@ -160,7 +150,6 @@ final class PgoutputDecoder {
         for (int index = 0; index < tableCount; index++) {
             ReplicatedTable table = tablesByOid.get(message.getInt());
             if (table != null && history.isVerified()) {
-                catalog.getWrites(table.getName()).recordTruncation();
                 table.applyTruncate();
             }
         }

@@ -6,12 +6,11 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.base.Ascii;
 import com.google.common.hash.Hashing;
 import dev.lockstep.connectors.source.SourceWriter;
-import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Stream;
+import java.util.regex.Pattern;
 import org.postgresql.replication.LogSequenceNumber;
 
 /** The values that a PostgreSQL source keeps in {@code lockstep.source_positions}. */
@@ -43,8 +42,9 @@ final class Positions {
     /** The result of {@link #hashClassVersions} at the snapshot, or at the last boundary of merged transactions. */
     static final String CLASS_VERSIONS = "class_versions";
 
-    /** The 64-bit id below which the snapshot sees all transactions. Earlier releases did not save it. */
-    static final String SNAPSHOT_HORIZON = "snapshot_horizon";
+    /** Matches the positions with which build 2bbc5462 has tracked the values of {@code reg*} and {@code aclitem} columns. */
+    private static final Pattern OBSOLETE_NAME =
+            Pattern.compile("snapshot_horizon|(reg\\w+|aclitem) name .*", Pattern.DOTALL);
 
     /** What is saved of each {@link SourceTable}. */
     enum TableValue {
@@ -54,6 +54,7 @@ final class Positions {
         BINDINGS,
         LABELS,
         COLUMNS,
+        OMITTED_COLUMNS,
         FILE,
         TOAST,
         KEY,
@@ -75,6 +76,7 @@ final class Positions {
                 case LABELS ->
                     hashText(source.describeLabelVersions(source.labels().size()));
                 case COLUMNS -> hashText(source.columnVersions());
+                case OMITTED_COLUMNS -> hashText(source.omittedColumnVersions());
                 case ROOT_COLUMNS ->
                     source.rootColumnXids().getFirst() << Integer.SIZE
                             | source.rootColumnXids().getLast();
@@ -93,7 +95,10 @@ final class Positions {
 
     /** Returns the name of the publication through which the transactions were applied. Earlier releases did not save it. */
     static Optional<String> findPublication(SourceWriter writer) {
-        return findSuffixes(writer, PUBLICATION_PREFIX).findFirst();
+        return writer.getPositions().keySet().stream()
+                .filter(name -> name.startsWith(PUBLICATION_PREFIX))
+                .map(name -> name.substring(PUBLICATION_PREFIX.length()))
+                .findFirst();
     }
 
     /** Replaces the saved name of the publication in the open transaction. */
@@ -102,37 +107,18 @@ final class Positions {
         writer.putPosition(PUBLICATION_PREFIX + publicationName, 1);
     }
 
-    /** Returns what precedes a copied name in its position; see {@link ObjectNameVerifier}. */
-    static String getObjectNamePrefix(ObjectNameType type) {
-        return Ascii.toLowerCase(type.name()) + " name ";
-    }
-
-    static List<String> listObjectNames(SourceWriter writer, ObjectNameType type) {
-        return findSuffixes(writer, getObjectNamePrefix(type)).toList();
-    }
-
-    private static Stream<String> findSuffixes(SourceWriter writer, String prefix) {
+    static List<String> listObsoleteNames(SourceWriter writer) {
         return writer.getPositions().keySet().stream()
-                .filter(name -> name.startsWith(prefix))
-                .map(name -> name.substring(prefix.length()));
+                .filter(OBSOLETE_NAME.asMatchPredicate())
+                .toList();
     }
 
-    /** Hashes the versions of the pg_class rows of the tables that may have had descendants. Returns 0 if there is none. */
-    static long hashClassVersions(List<TableMapping> mappings, CatalogIndexes indexes) throws SQLException {
-        long hash = 0;
-        for (TableMapping mapping : mappings) {
-            if (indexes.mayHaveHadDescendants(mapping.source())) {
-                hash += hashText(mapping.source().oid() + "/" + mapping.source().classXid());
-            }
-        }
-        return hash;
-    }
-
-    /** Returns a 32-bit id such that the unverified rows reflect the catalog changes of all transactions before it. */
-    static int fetchHorizonXid(SourceWriter writer, ReplicationSlots slots) throws SQLException {
-        // A new slot starts with the oldest catalog_xmin of the server's slots.
-        return (int)
-                Math.max(getValue(writer, SNAPSHOT_HORIZON), slots.fetchCatalogXid(getValue(writer, SLOT_GENERATION)));
+    /** Hashes the versions of the tables' pg_class rows. */
+    static long hashClassVersions(List<TableMapping> mappings) {
+        return mappings.stream()
+                .map(TableMapping::source)
+                .mapToLong(source -> hashText(source.oid() + "/" + source.classXid()))
+                .sum();
     }
 
     /** Returns a committed value, or 0 if there is none. */

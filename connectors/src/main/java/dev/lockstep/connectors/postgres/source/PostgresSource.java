@@ -146,9 +146,9 @@ public final class PostgresSource implements Connector {
     private void mirrorTables(Connection connection, SourceWriter writer, SourceState state) throws SQLException {
         ReplicationSlots slots = new ReplicationSlots(connection, database.getInstanceName());
         Publication publication = new Publication(context, connection);
-        List<Long> formerMemberships = state.isSnapshotRequired()
-                ? new InitialSnapshot(database, connection, publication, writer, state).copyTables(slots)
-                : List.of();
+        if (state.isSnapshotRequired()) {
+            new InitialSnapshot(database, connection, publication, writer, state).copyTables(slots);
+        }
         long generation = Positions.getValue(writer, Positions.SLOT_GENERATION);
         HistoryVerifier history = null;
         try (Connection replication = database.connectForReplication()) {
@@ -169,16 +169,18 @@ public final class PostgresSource implements Connector {
             if (state.isHidden()) {
                 throw new DivergenceException("a large transaction was interrupted", false);
             }
-            CatalogVerifier catalog = new CatalogVerifier(database, connection, publication, writer, formerMemberships);
-            catalog.verifyCatalog(false);
-            catalog.getObjectNames().pinSearchPath(replication);
+            CatalogVerifier catalog = new CatalogVerifier(database, connection, publication, writer);
+            catalog.verifyCatalog();
             if (Positions.findPublication(writer).isEmpty()) {
                 Positions.putPublication(writer, publication.getName());
                 writer.commitPart();
             }
             walsenderPid = replication.unwrap(PGConnection.class).getBackendPID();
-            new ChangeStream(context, connection, writer, catalog, history)
-                    .copyChanges(replication, slots.getSlotName(generation), stallTimeout);
+            try (PrimaryMonitor primary =
+                    new PrimaryMonitor(database, Positions.getValue(writer, Positions.SYSTEM_IDENTIFIER))) {
+                new ChangeStream(context, connection, writer, catalog, history, primary)
+                        .copyChanges(replication, slots.getSlotName(generation), stallTimeout);
+            }
         } catch (DivergenceException divergence) {
             // A restore can also cause any other divergence, whose snapshot would overwrite the lost transactions.
             if (!divergence.needsOperator() && history != null && !history.isVerified()) {

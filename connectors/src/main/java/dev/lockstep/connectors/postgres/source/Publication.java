@@ -2,6 +2,7 @@ package dev.lockstep.connectors.postgres.source;
 
 import static dev.lockstep.connectors.postgres.PostgresDatabase.queryRows;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.collect.Lists;
@@ -13,6 +14,7 @@ import dev.lockstep.core.TableDefinition;
 import dev.lockstep.plan.catalog.CatalogTable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.sql.Array;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
@@ -20,12 +22,18 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.postgresql.PGStatement;
 
 /** Reads the source's tables from PostgreSQL's catalog, and checks that the publication can deliver all their changes. */
 final class Publication {
     private static final ObjectMapper JSON = new ObjectMapper();
     private static final String TABLES_QUERY = loadQuery("source-tables.sql");
+
+    /** One statement has one snapshot, and takes one round trip. */
+    private static final String STATE_QUERY =
+            "SELECT probe.*, CASE WHEN is_standby OR snapshot <> ? THEN ARRAY(%s) END AS descriptions FROM (%s) AS probe"
+                    .formatted(TABLES_QUERY, Probe.QUERY);
 
     /** Row filters and column lists are read through JSON, because the view lacks them before PostgreSQL 15. */
     private static final String WITHHELD_COLUMNS_QUERY = """
@@ -49,6 +57,9 @@ final class Publication {
                     WHERE indrelid = c.oid AND indisunique AND indimmediate AND indisvalid AND indpred IS NULL
                         AND (indkey::int2[])[:indnkeyatts - 1] <@ ARRAY(
                             SELECT attnum FROM pg_attribute WHERE attrelid = c.oid AND attname = ANY (?::name[])))))""";
+
+    /** The JSON of each source table that exists, and a probe that sees exactly the transactions which it reflects. */
+    record CatalogState(Probe probe, List<String> descriptions) {}
 
     private final Connection connection;
     private final String name;
@@ -82,13 +93,27 @@ final class Publication {
         return tables;
     }
 
-    /** Returns the JSON of each source table that exists. */
-    List<String> fetchDescriptions() throws SQLException {
+    /** Reads the catalog, unless no transaction has ended since previous. */
+    CatalogState fetchState(@Nullable CatalogState previous) throws SQLException {
+        String knownSnapshot = previous == null ? "" : previous.probe.snapshot().text();
         try (PreparedStatement statement =
-                PostgresDatabase.prepareStatement(connection, TABLES_QUERY, columnsJson, schema, name)) {
+                PostgresDatabase.prepareStatement(connection, STATE_QUERY, knownSnapshot, columnsJson, schema, name)) {
             statement.unwrap(PGStatement.class).setPrepareThreshold(1);
-            return PostgresDatabase.readRows(statement, row -> row.getString(1));
+            long requestNanos = System.nanoTime();
+            return PostgresDatabase.readRows(statement, row -> {
+                        Array descriptions = row.getArray("descriptions");
+                        return new CatalogState(
+                                Probe.readFrom(row, requestNanos),
+                                descriptions == null
+                                        ? requireNonNull(previous).descriptions
+                                        : List.of((String[]) descriptions.getArray()));
+                    })
+                    .getFirst();
         }
+    }
+
+    List<TableMapping> fetchMappings() throws SQLException {
+        return mapTables(fetchState(null).descriptions);
     }
 
     /**
@@ -102,6 +127,9 @@ final class Publication {
         List<TableMapping> mappings = new ArrayList<>();
         for (TableDefinition table : tables) {
             SourceTable source = sources.get(table.name());
+            if (source != null) {
+                checkSupported(source);
+            }
             List<String> withheld = queryRows(
                     connection,
                     WITHHELD_COLUMNS_QUERY,
@@ -125,6 +153,21 @@ final class Publication {
             checkDescendants(table, source);
         }
         return mappings;
+    }
+
+    /** Refuses the tables whose rows can change without a trace in the catalog rows that {@link SourceTable} describes. */
+    private static void checkSupported(SourceTable source) {
+        if (source.isPartition()) {
+            throw DivergenceException.createUnreported(
+                    source.name(),
+                    "is a partition, which a source cannot mirror; detach it, or create the source again for its root table, with a publication that has publish_via_partition_root");
+        }
+        if (!source.objectNameColumns().isEmpty()) {
+            throw DivergenceException.createUnreported(
+                    source.name(),
+                    "has column %s, whose text changes when another object is renamed; give it the type text or oid in the upstream, or create the table and the source again without it"
+                            .formatted(source.objectNameColumns().getFirst()));
+        }
     }
 
     private void checkDescendants(TableDefinition table, SourceTable source) throws SQLException {

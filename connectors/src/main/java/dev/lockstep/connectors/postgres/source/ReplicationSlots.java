@@ -53,14 +53,6 @@ record ReplicationSlots(Connection connection, String instanceName) {
         return confirmedLsns.getFirst();
     }
 
-    /** Returns a lower bound of the slot's catalog_xmin as a 64-bit id, or 0 if the slot is missing. */
-    long fetchCatalogXid(long generation) throws SQLException {
-        return queryRows(connection, """
-                SELECT txid_snapshot_xmax(txid_current_snapshot())
-                    - (SELECT age(catalog_xmin) FROM pg_replication_slots WHERE slot_name = ?)""", row -> row.getLong(1), getSlotName(generation))
-                .getFirst();
-    }
-
     /** Returns the OID of the database of a logical slot that exists. */
     long fetchDatabaseOid(long generation) throws SQLException {
         return queryRows(

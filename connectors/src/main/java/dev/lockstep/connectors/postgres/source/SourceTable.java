@@ -10,12 +10,14 @@ import java.util.stream.Collectors;
  * reporting it. Hashes of its descriptions are saved, so their formats are fixed.
  *
  * @param structure changes when a copied column is dropped and added, or the table leaves the publication for any time
- * @param bindings changes when a copied name moves to another column, a composite type changes, or the table is a
- *     partition and is detached, or its ancestor leaves the publication for any time
+ * @param bindings changes when a copied name moves to another column, or a composite type changes
  * @param columnVersions changes with every ALTER of a copied column
- * @param rootColumnXids the transactions that last changed the first two columns of its topmost ancestor, or of itself
+ * @param omittedColumnVersions changes when any other column is added, altered or dropped
+ * @param objectNameColumns describes the copied columns that contain a {@code reg*} or {@code aclitem} value, at any depth
+ * @param rootColumnXids the transactions that last changed its first two columns
  * @param fileNumber changes with every rewrite, including TRUNCATE and VACUUM FULL
  * @param classXid the transaction that last changed its pg_class row
+ * @param schemaXid the transaction that last changed its schema's pg_namespace row
  * @param toastOid 0 without a TOAST table; changes when ALTER rewrites the table, but not with TRUNCATE or VACUUM FULL
  * @param keyOid the key's constraint, which REINDEX CONCURRENTLY keeps, else its index, else 0
  * @param keyColumnCount the number of the key's columns, including generated ones, which {@code columns} omits
@@ -40,9 +42,12 @@ record SourceTable(
         String structure,
         String bindings,
         String columnVersions,
+        String omittedColumnVersions,
+        List<String> objectNameColumns,
         List<Long> rootColumnXids,
         long fileNumber,
         long classXid,
+        long schemaXid,
         long toastOid,
         long keyOid,
         int keyColumnCount,
@@ -67,14 +72,8 @@ record SourceTable(
         }
     }
 
-    /** Returns whether it is a partition whose TRUNCATE is not reported while the publication has an ancestor. */
-    boolean mayPublishViaAncestor() {
-        return isPartition && isPublishedViaRoot;
-    }
-
-    /** Returns the table's own storage in the form of a partition. */
-    Partition getRootPartition() {
-        return new Partition(oid, fileNumber, 0);
+    boolean isPartitioned() {
+        return fileNumber == 0;
     }
 
     boolean hasPartition(long partitionOid) {

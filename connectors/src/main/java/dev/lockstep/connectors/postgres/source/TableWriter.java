@@ -1,7 +1,5 @@
 package dev.lockstep.connectors.postgres.source;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.lockstep.change.ChangeSegmentBuilder;
 import dev.lockstep.change.ChangeShape;
 import dev.lockstep.change.ValueChecker;
@@ -16,9 +14,7 @@ import dev.lockstep.expression.text.TextOutput;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import java.util.StringJoiner;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Converts the rows of one source table, and adds their changes to the open transaction. */
@@ -35,7 +31,6 @@ final class TableWriter {
     private final ChangeSegmentBuilder builder;
     private final Runnable changeListener;
     private final List<SourceType> sourceTypes;
-    private final List<Optional<Consumer<String>>> nameParsers;
     private final ValueChecker[] checkers;
     private final ChangeShape insertShape;
     private final long[] words;
@@ -43,16 +38,11 @@ final class TableWriter {
     private @Nullable ChangeShape updateShape;
 
     /** {@code changeListener} runs after each change. */
-    TableWriter(
-            TableMapping mapping,
-            ChangeSegmentBuilder builder,
-            ObjectNameVerifier objectNames,
-            Runnable changeListener) {
+    TableWriter(TableMapping mapping, ChangeSegmentBuilder builder, Runnable changeListener) {
         this.table = mapping.table();
         this.builder = builder;
         this.changeListener = changeListener;
         sourceTypes = mapping.listBaseTypes();
-        nameParsers = objectNames.getParsers(mapping);
         words = new long[table.columns().size()];
         checkers = new ValueChecker[words.length];
         Arrays.setAll(checkers, column -> new ValueChecker(table, column));
@@ -159,10 +149,6 @@ final class TableWriter {
         Column column = table.columns().get(columnIndex);
         if (length > MAX_VALUE_BYTES && !table.primaryKey().contains(columnIndex)) {
             return ERROR_WORD;
-        }
-        Optional<Consumer<String>> nameParser = nameParsers.get(columnIndex);
-        if (text != null && nameParser.isPresent()) {
-            nameParser.get().accept(new String(text, offset, length, UTF_8));
         }
         try {
             long word = text == null

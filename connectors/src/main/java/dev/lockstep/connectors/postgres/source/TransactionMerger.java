@@ -3,7 +3,6 @@ package dev.lockstep.connectors.postgres.source;
 import dev.lockstep.connectors.postgres.source.PgoutputDecoder.Begin;
 import dev.lockstep.connectors.postgres.source.PgoutputDecoder.Commit;
 import dev.lockstep.connectors.source.SourceWriter;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,8 +11,7 @@ import org.jspecify.annotations.Nullable;
  * snapshot under which the catalog was verified, the boundary, and the transactions between two boundaries are merged.
  *
  * <p>A former INHERITS child leaves a flag in its parent's pg_class row, and once ANALYZE has cleared that, only a new version of
- * the row and an entry in {@link CatalogIndexes}. So transactions are also merged while the flag is set, and from any new version of
- * the row that has such an entry to the next boundary.
+ * the row. So transactions are also merged while the flag is set, and from any new version of the row to the next boundary.
  */
 final class TransactionMerger {
     private final TransactionSplitter transactions;
@@ -91,8 +89,7 @@ final class TransactionMerger {
 
     /** Commits if the boundary precedes the transaction that is about to begin. */
     void commitBefore(Begin next) {
-        if (boundary != null
-                && (next.commitLsn() >= boundary.insertedLsn() || !boundary.areVisible(Set.of(next.xid())))) {
+        if (boundary != null && (next.commitLsn() >= boundary.insertedLsn() || !boundary.isVisible(next.xid()))) {
             commitBoundary();
         }
     }
@@ -105,16 +102,13 @@ final class TransactionMerger {
     }
 
     private boolean isBoundaryDue() {
-        long versions = catalog.getClassVersions();
-        return catalog.hasUnverifiedRewrites()
-                || (versions != 0 && versions != Positions.getValue(writer, Positions.CLASS_VERSIONS));
+        return catalog.getClassVersions() != Positions.getValue(writer, Positions.CLASS_VERSIONS);
     }
 
     private void commitBoundary() {
         boundary = null;
         hasUnmergedCommit = false;
         if (deferredCommit != null) {
-            catalog.putTableValues();
             commitDeferred(deferredCommit);
         }
         if (boundaryVersions != Positions.getValue(writer, Positions.CLASS_VERSIONS)) {

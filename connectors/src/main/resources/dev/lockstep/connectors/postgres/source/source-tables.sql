@@ -10,12 +10,6 @@ LATERAL (
         SELECT inhrelid AS oid, xmin::text AS attachment FROM pg_inherits WHERE inhparent = root.oid AND root.relkind = 'p'
         UNION ALL
         SELECT inhrelid, i.xmin::text FROM partitions JOIN pg_inherits i ON inhparent = partitions.oid),
-    ancestors AS (
-        SELECT root.oid, root.relnamespace, '' AS attachment
-        UNION ALL
-        SELECT c.oid, c.relnamespace, i.xmin::text
-        FROM ancestors JOIN pg_inherits i ON inhrelid = ancestors.oid JOIN pg_class c ON c.oid = inhparent
-        WHERE root.relispartition),
     attributes AS (
         SELECT *, xmin::text AS version FROM pg_attribute
         WHERE attrelid = root.oid AND attnum > 0 AND NOT attisdropped AND attgenerated = ''),
@@ -29,10 +23,10 @@ LATERAL (
         FROM copied JOIN pg_type t ON t.oid = atttypid JOIN pg_type e ON e.oid IN (t.oid, t.typelem) AND e.typtype = 'e'),
     types AS (
         SELECT atttypid AS oid, 0::oid AS owner, 0::smallint AS field,
-            attname NOT IN (SELECT attname FROM enum_columns) AS is_nested
+            attname NOT IN (SELECT attname FROM enum_columns) AS is_nested, attname AS column_name
         FROM copied
         UNION
-        SELECT part.*, is_nested FROM types JOIN pg_type t USING (oid), LATERAL (
+        SELECT part.*, is_nested, column_name FROM types JOIN pg_type t USING (oid), LATERAL (
             VALUES (typbasetype, 0::oid, 0::smallint), (typelem, 0::oid, 0::smallint)
             UNION ALL
             -- A dropped attribute has no type, and is the only trace of one that was added and dropped.
@@ -45,25 +39,16 @@ LATERAL (
         WHERE part.oid <> 0 OR part.owner <> 0),
     publication AS (SELECT oid, xmin, pubviaroot FROM pg_publication WHERE pubname = ?),
     memberships AS (
-        SELECT member.objid::text AS version, attachment = '' AS is_direct,
-            (listed.refclassid, listed.refobjid) = ('pg_class'::regclass, root.oid) AS is_listed
-        FROM ancestors a, publication p, pg_depend member JOIN pg_depend listed USING (classid, objid)
+        SELECT member.objid::text AS version, listed.refclassid = 'pg_class'::regclass AS is_listed
+        FROM publication p, pg_depend member JOIN pg_depend listed USING (classid, objid)
         WHERE member.refclassid = 'pg_publication'::regclass AND member.refobjid = p.oid
             AND (listed.refclassid, listed.refobjid)
-                IN (('pg_class'::regclass, a.oid), ('pg_namespace'::regclass, a.relnamespace))
+                IN (('pg_class'::regclass, root.oid), ('pg_namespace'::regclass, root.relnamespace))
         UNION ALL
-        SELECT concat(oid, '/', xmin), true, false FROM publication
+        SELECT concat(oid, '/', xmin), false FROM publication
         UNION ALL
-        SELECT xmin::text, true, false FROM pg_depend
-        WHERE classid = 'pg_class'::regclass AND objid = root.oid AND refclassid = 'pg_namespace'::regclass
-        UNION ALL
-        -- An ancestor that is published through another schema than the table's leaves the publication with SET SCHEMA.
-        SELECT d.xmin::text, false, false FROM ancestors a JOIN pg_depend d ON d.objid = a.oid
-        WHERE a.relnamespace <> root.relnamespace AND d.classid = 'pg_class'::regclass AND d.refclassid = 'pg_namespace'::regclass
-            AND EXISTS (
-                SELECT FROM publication p, pg_depend member JOIN pg_depend listed USING (classid, objid)
-                WHERE member.refclassid = 'pg_publication'::regclass AND member.refobjid = p.oid
-                    AND listed.refclassid = d.refclassid AND listed.refobjid = d.refobjid))
+        SELECT xmin::text, false FROM pg_depend
+        WHERE classid = 'pg_class'::regclass AND objid = root.oid AND refclassid = 'pg_namespace'::regclass)
     SELECT json_build_object(
         'name', table_name,
         'oid', root.oid::bigint,
@@ -87,20 +72,26 @@ LATERAL (
                 'isKey', EXISTS (SELECT FROM identity_index WHERE attnum = ANY (attnums)))
             FROM attributes ORDER BY attnum),
         'structure', concat(
-            ARRAY(SELECT attnum FROM copied ORDER BY 1), ARRAY(SELECT version FROM memberships WHERE is_direct ORDER BY 1)),
+            ARRAY(SELECT attnum FROM copied ORDER BY 1), ARRAY(SELECT version FROM memberships ORDER BY 1)),
         'bindings', concat(
             ARRAY(SELECT attname FROM copied ORDER BY attnum),
-            ARRAY(SELECT (owner, field) FROM types WHERE owner <> 0 ORDER BY 1),
-            ARRAY(SELECT attachment FROM ancestors ORDER BY oid),
-            ARRAY(SELECT version FROM memberships WHERE NOT is_direct ORDER BY 1)),
+            ARRAY(SELECT DISTINCT (owner, field) FROM types WHERE owner <> 0 ORDER BY 1),
+            -- The saved hashes include this suffix.
+            '{""}{}'),
+        'objectNameColumns', ARRAY(
+            SELECT DISTINCT format('"%s" (%s)', column_name, typname) FROM types JOIN pg_type USING (oid)
+            WHERE typnamespace = 'pg_catalog'::regnamespace AND (typname LIKE 'reg%' OR typname = 'aclitem') ORDER BY 1),
+        'omittedColumnVersions', ARRAY(
+            SELECT xmin FROM pg_attribute
+            WHERE attrelid = root.oid AND attnum > 0 AND attnum NOT IN (SELECT attnum FROM copied) ORDER BY attnum)::text,
         'columnVersions', ARRAY(SELECT version FROM copied ORDER BY attnum)::text,
         'rootColumnXids', ARRAY(
             SELECT xmin::text::bigint FROM pg_attribute
-            WHERE attrelid = (SELECT min(oid::bigint)::oid FROM ancestors JOIN pg_class USING (oid) WHERE NOT relispartition)
-                AND attnum > 0 AND NOT attisdropped
+            WHERE attrelid = root.oid AND attnum > 0 AND NOT attisdropped
             ORDER BY attnum LIMIT 2),
         'fileNumber', root.relfilenode::bigint,
         'classXid', root.xmin::text::bigint,
+        'schemaXid', n.xmin::text::bigint,
         'toastOid', root.reltoastrelid::bigint,
         'keyOid', coalesce(
             (SELECT min(c.oid::bigint) FROM identity_index JOIN pg_constraint c ON conindid = indexrelid

@@ -11,6 +11,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 final class LoginTest extends MirrorFixture {
+    /** A spelling of 127.0.0.1 that is neither in the certificates nor counts as loopback. */
+    private static final String REMOTE_HOST = "127.1";
+
     @Test
     void logsInOverTlsAndRotatesItsPasswordWithoutASnapshot(@TempDir Path directory) throws Exception {
         useOwnServer();
@@ -60,5 +63,23 @@ final class LoginTest extends MirrorFixture {
 
         waitForEquality();
         assertThat(listSlots()).isEqualTo(slots);
+
+        executeLocally("ALTER SOURCE $t SET (sslmode = auto, host = '%s')".formatted(REMOTE_HOST));
+        waitForState("retrying", "could not be verified");
+        executeLocally("ALTER SOURCE $t RESET (sslrootcert)");
+        waitForState("retrying", "SSL error");
+    }
+
+    @Test
+    void requiresTlsBeyondLoopbackUnlessAnotherModeIsSet() throws Exception {
+        createTables(KEYED_TABLE);
+        createSource();
+        waitForStreaming();
+
+        executeLocally("ALTER SOURCE $t SET (host = '%s')".formatted(REMOTE_HOST));
+        waitForState("retrying", "or choose another sslmode: The server does not support SSL");
+
+        executeLocally("ALTER SOURCE $t SET (sslmode = prefer)");
+        assertEqualityAtMarker(101);
     }
 }

@@ -47,8 +47,8 @@ final class RevertedSchemaChangeTest extends MirrorFixture {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"DROP other", "RENAME other TO renamed"})
-    void takesNoSnapshotForAChangeOfAnOmittedColumn(String change) throws Exception {
+    @ValueSource(strings = {"DROP other", "RENAME other TO renamed", "ALTER value SET DEFAULT ''"})
+    void takesNoSnapshotForAChangeOfOneColumn(String change) throws Exception {
         startMirror(TABLE);
         List<String> slots = listSlots();
 

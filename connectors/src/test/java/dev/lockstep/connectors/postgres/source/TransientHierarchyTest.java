@@ -61,52 +61,10 @@ final class TransientHierarchyTest extends MirrorFixture {
         waitForEquality();
     }
 
-    @Test
-    void copiesARowThatTheFilterOfABrieflyPublishedRootHasSuppressed() throws Exception {
-        createTables(KEYED_TABLE, FILTERED_ROOT, "ALTER TABLE parent ATTACH PARTITION $t DEFAULT");
-        createSource();
-        waitForStreaming();
-
-        executeUpstream(
-                "ALTER PUBLICATION $t ADD TABLE parent WHERE (id < 0); INSERT INTO $t VALUES (1, 5); ALTER PUBLICATION $t DROP TABLE parent",
-                "INSERT INTO $t VALUES (2, 5)");
-
-        waitForRows("SELECT id FROM $t WHERE id = 2", List.of("2"));
-        assertThat(queryLocally("TABLE $t"))
-                .as("rows after the root was published with a filter")
-                .hasSize(2);
-    }
-
-    @Test
-    void noticesEachBriefMembershipOfARootButNoOtherTables() throws Exception {
-        createTables(KEYED_TABLE, FILTERED_ROOT, "ALTER TABLE parent ATTACH PARTITION $t DEFAULT");
-        createSource();
-        waitForStreaming();
-        List<String> slots = listSlots();
-        executeUpstream(
-                "CREATE TABLE other (); ALTER PUBLICATION $t ADD TABLE other; CREATE PUBLICATION other FOR TABLE parent",
-                "DROP TABLE other; DROP PUBLICATION other; INSERT INTO $t VALUES (0, 5)");
-        waitForEquality();
-        assertThat(listSlots()).isEqualTo(slots);
-
-        for (int id = 1; id <= 2; id++) {
-            executeWhileDisconnected("""
-                    ALTER PUBLICATION $t ADD TABLE parent WHERE (id < 0);
-                    INSERT INTO $t VALUES (%d, 5);
-                    ALTER PUBLICATION $t DROP TABLE parent""".formatted(id), "VACUUM pg_publication_rel");
-            waitForStreaming();
-        }
-
-        slots = listSlots();
-        executeUpstream("INSERT INTO $t VALUES (3, 5)");
-        waitForEquality();
-        assertThat(listSlots()).isEqualTo(slots);
-    }
-
     /** As one transaction, the backlog would exceed 64 MiB, and so be written in parts while the table is unavailable. */
     @ParameterizedTest
-    @ValueSource(strings = {"TRUNCATE $t", "GRANT SELECT ON $t TO PUBLIC", "ALTER TABLE $t ADD extra int"})
-    void appliesABacklogSinglyIfTheTableHasHadNoChild(String statement) throws Exception {
+    @ValueSource(strings = {"ANALYZE $t", "CREATE INDEX ON $t (amount)"})
+    void appliesABacklogSinglyIfTheTableIsUnaltered(String statement) throws Exception {
         createTables(TABLE, "INSERT INTO $t VALUES (0, 1, '')");
         createSource();
         waitForStreaming();

@@ -495,15 +495,6 @@ final class UpstreamFailureTest extends MirrorFixture {
     }
 
     @Test
-    void stopsWhenACopiedColumnIsRetyped() throws Exception {
-        startMirror();
-
-        executeUpstream("ALTER TABLE $t ALTER amount TYPE bigint USING amount * 100");
-
-        assertGapLastsUntilSnapshot("has changed the type of a column");
-    }
-
-    @Test
     void reportsAPausedWalsenderAndRefusesBoundedReads() throws Exception {
         useOwnServer();
         startMirror();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.lockstep.core.ErrorCode;
+import dev.lockstep.testing.PostgresServer;
 import org.junit.jupiter.api.Test;
 
 final class UpstreamLagTest extends MirrorFixture {
@@ -40,8 +41,38 @@ final class UpstreamLagTest extends MirrorFixture {
         reconnectSource();
 
         waitForEquality();
-        waitForState("lagging", "");
+        waitForState("lagging", "set the option primary_host");
         assertRefused(BOUNDED_READ, ErrorCode.STALENESS_EXCEEDED);
+    }
+
+    @Test
+    void measuresTheLagOfAStandbyOnlyByThePositionOfItsPrimary() throws Exception {
+        assumeTrue(release == Release.NEWEST, "logical decoding on a standby needs PostgreSQL 16");
+        useOwnServer();
+        createTables(KEYED_TABLE, """
+                CREATE USER standby REPLICATION; CREATE USER reader REPLICATION; GRANT SELECT ON $t TO reader;
+                INSERT INTO $t VALUES (1, 5); CREATE PUBLICATION $t FOR TABLE $t""");
+        try (PostgresServer standby = server.startStandby("standby")) {
+            createSource(getOptions(standby.getPort(), "reader"));
+            waitUntil(() -> {
+                executeUpstream("UPDATE $t SET amount = 5", "SELECT pg_log_standby_snapshot()");
+                assertThat(queryLocally("TABLE $t")).containsExactly("1|5");
+            });
+            assertRefused(BOUNDED_READ.replace("2s", "1h"), ErrorCode.STALENESS_EXCEEDED);
+            String setPrimary = "ALTER SOURCE $t SET (primary_host = '127.0.0.1', primary_port = %d)";
+            executeLocally(setPrimary.formatted(standby.getPort()));
+            waitForState("running", "it is not the primary");
+
+            executeLocally(setPrimary.formatted(server.getPort()));
+            waitUntil(() -> executeLocally(BOUNDED_READ));
+
+            executeUpstream(
+                    "ALTER USER standby NOLOGIN",
+                    "SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_replication",
+                    "UPDATE $t SET amount = 6");
+            waitForState("lagging", "");
+            assertRefused(BOUNDED_READ, ErrorCode.STALENESS_EXCEEDED);
+        }
     }
 
     @Test

@@ -64,6 +64,24 @@ final class ValueTest extends MirrorFixture {
     }
 
     @Test
+    void copiesARetypedColumnAgainOnceItsValuesFit() throws Exception {
+        executeUpstream(
+                "CREATE TABLE $t (id int PRIMARY KEY, amount int, name varchar(9)); INSERT INTO $t VALUES (1, 5, 'a')");
+        executeLocally("CREATE TABLE $t (id int PRIMARY KEY, amount int, name text)");
+        createSource();
+        waitForStreaming();
+
+        executeUpstream("ALTER TABLE $t ALTER name TYPE text");
+        assertEqualityAtMarker(101);
+        executeUpstream("ALTER TABLE $t ALTER amount TYPE bigint USING amount * 100");
+        assertEqualityAtMarker(102);
+        executeUpstream("ALTER TABLE $t ALTER amount TYPE numeric USING amount / 3.0");
+
+        waitForState("failed", "has values in column \"amount\"");
+        assertUnavailable("TABLE $t");
+    }
+
+    @Test
     void appliesAnUpdateOfARowThatHasExpired() throws Exception {
         String definition = "CREATE TABLE $t (id int PRIMARY KEY, updated_at timestamptz, body text)";
         executeUpstream(
