@@ -21,6 +21,7 @@
     <module>dataflow</module>
     <module>transport</module>
     <module>log</module>
+    <module>storage</module>
     <module>sequencer</module>
     <module>worker</module>
     <module>query</module>
@@ -99,6 +100,11 @@
       <dependency>
         <groupId>dev.lockstep</groupId>
         <artifactId>lockstep-log</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.lockstep</groupId>
+        <artifactId>lockstep-storage</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.lockstep</groupId>
-      <artifactId>lockstep-log</artifactId>
+      <artifactId>lockstep-storage</artifactId>
     </dependency>
     <dependency>
       <groupId>io.microraft</groupId>

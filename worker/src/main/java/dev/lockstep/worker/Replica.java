@@ -8,6 +8,7 @@ import dev.lockstep.sequencer.TimestampRecord;
 import dev.lockstep.state.StateStore;
 import dev.lockstep.state.checkpoint.ShardRange;
 import dev.lockstep.state.memory.HeapBudget;
+import dev.lockstep.storage.ObjectClient;
 import dev.lockstep.transport.Environment;
 import dev.lockstep.transport.rpc.Messenger;
 import dev.lockstep.worker.checkpoint.CheckpointLoader;
@@ -33,7 +34,6 @@ import dev.lockstep.worker.shard.StepDriver;
 import dev.lockstep.worker.status.ReplicaStatus;
 import dev.lockstep.worker.status.ReplicaStatus.Phase;
 import dev.lockstep.worker.status.ViewMonitor;
-import dev.lockstep.worker.storage.BlobAccess;
 import dev.lockstep.worker.topology.Layout;
 import dev.lockstep.worker.topology.Topology;
 import java.time.Duration;
@@ -65,7 +65,7 @@ final class Replica implements ReplicaSupervisor.Listener {
     private final long restoreVersion;
     private final ReplicaSupervisor supervisor;
     private final HeapBudget heap;
-    private final BlobAccess blobs;
+    private final ObjectClient blobs;
     private final List<ShardThread> threads;
     private final Exchange exchange;
     private final RecordStream records;
@@ -115,7 +115,7 @@ final class Replica implements ReplicaSupervisor.Listener {
                 this);
         groupIndex = layout.findGroup(messenger.getLocalAddress());
         heap = configuration.memoryBudget().getHeap().openAccount(heapConflictListener);
-        blobs = new BlobAccess(environment, context.sequencers().getLogClient());
+        blobs = new ObjectClient(environment, context.sequencers().getLogClient());
         threads = context.createThreads(layout, groupIndex, supervisor, this::close);
         supervisor.updateTopology(topology);
         exchange = new Exchange(

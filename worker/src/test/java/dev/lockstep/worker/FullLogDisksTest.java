@@ -11,6 +11,7 @@ import dev.lockstep.dataflow.output.ViewDelta;
 import dev.lockstep.log.LogClient;
 import dev.lockstep.sequencer.SequencerConfiguration;
 import dev.lockstep.sequencer.protocol.SequencerProtocol;
+import dev.lockstep.storage.ObjectLocator;
 import dev.lockstep.testing.KnownBug;
 import dev.lockstep.transport.rpc.Messenger;
 import dev.lockstep.transport.rpc.RpcType.Empty;
@@ -19,7 +20,6 @@ import dev.lockstep.transport.simulation.SimulatedNode;
 import dev.lockstep.worker.coordinator.CoordinatorConfiguration;
 import dev.lockstep.worker.output.CompletedTimestamp;
 import dev.lockstep.worker.output.ViewSelection;
-import dev.lockstep.worker.storage.BlobAccess;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
@@ -108,7 +108,8 @@ class FullLogDisksTest {
 
             waitForCheckpoint(cluster);
             cluster.runForSeconds(30);
-            assertThat(listLogDisks(cluster).getFirst().getUsedBytes()).isLessThan(usedBytes - BlobAccess.PIECE_BYTES);
+            assertThat(listLogDisks(cluster).getFirst().getUsedBytes())
+                    .isLessThan(usedBytes - ObjectLocator.BLOB_BYTES);
         }
     }
 
@@ -325,10 +326,10 @@ class FullLogDisksTest {
             long usedBytes = getUsedBytes(cluster);
 
             runOnFullDisks(cluster, 45);
-            assertThat(getUsedBytes(cluster)).isGreaterThan(usedBytes - BlobAccess.PIECE_BYTES);
+            assertThat(getUsedBytes(cluster)).isGreaterThan(usedBytes - ObjectLocator.BLOB_BYTES);
             runOnFullDisks(cluster, 60);
 
-            assertThat(getUsedBytes(cluster)).isLessThan(usedBytes - BlobAccess.PIECE_BYTES);
+            assertThat(getUsedBytes(cluster)).isLessThan(usedBytes - ObjectLocator.BLOB_BYTES);
             listLogDisks(cluster).forEach(disk -> disk.setCapacityBytes(1L << 40));
             restartWorkers(cluster);
             cluster.verifyResults();
@@ -432,7 +433,7 @@ class FullLogDisksTest {
             cluster.getWorkers().forEach(SimulatedNode::start);
             runOnFullDisks(cluster, 45);
 
-            assertThat(getUsedBytes(cluster)).isLessThan(usedBytes - BlobAccess.PIECE_BYTES);
+            assertThat(getUsedBytes(cluster)).isLessThan(usedBytes - ObjectLocator.BLOB_BYTES);
         }
     }
 
@@ -573,7 +574,7 @@ class FullLogDisksTest {
 
             for (int second = 0; second < 20; second++) {
                 cluster.runForSeconds(1);
-                assertThat(disk.getUsedBytes()).isLessThan(usedBytes + 3L * BlobAccess.PIECE_BYTES);
+                assertThat(disk.getUsedBytes()).isLessThan(usedBytes + 3L * ObjectLocator.BLOB_BYTES);
             }
         }
     }

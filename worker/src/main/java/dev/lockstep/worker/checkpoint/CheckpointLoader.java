@@ -4,9 +4,9 @@ import com.google.common.collect.Maps;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.state.checkpoint.CheckpointManifest;
 import dev.lockstep.state.checkpoint.ShardRange;
+import dev.lockstep.storage.ObjectClient;
 import dev.lockstep.worker.history.HistoryManifest;
 import dev.lockstep.worker.shard.ShardThread;
-import dev.lockstep.worker.storage.BlobAccess;
 import dev.lockstep.worker.topology.Checkpoint;
 import java.util.List;
 import java.util.Map;
@@ -28,7 +28,7 @@ public final class CheckpointLoader {
     public record RestoredState(
             List<CheckpointManifest> shardManifests, List<HistoryManifest> histories, Catalog catalog) {}
 
-    private final BlobAccess blobs;
+    private final ObjectClient blobs;
     private final Checkpoint checkpoint;
     private final ShardRange groupRange;
     private final List<ShardThread> threads;
@@ -40,7 +40,7 @@ public final class CheckpointLoader {
 
     /** {@code groupRange} is the group's index among the groups of its own layout. */
     public CheckpointLoader(
-            BlobAccess blobs,
+            ObjectClient blobs,
             Checkpoint checkpoint,
             ShardRange groupRange,
             List<ShardThread> threads,

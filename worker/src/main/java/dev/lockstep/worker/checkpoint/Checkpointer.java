@@ -4,6 +4,7 @@ import dev.lockstep.dataflow.Shard;
 import dev.lockstep.dataflow.output.OutputChecksum;
 import dev.lockstep.log.BlobId;
 import dev.lockstep.state.checkpoint.CheckpointManifest;
+import dev.lockstep.storage.ObjectClient;
 import dev.lockstep.transport.Environment;
 import dev.lockstep.worker.coordinator.BlobUsage;
 import dev.lockstep.worker.coordinator.CheckpointReport;
@@ -12,7 +13,6 @@ import dev.lockstep.worker.coordinator.CoordinatorClient;
 import dev.lockstep.worker.history.FeedHistory;
 import dev.lockstep.worker.history.HistoryManifest;
 import dev.lockstep.worker.shard.ShardThread;
-import dev.lockstep.worker.storage.BlobAccess;
 import dev.lockstep.worker.topology.Checkpoint;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -42,7 +42,7 @@ public final class Checkpointer implements AutoCloseable {
     public record Source(long generation, int groupIndex, List<ShardThread> threads, FeedHistory history) {}
 
     private final Environment environment;
-    private final BlobAccess blobs;
+    private final ObjectClient blobs;
     private final CoordinatorClient coordinator;
     private final Source source;
     private final Supplier<UploadSchedule> schedule;
@@ -52,8 +52,8 @@ public final class Checkpointer implements AutoCloseable {
     private long requestedBaseTimestamp;
     private @Nullable Attempt attempt;
 
-    private final class Attempt implements BlobAccess.WriteObserver {
-        final BlobAccess access = blobs.createSibling();
+    private final class Attempt implements ObjectClient.WriteObserver {
+        final ObjectClient access = blobs.createSibling();
         final long timestamp;
         final long attemptBaseTimestamp = baseTimestamp;
         final long loggedFailureId;
@@ -158,7 +158,7 @@ public final class Checkpointer implements AutoCloseable {
 
     public Checkpointer(
             Environment environment,
-            BlobAccess blobs,
+            ObjectClient blobs,
             CoordinatorClient coordinator,
             Source source,
             Supplier<UploadSchedule> schedule) {

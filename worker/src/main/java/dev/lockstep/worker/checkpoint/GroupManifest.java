@@ -4,18 +4,16 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
-import com.google.common.primitives.Bytes;
 import dev.lockstep.log.BlobId;
 import dev.lockstep.log.BlobKind;
 import dev.lockstep.state.checkpoint.CheckpointManifest;
-import dev.lockstep.transport.rpc.RecordCodec;
+import dev.lockstep.storage.ObjectClient;
+import dev.lockstep.storage.ObjectLocator;
 import dev.lockstep.transport.rpc.StoredCodec;
 import dev.lockstep.transport.rpc.Tag;
 import dev.lockstep.worker.history.HistoryManifest;
-import dev.lockstep.worker.storage.BlobAccess;
 import dev.lockstep.worker.topology.Checkpoint;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -43,8 +41,6 @@ public record GroupManifest(
         @Tag(5) List<BlobId> pieces) {
     private static final int FORMAT_VERSION = 1;
     private static final StoredCodec<GroupManifest> CODEC = StoredCodec.of(GroupManifest.class);
-    private static final RecordCodec<BlobId> BLOB_ID_CODEC = RecordCodec.of(BlobId.class);
-    private static final int BLOB_ID_BYTES = 2 * Long.BYTES;
 
     public GroupManifest {
         checkArgument(
@@ -53,32 +49,33 @@ public record GroupManifest(
 
     /** Writes a manifest, and passes on its blobs. The last of them is the one that {@link #readManifest} takes. */
     static void writeManifest(
-            BlobAccess blobs, List<byte[]> shardManifests, HistoryManifest history, Consumer<List<BlobId>> receiver) {
+            ObjectClient blobs, List<byte[]> shardManifests, HistoryManifest history, Consumer<List<BlobId>> receiver) {
         byte[] bytes = CODEC.encode(new GroupManifest(FORMAT_VERSION, shardManifests, history, 0, List.of()));
-        blobs.writePieces(bytes, BlobKind.CHECKPOINT, pieces -> {
+        blobs.writeObject(bytes, BlobKind.CHECKPOINT, object -> {
+            List<BlobId> pieces = object.blobs();
             if (pieces.size() == 1) {
                 receiver.accept(pieces);
                 return;
             }
             HistoryManifest noHistory = new HistoryManifest(0, List.of(), List.of());
-            blobs.writePieces(
+            blobs.writeObject(
                     CODEC.encode(new GroupManifest(FORMAT_VERSION, List.of(), noHistory, 0, pieces)),
                     BlobKind.CHECKPOINT,
-                    root -> receiver.accept(ImmutableList.copyOf(Iterables.concat(pieces, root))));
+                    root -> receiver.accept(ImmutableList.copyOf(Iterables.concat(pieces, root.blobs()))));
         });
     }
 
     /** Makes one attempt to read a manifest. */
-    static CompletableFuture<GroupManifest> readManifest(BlobAccess blobs, BlobId blob) {
-        return blobs.read(blob).thenApply(CODEC::decode).thenCompose(root -> root.resolvePieces(blobs));
+    static CompletableFuture<GroupManifest> readManifest(ObjectClient blobs, BlobId blob) {
+        return blobs.readBlob(blob).thenApply(CODEC::decode).thenCompose(root -> root.resolvePieces(blobs));
     }
 
     /** Makes one attempt to list all blobs of {@code checkpoint}, its manifests included. Holds one manifest at a time. */
-    public static CompletableFuture<Set<BlobId>> readBlobIds(BlobAccess blobs, Checkpoint checkpoint) {
+    public static CompletableFuture<Set<BlobId>> readBlobIds(ObjectClient blobs, Checkpoint checkpoint) {
         Set<BlobId> listed = new LinkedHashSet<>(checkpoint.manifests());
         CompletableFuture<?> progress = CompletableFuture.allOf();
         for (BlobId blob : checkpoint.manifests()) {
-            progress = progress.thenCompose(_ -> blobs.read(blob))
+            progress = progress.thenCompose(_ -> blobs.readBlob(blob))
                     .thenApply(CODEC::decode)
                     .thenCompose(root -> {
                         listed.addAll(root.pieces);
@@ -91,7 +88,7 @@ public record GroupManifest(
     }
 
     /** Makes one attempt to estimate the size of a full checkpoint of the state in {@code checkpoint}. Holds one manifest at a time. */
-    public static CompletableFuture<Long> readLiveBytes(BlobAccess blobs, Checkpoint checkpoint) {
+    public static CompletableFuture<Long> readLiveBytes(ObjectClient blobs, Checkpoint checkpoint) {
         CompletableFuture<Long> totalBytes = CompletableFuture.completedFuture(0L);
         for (BlobId blob : checkpoint.manifests()) {
             totalBytes = totalBytes.thenCompose(
@@ -119,31 +116,20 @@ public record GroupManifest(
         List<BlobId> listed = new ArrayList<>(history.getBlobs());
         shardManifests.stream()
                 .flatMap(manifest -> manifest.getParts().stream())
-                .forEach(part -> listed.addAll(decodeLocator(part.locator())));
+                .forEach(part ->
+                        listed.addAll(ObjectLocator.decode(part.locator()).blobs()));
         return listed;
     }
 
-    private CompletableFuture<GroupManifest> resolvePieces(BlobAccess blobs) {
+    private CompletableFuture<GroupManifest> resolvePieces(ObjectClient blobs) {
         return pieces.isEmpty()
                 ? CompletableFuture.completedFuture(this)
-                : blobs.readPieces(pieces).thenApply(CODEC::decode);
-    }
-
-    static byte[] encodeLocator(List<BlobId> partBlobs) {
-        return Bytes.concat(partBlobs.stream().map(BLOB_ID_CODEC::encode).toArray(byte[][]::new));
-    }
-
-    static List<BlobId> decodeLocator(byte[] locator) {
-        List<BlobId> partBlobs = new ArrayList<>();
-        for (int offset = 0; offset < locator.length; offset += BLOB_ID_BYTES) {
-            partBlobs.add(BLOB_ID_CODEC.decode(Arrays.copyOfRange(locator, offset, offset + BLOB_ID_BYTES)));
-        }
-        return partBlobs;
+                : blobs.readObject(new ObjectLocator(pieces)).thenApply(CODEC::decode);
     }
 
     /** Reads the manifests of the groups of {@code checkpoint} that {@code isNeeded} accepts, by group index. */
     public static void readManifests(
-            BlobAccess blobs,
+            ObjectClient blobs,
             Checkpoint checkpoint,
             IntPredicate isNeeded,
             Consumer<Map<Integer, GroupManifest>> receiver) {

@@ -1,8 +1,8 @@
 package dev.lockstep.worker.checkpoint;
 
-import dev.lockstep.log.BlobId;
 import dev.lockstep.state.checkpoint.CheckpointManifest;
-import dev.lockstep.worker.storage.BlobAccess;
+import dev.lockstep.storage.ObjectClient;
+import dev.lockstep.storage.ObjectLocator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,7 +10,7 @@ import java.util.function.BiConsumer;
 
 /** Reads a shard's checkpoint parts ahead, and passes them to a loader in order. */
 public final class PartPipeline {
-    private final BlobAccess blobs;
+    private final ObjectClient blobs;
     private final List<CheckpointManifest.Part> parts;
     private final int readAheadCount;
     private final BiConsumer<byte[], Runnable> loader;
@@ -22,7 +22,7 @@ public final class PartPipeline {
     private int loadedCount;
 
     private PartPipeline(
-            BlobAccess blobs,
+            ObjectClient blobs,
             List<CheckpointManifest.Part> parts,
             int readAheadCount,
             BiConsumer<byte[], Runnable> loader,
@@ -40,7 +40,7 @@ public final class PartPipeline {
      * @param loader takes a part's bytes, and a callback to run on the event loop once it has loaded them
      */
     public static void loadParts(
-            BlobAccess blobs,
+            ObjectClient blobs,
             List<CheckpointManifest.Part> parts,
             int readAheadCount,
             BiConsumer<byte[], Runnable> loader,
@@ -54,8 +54,8 @@ public final class PartPipeline {
         }
         while (requestedCount < Math.min(parts.size(), loadedCount + readAheadCount)) {
             int index = requestedCount++;
-            List<BlobId> pieces = GroupManifest.decodeLocator(parts.get(index).locator());
-            blobs.readUntilDone(() -> blobs.readPieces(pieces), bytes -> submitParts(index, bytes));
+            ObjectLocator object = ObjectLocator.decode(parts.get(index).locator());
+            blobs.readUntilDone(() -> blobs.readObject(object), bytes -> submitParts(index, bytes));
         }
     }
 

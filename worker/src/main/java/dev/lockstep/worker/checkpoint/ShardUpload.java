@@ -3,9 +3,9 @@ package dev.lockstep.worker.checkpoint;
 import dev.lockstep.log.BlobKind;
 import dev.lockstep.state.checkpoint.CheckpointManifest;
 import dev.lockstep.state.checkpoint.CheckpointWriter;
+import dev.lockstep.storage.ObjectClient;
 import dev.lockstep.transport.Environment;
 import dev.lockstep.worker.shard.ShardThread;
-import dev.lockstep.worker.storage.BlobAccess;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +21,7 @@ final class ShardUpload {
     private record Slices(List<byte[]> parts, @Nullable CheckpointWriter completeWriter) {}
 
     private final Environment environment;
-    private final BlobAccess blobs;
+    private final ObjectClient blobs;
     private final ShardThread thread;
     private final UploadSchedule schedule;
     private final Consumer<CheckpointManifest> receiver;
@@ -38,7 +38,7 @@ final class ShardUpload {
 
     ShardUpload(
             Environment environment,
-            BlobAccess blobs,
+            ObjectClient blobs,
             ShardThread thread,
             UploadSchedule schedule,
             Consumer<CheckpointManifest> receiver) {
@@ -122,8 +122,8 @@ final class ShardUpload {
                     * 1_000_000_000L
                     / schedule.getBytesPerSecond(environment.getClock().getNanos() - blobs.getWriteStartNanos());
             nextTaskNanos = Math.max(nextTaskNanos, environment.getClock().getNanos() - durationNanos) + durationNanos;
-            blobs.writePieces(part, BlobKind.CHECKPOINT, pieces -> {
-                locators.put(index, GroupManifest.encodeLocator(pieces));
+            blobs.writeObject(part, BlobKind.CHECKPOINT, object -> {
+                locators.put(index, object.encode());
                 scheduleTask();
             });
         }

@@ -5,13 +5,13 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.lockstep.log.BlobId;
 import dev.lockstep.log.LogClient;
 import dev.lockstep.log.LogProtocol;
+import dev.lockstep.storage.ObjectClient;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.Environment;
 import dev.lockstep.transport.rpc.Messenger;
 import dev.lockstep.transport.rpc.RpcType.Empty;
 import dev.lockstep.worker.checkpoint.GroupManifest;
 import dev.lockstep.worker.rpc.Futures;
-import dev.lockstep.worker.storage.BlobAccess;
 import dev.lockstep.worker.topology.Checkpoint;
 import dev.lockstep.worker.topology.Layout;
 import dev.lockstep.worker.topology.Topology;
@@ -75,7 +75,7 @@ final class GarbageSearch {
         nextStartMillis = Long.MAX_VALUE;
         Checkpoint checkpoint = topology.get().checkpoint();
         CompletableFuture<@Nullable Set<BlobId>> listing = listsCheckpointBlobs
-                ? GroupManifest.readBlobIds(new BlobAccess(environment, log), checkpoint)
+                ? GroupManifest.readBlobIds(new ObjectClient(environment, log), checkpoint)
                         .handle((blobs, _) -> blobs)
                 : completedFuture(null);
         environment.whenComplete(

@@ -5,9 +5,9 @@ import dev.lockstep.log.LogView;
 import dev.lockstep.sequencer.LogService;
 import dev.lockstep.sequencer.NodeStatus;
 import dev.lockstep.sequencer.SequencerNode;
+import dev.lockstep.storage.ObjectClient;
 import dev.lockstep.transport.Environment;
 import dev.lockstep.worker.checkpoint.GroupManifest;
-import dev.lockstep.worker.storage.BlobAccess;
 import dev.lockstep.worker.topology.Checkpoint;
 import java.util.ArrayList;
 import java.util.List;
@@ -96,7 +96,7 @@ final class LogSpaceCheck {
         }
         isMeasuring = true;
         environment.whenComplete(
-                GroupManifest.readLiveBytes(new BlobAccess(environment, log), checkpoint),
+                GroupManifest.readLiveBytes(new ObjectClient(environment, log), checkpoint),
                 liveBytes -> {
                     isMeasuring = false;
                     measuredCheckpoint = checkpoint;

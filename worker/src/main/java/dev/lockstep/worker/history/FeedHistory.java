@@ -6,12 +6,12 @@ import dev.lockstep.core.LockstepException;
 import dev.lockstep.log.BlobId;
 import dev.lockstep.log.BlobKind;
 import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.storage.ObjectClient;
 import dev.lockstep.transport.Clock;
 import dev.lockstep.worker.output.CompletedTimestamp;
 import dev.lockstep.worker.output.ViewSelection;
 import dev.lockstep.worker.output.ViewSet;
 import dev.lockstep.worker.rpc.Futures;
-import dev.lockstep.worker.storage.BlobAccess;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -56,7 +56,7 @@ public final class FeedHistory implements AutoCloseable {
     private record UploadWaiter(long timestamp, Runnable listener) {}
 
     private final ServiceTime serviceTime;
-    private final BlobAccess blobs;
+    private final ObjectClient blobs;
     private final HistoryFilter filter;
     private long budgetBytes;
     private final Callbacks callbacks;
@@ -82,7 +82,7 @@ public final class FeedHistory implements AutoCloseable {
     private @Nullable UploadWaiter waiter;
 
     /** Keeps about {@code budgetBytes} of unsaved chunks. */
-    public FeedHistory(Clock clock, BlobAccess blobs, HistoryFilter filter, long budgetBytes, Callbacks callbacks) {
+    public FeedHistory(Clock clock, ObjectClient blobs, HistoryFilter filter, long budgetBytes, Callbacks callbacks) {
         this.serviceTime = new ServiceTime(clock);
         this.blobs = blobs;
         this.filter = filter;

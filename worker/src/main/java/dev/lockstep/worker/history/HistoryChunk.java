@@ -3,12 +3,12 @@ package dev.lockstep.worker.history;
 import com.google.common.collect.Iterables;
 import dev.lockstep.core.ByteReader;
 import dev.lockstep.log.BlobId;
+import dev.lockstep.storage.ObjectClient;
 import dev.lockstep.worker.history.SectionCodec.Block;
 import dev.lockstep.worker.history.SectionCodec.Header;
 import dev.lockstep.worker.output.CompletedTimestamp;
 import dev.lockstep.worker.output.ViewSet;
 import dev.lockstep.worker.rpc.Futures;
-import dev.lockstep.worker.storage.BlobAccess;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -146,7 +146,7 @@ record HistoryChunk(
      * Fetches the bytes of {@code views}, and returns a decoder of the timestamps after {@code cursor} that any thread may
      * run once. Throws CURSOR_EXPIRED if a view's section is gone.
      */
-    CompletableFuture<Supplier<HistoryPage>> fetch(BlobAccess access, ViewSet views, long cursor) {
+    CompletableFuture<Supplier<HistoryPage>> fetch(ObjectClient access, ViewSet views, long cursor) {
         Set<HistorySection> needed = new LinkedHashSet<>();
         Arrays.stream(views.ids()).filter(id -> id < viewIdLimit).forEach(id -> needed.add(getSection(id)));
         if (needed.isEmpty()) {
@@ -184,7 +184,7 @@ record HistoryChunk(
     }
 
     private static CompletableFuture<FetchedSection> fetchBlocks(
-            BlobAccess access, HistorySection section, Header header, ViewSet views) {
+            ObjectClient access, HistorySection section, Header header, ViewSet views) {
         Map<Integer, ByteReader> blocksByView = new TreeMap<>();
         List<CompletableFuture<Void>> reads = new ArrayList<>();
         for (List<Block> run : findRuns(header.blocks(), views)) {

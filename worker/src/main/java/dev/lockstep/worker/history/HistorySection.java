@@ -3,17 +3,16 @@ package dev.lockstep.worker.history;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.primitives.Bytes;
 import dev.lockstep.core.ByteReader;
 import dev.lockstep.log.BlobId;
 import dev.lockstep.log.BlobKind;
-import dev.lockstep.log.BlobSlice;
+import dev.lockstep.storage.ObjectClient;
+import dev.lockstep.storage.ObjectLocator;
+import dev.lockstep.transport.Lane;
 import dev.lockstep.worker.history.SectionCodec.Block;
 import dev.lockstep.worker.history.SectionCodec.EncodedSection;
 import dev.lockstep.worker.history.SectionCodec.Header;
 import dev.lockstep.worker.output.ViewSet;
-import dev.lockstep.worker.rpc.Futures;
-import dev.lockstep.worker.storage.BlobAccess;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -22,7 +21,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The bytes of one {@link SectionCodec section}: in memory until they are uploaded, and in the blob store afterward. */
 final class HistorySection {
-    private static final int BLOB_BYTES = BlobAccess.PIECE_BYTES;
 
     private final ViewSet views;
     private final int headerBytes;
@@ -98,30 +96,23 @@ final class HistorySection {
     }
 
     /** Uploads the bytes, frees the memory and runs {@code listener}. Call it once. */
-    void upload(BlobAccess access, BlobKind kind, Runnable listener) {
-        access.writePieces(requireNonNull(bytes), kind, pieces -> {
-            blobs.addAll(pieces);
+    void upload(ObjectClient access, BlobKind kind, Runnable listener) {
+        access.writeObject(requireNonNull(bytes), kind, object -> {
+            blobs.addAll(object.blobs());
             bytes = null;
             listener.run();
         });
     }
 
-    CompletableFuture<ByteReader> readHeader(BlobAccess access) {
+    CompletableFuture<ByteReader> readHeader(ObjectClient access) {
         return readRange(access, 0, headerBytes);
     }
 
-    CompletableFuture<ByteReader> readRange(BlobAccess access, int offset, int length) {
+    CompletableFuture<ByteReader> readRange(ObjectClient access, int offset, int length) {
         if (bytes != null) {
             return CompletableFuture.completedFuture(new ByteReader(bytes, offset, length));
         }
-        List<CompletableFuture<byte[]>> pieces = new ArrayList<>();
-        for (int start = offset; start < offset + length; ) {
-            int pieceLength = Math.min(offset + length - start, BLOB_BYTES - start % BLOB_BYTES);
-            pieces.add(access.read(new BlobSlice(blobs.get(start / BLOB_BYTES), start % BLOB_BYTES, pieceLength)));
-            start += pieceLength;
-        }
-        return Futures.collectAll(pieces)
-                .thenApply(arrays -> new ByteReader(
-                        arrays.size() == 1 ? arrays.getFirst() : Bytes.concat(arrays.toArray(byte[][]::new))));
+        return access.readRange(new ObjectLocator(blobs), offset, length, Lane.BULK)
+                .thenApply(ByteReader::new);
     }
 }

@@ -2,20 +2,20 @@ package dev.lockstep.worker.history;
 
 import dev.lockstep.log.BlobId;
 import dev.lockstep.log.BlobKind;
-import dev.lockstep.worker.storage.BlobAccess;
+import dev.lockstep.storage.ObjectClient;
 import java.util.ArrayList;
 import java.util.List;
 
 /** The upload of one section, which can be canceled. */
-final class SectionUpload implements BlobAccess.WriteObserver {
+final class SectionUpload implements ObjectClient.WriteObserver {
     private final HistorySection section;
     private final BlobKind kind;
-    private final BlobAccess access;
+    private final ObjectClient access;
     private final Runnable fullDisksListener;
     private final List<BlobId> writtenBlobs = new ArrayList<>();
 
     /** Runs {@code fullDisksListener} about once a second while the log nodes refuse the section for lack of space. */
-    SectionUpload(HistorySection section, BlobKind kind, BlobAccess blobs, Runnable fullDisksListener) {
+    SectionUpload(HistorySection section, BlobKind kind, ObjectClient blobs, Runnable fullDisksListener) {
         this.section = section;
         this.kind = kind;
         this.access = blobs.createSibling();

@@ -2,9 +2,9 @@ package dev.lockstep.worker.input;
 
 import dev.lockstep.log.BlobSlice;
 import dev.lockstep.sequencer.TimestampRecord;
+import dev.lockstep.storage.ObjectClient;
 import dev.lockstep.transport.Lane;
 import dev.lockstep.worker.input.InputAssignment.AssignedSegment;
-import dev.lockstep.worker.storage.BlobAccess;
 import dev.lockstep.worker.topology.Layout;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -52,7 +52,7 @@ public final class InputPrefetcher {
         }
     }
 
-    private final BlobAccess blobs;
+    private final ObjectClient blobs;
     private final RecordStream records;
     private final int shardCount;
     private final int firstShard;
@@ -65,7 +65,7 @@ public final class InputPrefetcher {
     private int activeReadCount;
 
     /** Runs {@code listener} whenever a read has completed. */
-    public InputPrefetcher(BlobAccess blobs, RecordStream records, Layout layout, int groupIndex, Runnable listener) {
+    public InputPrefetcher(ObjectClient blobs, RecordStream records, Layout layout, int groupIndex, Runnable listener) {
         this.blobs = blobs;
         this.records = records;
         this.shardCount = layout.getShardCount();

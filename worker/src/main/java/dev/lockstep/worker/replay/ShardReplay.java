@@ -21,12 +21,12 @@ import dev.lockstep.sequencer.TimestampRecord;
 import dev.lockstep.state.checkpoint.CheckpointManifest;
 import dev.lockstep.state.checkpoint.ShardRange;
 import dev.lockstep.state.memory.CorruptStateException;
+import dev.lockstep.storage.ObjectClient;
 import dev.lockstep.transport.Environment;
 import dev.lockstep.worker.checkpoint.GroupManifest;
 import dev.lockstep.worker.checkpoint.PartPipeline;
 import dev.lockstep.worker.history.HistoryPage;
 import dev.lockstep.worker.rpc.Futures;
-import dev.lockstep.worker.storage.BlobAccess;
 import dev.lockstep.worker.topology.Checkpoint;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -58,7 +58,7 @@ final class ShardReplay {
     private final OutcomeReader outcomes;
     private final SharedInput input;
     private final Executor executor;
-    private final BlobAccess blobs;
+    private final ObjectClient blobs;
 
     private long appliedTimestamp;
     private long targetTimestamp;
@@ -91,7 +91,7 @@ final class ShardReplay {
         this.outcomes = outcomes;
         this.input = input;
         this.executor = executor;
-        this.blobs = new BlobAccess(environment, sequencers.getLogClient());
+        this.blobs = new ObjectClient(environment, sequencers.getLogClient());
         this.appliedTimestamp = base.timestamp();
         GroupManifest.readManifests(
                 blobs,

@@ -1,8 +1,8 @@
 package dev.lockstep.worker.replay;
 
 import dev.lockstep.log.BlobSlice;
+import dev.lockstep.storage.ObjectClient;
 import dev.lockstep.transport.Lane;
-import dev.lockstep.worker.storage.BlobAccess;
 import java.util.LinkedHashMap;
 import java.util.concurrent.CompletableFuture;
 
@@ -12,10 +12,10 @@ final class SharedInput {
             Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 32);
 
     private final LinkedHashMap<BlobSlice, CompletableFuture<byte[]>> readsBySlice = new LinkedHashMap<>();
-    private BlobAccess blobs;
+    private ObjectClient blobs;
     private long cachedBytes;
 
-    SharedInput(BlobAccess blobs) {
+    SharedInput(ObjectClient blobs) {
         this.blobs = blobs;
     }
 

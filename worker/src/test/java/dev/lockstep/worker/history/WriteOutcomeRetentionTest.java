@@ -59,7 +59,7 @@ class WriteOutcomeRetentionTest {
         return sealed.discardUnsaved(ageMillis, POLICY, viewId -> viewId == DROPPED_VIEW_ID);
     }
 
-    /** The chunk is unsaved, so the read uses no {@code BlobAccess}. */
+    /** The chunk is unsaved, so the read uses no {@code ObjectClient}. */
     @SuppressWarnings("NullAway")
     private static List<ViewDelta> readOutcomes(HistoryChunk chunk) {
         return chunk.fetch(null, ViewSelection.WRITE_OUTCOMES.views(), 0)

@@ -1,4 +1,4 @@
-package dev.lockstep.worker.storage;
+package dev.lockstep.storage;
 
 import com.google.common.base.Suppliers;
 import com.google.common.primitives.Bytes;
@@ -21,12 +21,9 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One replica's access to the blob store. It retries until it is closed, and runs no callback after that. */
-public final class BlobAccess implements AutoCloseable {
-    /** The size of each blob but the last of {@link #writePieces}. Stored offsets depend on it. */
-    public static final int PIECE_BYTES = 8 << 20;
-
-    private static final Logger LOGGER = LoggerFactory.getLogger(BlobAccess.class);
+/** Reads and writes the objects of an {@link ObjectStore}. It retries until it is closed, and runs no callback after that. */
+public final class ObjectClient implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ObjectClient.class);
     private static final long MIN_RETRY_DELAY_MILLIS = 20;
     private static final long MAX_RETRY_DELAY_MILLIS = 1_000;
     private static final long FAILING_MILLIS = 3_000;
@@ -41,21 +38,27 @@ public final class BlobAccess implements AutoCloseable {
     }
 
     private final Environment environment;
-    private final LogClient log;
+    private final ObjectStore store;
+    private final Supplier<BlobId> blobIdFactory;
     private @Nullable WriteObserver writeObserver;
     private int failingReadCount;
     private long writeStartNanos;
     private boolean isClosed;
 
-    public BlobAccess(Environment environment, LogClient log) {
+    public ObjectClient(Environment environment, LogClient log) {
+        this(environment, new LogObjectStore(log), log::createBlobId);
+    }
+
+    public ObjectClient(Environment environment, ObjectStore store, Supplier<BlobId> blobIdFactory) {
         this.environment = environment;
-        this.log = log;
+        this.store = store;
+        this.blobIdFactory = blobIdFactory;
         this.writeStartNanos = environment.getClock().getNanos();
     }
 
     /** Returns an access to the same store that is closed independently, with the same deferral of writes. */
-    public BlobAccess createSibling() {
-        BlobAccess sibling = new BlobAccess(environment, log);
+    public ObjectClient createSibling() {
+        ObjectClient sibling = new ObjectClient(environment, store, blobIdFactory);
         sibling.writeStartNanos = writeStartNanos;
         return sibling;
     }
@@ -79,18 +82,13 @@ public final class BlobAccess implements AutoCloseable {
         return failingReadCount > 0;
     }
 
-    /** Reads once, on the bulk lane. */
-    public CompletableFuture<byte[]> read(BlobSlice slice) {
-        return log.read(slice, Lane.BULK);
-    }
-
     /** Reads a whole blob once, on the bulk lane. */
-    public CompletableFuture<byte[]> read(BlobId blob) {
-        return log.read(blob, Lane.BULK);
+    public CompletableFuture<byte[]> readBlob(BlobId blob) {
+        return store.readBlob(blob);
     }
 
     public void readUntilDone(BlobSlice slice, Lane lane, Consumer<byte[]> receiver) {
-        readUntilDone(() -> log.read(slice, lane), receiver);
+        readUntilDone(() -> store.readSlice(slice, lane), receiver);
     }
 
     /** Repeats {@code read} until it succeeds. */
@@ -98,44 +96,57 @@ public final class BlobAccess implements AutoCloseable {
         new Retry<>(read, receiver, true).startAttempt();
     }
 
-    /** Reads whole blobs once, on the bulk lane, and returns their concatenation. */
-    public CompletableFuture<byte[]> readPieces(List<BlobId> pieces) {
+    /** Reads a whole object once, on the bulk lane. */
+    public CompletableFuture<byte[]> readObject(ObjectLocator object) {
+        return readSlices(
+                object.blobs().stream()
+                        .map(blob -> new BlobSlice(blob, 0, LogClient.MAX_BLOB_BYTES))
+                        .toList(),
+                Lane.BULK);
+    }
+
+    /** Reads the {@code length} bytes at {@code offset} of {@code object} once. */
+    public CompletableFuture<byte[]> readRange(ObjectLocator object, long offset, int length, Lane lane) {
+        return readSlices(object.listSlices(offset, length), lane);
+    }
+
+    private CompletableFuture<byte[]> readSlices(List<BlobSlice> slices, Lane lane) {
         List<byte[]> arrays = new ArrayList<>();
         CompletableFuture<?> progress = CompletableFuture.allOf();
-        for (BlobId piece : pieces) {
-            progress = progress.thenCompose(_ -> read(piece)).thenAccept(arrays::add);
+        for (BlobSlice slice : slices) {
+            progress = progress.thenCompose(_ -> store.readSlice(slice, lane)).thenAccept(arrays::add);
         }
         return progress.thenApply(
                 _ -> arrays.size() == 1 ? arrays.getFirst() : Bytes.concat(arrays.toArray(byte[][]::new)));
     }
 
-    /** Writes bytes of any size as one blob after the other, and passes on their ids. */
-    public void writePieces(byte[] bytes, BlobKind kind, Consumer<List<BlobId>> receiver) {
-        writeNextPiece(bytes, kind, new ArrayList<>(), receiver);
+    /** Writes an object of any size, one blob after the other. */
+    public void writeObject(byte[] bytes, BlobKind kind, Consumer<ObjectLocator> receiver) {
+        writeNextBlob(bytes, kind, new ArrayList<>(), receiver);
     }
 
-    private void writeNextPiece(byte[] bytes, BlobKind kind, List<BlobId> pieces, Consumer<List<BlobId>> receiver) {
-        int offset = pieces.size() * PIECE_BYTES;
-        int end = offset + Math.min(bytes.length - offset, PIECE_BYTES);
-        writeUntilDone(bytes.length <= PIECE_BYTES ? bytes : Arrays.copyOfRange(bytes, offset, end), kind, blob -> {
-            pieces.add(blob);
+    private void writeNextBlob(byte[] bytes, BlobKind kind, List<BlobId> blobs, Consumer<ObjectLocator> receiver) {
+        int offset = blobs.size() * ObjectLocator.BLOB_BYTES;
+        int end = offset + Math.min(bytes.length - offset, ObjectLocator.BLOB_BYTES);
+        writeUntilDone(end - offset == bytes.length ? bytes : Arrays.copyOfRange(bytes, offset, end), kind, blob -> {
+            blobs.add(blob);
             if (end == bytes.length) {
-                receiver.accept(pieces);
+                receiver.accept(new ObjectLocator(blobs));
             } else {
-                writeNextPiece(bytes, kind, pieces, receiver);
+                writeNextBlob(bytes, kind, blobs, receiver);
             }
         });
     }
 
     private void writeUntilDone(byte[] bytes, BlobKind kind, Consumer<BlobId> receiver) {
         Supplier<BlobId> idFactory = Suppliers.memoize(() -> {
-            BlobId blob = log.createBlobId();
+            BlobId blob = blobIdFactory.get();
             if (writeObserver != null) {
                 writeObserver.handleWrite(blob);
             }
             return blob;
         });
-        Retry<BlobId> retry = new Retry<>(() -> log.write(bytes, kind, idFactory), receiver, false);
+        Retry<BlobId> retry = new Retry<>(() -> store.writeBlob(bytes, kind, idFactory), receiver, false);
         long delayNanos = writeStartNanos - environment.getClock().getNanos();
         if (delayNanos > 0) {
             environment.getScheduler().schedule(Duration.ofNanos(delayNanos), retry::startAttempt);

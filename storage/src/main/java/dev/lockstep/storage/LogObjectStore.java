@@ -1,0 +1,22 @@
+package dev.lockstep.storage;
+
+import dev.lockstep.log.BlobId;
+import dev.lockstep.log.BlobKind;
+import dev.lockstep.log.BlobSlice;
+import dev.lockstep.log.LogClient;
+import dev.lockstep.transport.Lane;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** Stores blobs on the log nodes. */
+public record LogObjectStore(LogClient log) implements ObjectStore {
+    @Override
+    public CompletableFuture<BlobId> writeBlob(byte[] data, BlobKind kind, Supplier<BlobId> idFactory) {
+        return log.write(data, kind, idFactory);
+    }
+
+    @Override
+    public CompletableFuture<byte[]> readSlice(BlobSlice slice, Lane lane) {
+        return log.read(slice, lane);
+    }
+}
