@@ -1,5 +1,7 @@
 # Finding catalog rows that came and went
 
+This design has been [replaced by one signature](postgresql-source-signature.md).
+
 **Problem.** Several upstream changes leave no visible row and nothing in the stream: a brief membership in a publication ([L34](bugs/L34-filtered-root-loses-rows.md)), a brief `INHERITS` child
 ([R74](bugs/R74-backlog-applied-as-one-transaction.md)), and `SET UNLOGGED` followed by `SET LOGGED` ([R37](bugs/R37-reload-repeats-snapshots.md)). The source either missed them, or treated
 harmless statements like them.

@@ -14,3 +14,5 @@ every altered one, so the number of queries is quadratic.
 **Test.** `ObjectNameVerificationTest.examinesAlteredRolesOncePerVerification`.
 
 **Check of the fix.** An independent model-run test on real processes saw the rows of the 1,000 roles arrive in 4.2 s.
+
+**Superseded.** The source now [refuses such columns](../postgresql-source-signature.md), and this code and its tests are deleted.

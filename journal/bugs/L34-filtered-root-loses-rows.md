@@ -18,3 +18,5 @@ for each ancestor, in each verification.
 
 **Tests.** In `TransientHierarchyTest`: `copiesARowThatTheFilterOfAFormerRootHasSuppressed`, `copiesARowThatTheFilterOfABrieflyPublishedRootHasSuppressed` and
 `noticesEachBriefMembershipOfARootButNoOtherTables`.
+
+**Superseded.** The source now [refuses a table that is a partition](../postgresql-source-signature.md), and no longer looks for deleted memberships.

@@ -14,3 +14,5 @@ The version of such an ancestor's dependency on its schema is now part of the sa
 **Cost.** Such a partition costs one query and five round trips in each verification. One whose root is published through another schema takes a snapshot after the upgrade.
 
 **Tests.** In `TransientMembershipTest`: `copiesRowsThatABriefFilterOfThePartitionHasSuppressed` and `copiesARowThatWasWrittenWhileTheRootWasInAnotherSchema`.
+
+**Superseded.** The source now [refuses a table that is a partition](../postgresql-source-signature.md), and no longer looks for deleted memberships.

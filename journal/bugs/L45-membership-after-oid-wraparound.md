@@ -41,3 +41,5 @@ The expected failure is `noticesAMembershipWithTheOidOfOneThatVanishedSinceTheLa
 **Check of the second fix.** In an independent model-run test on real processes, three brief filtered memberships lost no row, two while another slot lagged and one after the source had forgotten their OIDs; no OID was reused.
 
 **Check of the latest fix.** An independent model-run test on real processes saw the documented snapshot, and the right rows, after a reconnection to a standby with a deleted membership.
+
+**Closed.** The source [refuses a table that is a partition](../postgresql-source-signature.md), the only kind that another membership can filter. `UnsupportedTableTest.refusesAPartition` replaces the tests above.

@@ -14,3 +14,5 @@ A `GRANT` on such a schema that finds its page of `pg_namespace` full looks like
 **Test.** `ObjectNameTest.takesNoSnapshotForATableOfTheSameNameInANewSchema`; `noticesThatANameHasMovedToAnotherTable` has the cases that still need a snapshot.
 
 **Check of the fix.** An independent model-run test on real processes found a stale name after a reload of `search_path` (W90).
+
+**Closed.** [One signature](../postgresql-source-signature.md) has replaced the tracking of names: the source refuses `reg*` and `aclitem` columns. `UnsupportedTableTest.refusesAColumnThatContainsObjectNames` replaces the tests above.

@@ -14,3 +14,5 @@ Other `ALTER ROLE` statements add an entry to both indexes. That check bisects t
 **Test.** `ObjectNameTest.takesNoSnapshotAfterAReferencedRoleGetsAPassword` and `noticesThatANewRoleHasTakenAName`. `takesNoSnapshotAfterAPasswordChangeAndADroppedRole` is the expected failure.
 
 **Check of the fix.** An independent model-run test on real processes found that the check takes quadratic time if many written roles are altered (H69).
+
+**Closed.** [One signature](../postgresql-source-signature.md) has replaced the tracking of names: the source refuses `reg*` and `aclitem` columns. `UnsupportedTableTest.refusesAColumnThatContainsObjectNames` replaces the tests above.

@@ -10,3 +10,5 @@ with the reason that the object "was renamed, dropped or replaced". The rows wer
 **Fix.** None has been attempted. The source could reconnect when it sees another search path.
 
 **Test.** `ReloadedSearchPathTest.takesNoSnapshotAfterASchemaIsAppended`, an expected failure.
+
+**Closed.** [One signature](../postgresql-source-signature.md) has replaced the tracking of names: the source refuses `reg*` and `aclitem` columns. `UnsupportedTableTest.refusesAColumnThatContainsObjectNames` replaces the tests above.

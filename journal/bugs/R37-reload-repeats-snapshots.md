@@ -17,3 +17,6 @@ That proof does not cover reloads above 256 MiB, or with updates or savepoints. 
 
 **Tests.** In `UnreportedChangeTest`: `needsNoSnapshotForRepeatedReloads`, `needsNoSnapshotForAReloadThatUpdatesItsRows` and `needsNoSnapshotForAReloadAfterARewrite`.
 `needsNoSnapshotForAReloadOfAMirroredPartitionThatUpdatesItsRows` is the expected failure.
+
+**Closed.** The source [refuses a table that is a partition](../postgresql-source-signature.md), and both proofs are deleted. The first case is back for a table that has no TOAST table and that the publication does not name:
+each `TRUNCATE` costs a snapshot, and `last_error` says that `FOR TABLE` prevents it.

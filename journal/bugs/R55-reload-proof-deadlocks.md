@@ -11,3 +11,5 @@
 **Cost.** Three more round trips for each such query.
 
 **Test.** `PartitionScannerTest`.
+
+**Superseded.** The proof by row counts is [deleted](../postgresql-source-signature.md).

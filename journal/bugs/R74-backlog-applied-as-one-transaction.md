@@ -9,3 +9,5 @@
 **Fix.** It counts only if `pg_inherits` [has an index entry](../deleted-catalog-rows.md) with the table as its parent. That also protects the backlog at the upgrade, for which no version is saved.
 
 **Tests.** `TransientHierarchyTest.appliesABacklogSinglyIfTheTableHasHadNoChild`. W43's tests now also vacuum `pg_inherits`.
+
+**Reopened.** The index scan is [deleted](../postgresql-source-signature.md), so such a backlog is one transaction again.

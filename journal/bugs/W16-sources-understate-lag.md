@@ -42,3 +42,7 @@ cluster served results that were hours old within `max_staleness_ms=1000`. Only 
 Each strict read now returns the median of the sequencers' clocks, which the gateway advances by its monotonic clock from the moment that it sent the
 request. The staleness of results and of sources counts from the later of that and the gateway's own clock. A gateway whose clock is ahead therefore
 still refuses bounded reads, which is safe. The test is `GatewayClockTest`.
+
+## A standby, without clocks
+
+The case that was left open above (R16) is closed: a standby's lag is now [measured against its primary's LSN](../standby-lag.md).

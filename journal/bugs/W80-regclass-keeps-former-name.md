@@ -26,3 +26,5 @@ dropping an object whose rows were deleted causes one too. [The docs](../../docs
 **Tests.** `ObjectNameTest`. `takesNoSnapshotAfterAnUnreferencedTableIsDropped` failed with the first attempt.
 
 **Check of the latest fix.** An independent model-run test on real processes found no wrong value with nine `reg*` types and `aclitem`, also after an upgrade, but found two regressions in availability: R113 and R114.
+
+**Superseded.** The source now [refuses such columns](../postgresql-source-signature.md), and this code and its tests are deleted.

@@ -14,3 +14,5 @@ unless no column was dropped and the streamed names are a prefix of the current 
 **Tests.** `RevertedSchemaChangeTest`.
 
 **Check of the latest fix.** An independent model-run test on real processes found no new snapshot or gap when other columns were added, dropped, renamed or retyped, or a copied one was widened, between writes, also after an upgrade.
+
+**Since simplified.** A change of a copied column together with one of an omitted column [causes a snapshot](../postgresql-source-signature.md); no index is scanned.

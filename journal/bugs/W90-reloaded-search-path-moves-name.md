@@ -17,3 +17,5 @@ Before the fix of R113, the source took a snapshot.
 **Test.** `ObjectNameVerificationTest.noticesThatAReloadedSearchPathHasMovedAName`.
 
 **Check of the fix.** An independent model-run test on real processes passed the original case, and confirmed that of the reverted path (W92).
+
+**Superseded.** The source now [refuses such columns](../postgresql-source-signature.md), and this code and its tests are deleted.

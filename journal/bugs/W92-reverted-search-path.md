@@ -12,3 +12,5 @@ The mirror kept `orders`, which is another table, and the source was `running`. 
 **Check.** An independent test on real processes found correct rows after reverted and permanent reloads, also with empty and quoted paths, roles without superuser rights and a standby; it found W93 and R119.
 
 **Test.** `RevertedSearchPathTest.noticesANameThatARevertedSearchPathHasPrinted`.
+
+**Superseded.** The source now [refuses such columns](../postgresql-source-signature.md), and this code and its tests are deleted.

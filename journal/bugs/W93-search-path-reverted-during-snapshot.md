@@ -10,3 +10,5 @@ The mirror kept `orders` for `v2.orders`, and the source was `running` (P108).
 **Fix.** None has been attempted. The snapshot's transaction could set the verifier's initial search path locally.
 
 **Test.** `ReloadedSearchPathTest.noticesASearchPathThatIsRevertedDuringASnapshot`, an expected failure.
+
+**Closed.** [One signature](../postgresql-source-signature.md) has replaced the tracking of names: the source refuses `reg*` and `aclitem` columns. `UnsupportedTableTest.refusesAColumnThatContainsObjectNames` replaces the tests above.

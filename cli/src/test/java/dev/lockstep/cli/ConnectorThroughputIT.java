@@ -2,9 +2,14 @@ package dev.lockstep.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import dev.lockstep.server.local.Signals;
+import dev.lockstep.testing.DelayingProxy;
 import dev.lockstep.testing.PostgresServer;
+import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.producer.Producer;
@@ -19,12 +24,14 @@ import org.junit.jupiter.api.io.TempDir;
 /** Prints how fast each connector drains a backlog, from its start until a reader sees the checked result. */
 @EnabledIfSystemProperty(named = "lockstep.throughput", matches = "true")
 final class ConnectorThroughputIT {
-    private static final int ROW_COUNT = 1_000_000;
+    private static final int ROW_COUNT = Integer.getInteger("lockstep.rowCount", 1_000_000);
     private static final int TRANSACTION_COUNT = 200_000;
     private static final int RECORD_COUNT = 900_000;
     private static final String ACCOUNTS =
             "CREATE TABLE accounts (id int PRIMARY KEY, balance numeric(18,2), name text)";
     private static final String TOTAL_QUERY = "SELECT count(*), sum(balance) FROM accounts";
+
+    private static final String OPTIONS = "host = '127.0.0.1', database = postgres, user = postgres, port = ";
 
     private static RunningCluster cluster;
     private static Database lockstep;
@@ -42,16 +49,43 @@ final class ConnectorThroughputIT {
 
     @RepeatedTest(3)
     void measuresPostgresSourceAndSink(RepetitionInfo repetition) throws Throwable {
-        try (PostgresServer server =
-                PostgresServer.start("wal_level = logical", "wal_sender_timeout = 0", "shared_buffers = 512MB")) {
+        try (PostgresServer server = startUpstream(repetition)) {
             Database postgres = new Database(() -> server.connect("postgres"));
-            postgres.execute(
-                    "SELECT setseed(%d / 10.0); %s; CREATE PUBLICATION changes FOR TABLE accounts; INSERT INTO accounts SELECT id, random() * 1e6, 'customer ' || id FROM generate_series(1, %d) id"
-                            .formatted(repetition.getCurrentRepetition(), ACCOUNTS, ROW_COUNT));
-            lockstep.execute(ACCOUNTS + "; CREATE MATERIALIZED VIEW total (row_count, balance) AS " + TOTAL_QUERY);
-            String options = "host = '127.0.0.1', database = postgres, user = postgres, port = " + server.getPort();
+            String options = OPTIONS + server.getPort();
             measureSource(postgres, options);
             measureSink(postgres, options);
+            lockstep.execute("DROP TABLE accounts CASCADE");
+        }
+    }
+
+    /** PostgreSQL's own clients read the same rows and transactions through the same proxy, and discard them. */
+    @RepeatedTest(3)
+    void measuresDistantPostgresSource(RepetitionInfo repetition) throws Throwable {
+        Duration roundTripTime = Duration.ofMillis(Long.getLong("lockstep.roundTripMillis", 150));
+        try (PostgresServer server = startUpstream(repetition);
+                DelayingProxy proxy = new DelayingProxy(server.getPort(), roundTripTime)) {
+            Database postgres = new Database(() -> server.connect("postgres"));
+            postgres.execute("SELECT pg_create_logical_replication_slot('client', 'pgoutput')");
+            printRate(
+                    "psql: COPY rows",
+                    ROW_COUNT,
+                    () -> runClient("psql", proxy, "--no-psqlrc", "--command=COPY accounts TO STDOUT"));
+            measureSource(postgres, OPTIONS + proxy.getPort());
+            String endLsn =
+                    postgres.queryRows("SELECT pg_current_wal_flush_lsn()").getFirst();
+            printRate(
+                    "pg_recvlogical: transactions of 4 updates",
+                    TRANSACTION_COUNT,
+                    () -> runClient(
+                            "pg_recvlogical",
+                            proxy,
+                            "--start",
+                            "--no-loop",
+                            "--slot=client",
+                            "--file=-",
+                            "--endpos=" + endLsn,
+                            "--option=proto_version=1",
+                            "--option=publication_names=changes"));
             lockstep.execute("DROP TABLE accounts CASCADE");
         }
     }
@@ -82,6 +116,30 @@ final class ConnectorThroughputIT {
         } finally {
             broker.killProcess();
         }
+    }
+
+    private static PostgresServer startUpstream(RepetitionInfo repetition) throws SQLException {
+        PostgresServer server =
+                PostgresServer.start("wal_level = logical", "wal_sender_timeout = 0", "shared_buffers = 512MB");
+        new Database(() -> server.connect("postgres"))
+                .execute(
+                        "SELECT setseed(%d / 10.0); %s; CREATE PUBLICATION changes FOR TABLE accounts; INSERT INTO accounts SELECT id, random() * 1e6, 'customer ' || id FROM generate_series(1, %d) id"
+                                .formatted(repetition.getCurrentRepetition(), ACCOUNTS, ROW_COUNT));
+        lockstep.execute(ACCOUNTS + "; CREATE MATERIALIZED VIEW total (row_count, balance) AS " + TOTAL_QUERY);
+        return server;
+    }
+
+    private static void runClient(String programName, DelayingProxy proxy, String... arguments) throws Exception {
+        List<String> command = Lists.asList(
+                PostgresServer.getProgram(programName),
+                "--dbname=host=127.0.0.1 user=postgres dbname=postgres port=" + proxy.getPort(),
+                arguments);
+        assertThat(new ProcessBuilder(command)
+                        .redirectOutput(Redirect.DISCARD)
+                        .redirectError(Redirect.INHERIT)
+                        .start()
+                        .waitFor())
+                .isZero();
     }
 
     private static void measureSource(Database postgres, String options) throws Throwable {

@@ -3,6 +3,7 @@ package dev.lockstep.connectors;
 import dev.lockstep.connectors.kafka.KafkaSource;
 import dev.lockstep.connectors.postgres.sink.PostgresSink;
 import dev.lockstep.connectors.postgres.source.PostgresSource;
+import dev.lockstep.connectors.postgres.source.SlotRemover;
 import dev.lockstep.connectors.runtime.Connector;
 import dev.lockstep.connectors.runtime.ConnectorContext;
 import dev.lockstep.connectors.runtime.ConnectorTask;
@@ -165,6 +166,8 @@ public final class ConnectorSupervisor {
         Connector connector;
         if (definition.direction() == CatalogConnector.Direction.SINK) {
             connector = new PostgresSink(context);
+        } else if (definition.isTombstone()) {
+            connector = new SlotRemover(context);
         } else {
             connector = definition.system().equals("kafka") ? new KafkaSource(context) : new PostgresSource(context);
         }

@@ -21,6 +21,7 @@ public final class ConnectorContext {
         SNAPSHOTTING,
         RUNNING,
         LAGGING,
+        DROPPING,
         RETRYING,
         FAILED
     }
@@ -144,7 +145,8 @@ public final class ConnectorContext {
     }
 
     Status getStatus() {
-        return status;
+        Status current = status;
+        return definition.isTombstone() ? new Status(State.DROPPING, null, current.lastError(), 0) : current;
     }
 
     boolean isDropped(Catalog catalog) {

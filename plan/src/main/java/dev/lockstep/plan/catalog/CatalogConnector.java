@@ -38,6 +38,11 @@ public record CatalogConnector(
     /** The revision at which a mirrored table last got a retention that may keep rows which had expired. */
     public static final String RETENTION_REVISION = "retention_revision";
 
+    /** The options that name the source of a {@linkplain #isTombstone tombstone}. */
+    public static final String DROPPED_SOURCE_ID = "dropped_source_id";
+
+    public static final String DROPPED_SOURCE_NAME = "dropped_source_name";
+
     /** What an ALTER asks of a connector. Each ALTER gets the next revision number, and is also a {@code RETRY}. */
     public enum Request {
         RETRY,
@@ -81,6 +86,24 @@ public record CatalogConnector(
     /** Returns whether this is a source that keeps its tables equal to upstream tables, starting with a snapshot. */
     public boolean isMirror() {
         return direction == Direction.SOURCE && system.equals("postgres");
+    }
+
+    /** Returns whether this source has no tables, and only keeps a dropped mirror's options until its replication slots are gone. */
+    public boolean isTombstone() {
+        return options.containsKey(DROPPED_SOURCE_ID);
+    }
+
+    /** Returns the tombstone of this mirror, with an id and a name that {@code catalog} does not have. */
+    public CatalogConnector createTombstone(Catalog catalog) {
+        String tombstoneName = "dropped_source_" + id;
+        while (catalog.findConnector(tombstoneName) != null) {
+            tombstoneName += "_";
+        }
+        Map<String, String> newOptions = new TreeMap<>(options);
+        newOptions.put(DROPPED_SOURCE_ID, Integer.toString(id));
+        newOptions.put(DROPPED_SOURCE_NAME, name);
+        return new CatalogConnector(
+                catalog.getNextId(), tombstoneName, direction, system, List.of(), Map.copyOf(newOptions));
     }
 
     /** Returns the revision of the last ALTER that made request, or 0. */

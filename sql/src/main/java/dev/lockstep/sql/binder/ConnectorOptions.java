@@ -28,6 +28,8 @@ final class ConnectorOptions {
                     Stream.of(
                             CatalogConnector.INSTANCE_ID,
                             CatalogConnector.ENCRYPTED_PASSWORD,
+                            CatalogConnector.DROPPED_SOURCE_ID,
+                            CatalogConnector.DROPPED_SOURCE_NAME,
                             CatalogConnector.RETENTION_REVISION),
                     Arrays.stream(CatalogConnector.Request.values()).map(CatalogConnector.Request::getOptionName))
             .collect(ImmutableSet.toImmutableSet());

@@ -63,8 +63,15 @@ final class DropBinder {
                 || (connector.direction() == CatalogConnector.Direction.SOURCE) != (drop.kind() == ObjectKind.SOURCE)) {
             return false;
         }
-        next.removeConnector(name);
+        removeConnector(connector);
         return true;
+    }
+
+    private void removeConnector(CatalogConnector connector) {
+        next.removeConnector(connector.name());
+        if (connector.isMirror() && !connector.isTombstone()) {
+            next.putConnector(connector.createTombstone(next.build()));
+        }
     }
 
     private boolean dropNamedRelation(String name) {
@@ -92,7 +99,7 @@ final class DropBinder {
         for (CatalogConnector connector : catalog.getConnectors()) {
             if (cascadesTo(connector.relationIds(), connector.toString())) {
                 access.requireSuperuser();
-                next.removeConnector(connector.name());
+                removeConnector(connector);
             }
         }
     }

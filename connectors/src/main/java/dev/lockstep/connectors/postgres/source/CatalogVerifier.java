@@ -139,11 +139,13 @@ final class CatalogVerifier {
      */
     void verifyCatalog() throws SQLException {
         CatalogState previous = verifiedState;
+        if (previous == null) {
+            verifiedState = verifyChangedCatalog();
+            return;
+        }
         CatalogState state = awaitVisibility();
-        verifiedState = previous != null && state.descriptions().equals(previous.descriptions())
-                ? state
-                : verifyChangedCatalog();
-        previousFlushedLsn = previous == null ? 0 : previous.probe().flushedLsn();
+        verifiedState = state.descriptions().equals(previous.descriptions()) ? state : verifyChangedCatalog();
+        previousFlushedLsn = previous.probe().flushedLsn();
         uncoveredXids.clear();
     }
 
@@ -157,7 +159,7 @@ final class CatalogVerifier {
         }
     }
 
-    /** Reads the catalog again, since all queries of the comparison must have one snapshot. */
+    /** Reads the catalog in a transaction, since all queries of the comparison must have one snapshot. */
     private CatalogState verifyChangedCatalog() throws SQLException {
         connection.setAutoCommit(false);
         PostgresDatabase.executeUpdate(connection, "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ ONLY");

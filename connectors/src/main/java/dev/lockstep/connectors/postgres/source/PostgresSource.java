@@ -1,6 +1,5 @@
 package dev.lockstep.connectors.postgres.source;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lockstep.connectors.postgres.PostgresDatabase;
 import dev.lockstep.connectors.runtime.Connector;
 import dev.lockstep.connectors.runtime.ConnectorContext;
@@ -14,7 +13,6 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
-import org.postgresql.PGConnection;
 
 /**
  * Mirrors tables through logical replication. The position is the log sequence number (LSN) through which every source
@@ -25,23 +23,14 @@ import org.postgresql.PGConnection;
 public final class PostgresSource implements Connector {
     private static final String RETENTION_CAUSE = "a table lacks the rows that its former retention has dropped";
 
-    /** How long after wal_sender_timeout a walsender without a client may still have its slot. */
-    private static final Duration WALSENDER_EXIT_DELAY = Duration.ofSeconds(5);
-
     private final ConnectorContext context;
     private final PostgresDatabase database;
 
     /** Doubles at each stall, since a server that decodes a large transaction of other tables sends nothing either. */
     private Duration stallTimeout = ChangeStream.NETWORK_TIMEOUT;
 
-    /** The process id of this source's last walsender, which outlives a lost connection until wal_sender_timeout. */
-    private int walsenderPid;
-
     /** The xmin of the pg_database row, as last read by the attempt's connection, which prevents DROP DATABASE. */
     private long databaseXid;
-
-    /** As of the end of the last attempt, since DROP SOURCE deletes the positions. */
-    private ReplicationSlots.Bounds slotBounds = new ReplicationSlots.Bounds(Long.MAX_VALUE, Long.MAX_VALUE);
 
     public PostgresSource(ConnectorContext context) {
         this.context = context;
@@ -86,45 +75,7 @@ public final class PostgresSource implements Connector {
                 writer.discardUnsent();
                 writer.saveCommitted();
                 throw restart;
-            } finally {
-                updateSlotBounds(writer, state);
             }
-        }
-    }
-
-    /** An attempt that began after DROP SOURCE has no positions. The slot of an unfinished snapshot is ahead of the saved LSN. */
-    private void updateSlotBounds(SourceWriter writer, SourceState state) {
-        Long generation = writer.getPosition(Positions.SLOT_GENERATION);
-        if (generation != null) {
-            slotBounds = new ReplicationSlots.Bounds(
-                    generation, state.isHidden() ? Long.MAX_VALUE : Positions.getValue(writer, Positions.LSN));
-        }
-    }
-
-    /** A retry leaves a slot that another cluster uses or has used: this one may be a copy whose original streams from it. */
-    @Override
-    public void releaseResources(boolean isRetry) throws SQLException {
-        try (Connection connection = isRetry ? database.connect() : database.connectExclusively()) {
-            ReplicationSlots slots = new ReplicationSlots(connection, database.getInstanceName());
-            if (isRetry && slots.hasSlotBeyond(slotBounds)) {
-                throw ConnectorException.createPermanent("another cluster has created or advanced the slot");
-            }
-            if (isRetry && slots.listActivePids().stream().anyMatch(pid -> pid != walsenderPid)) {
-                // The walsender of an earlier gateway or definition of this source ends by itself.
-                long timeoutMillis = PostgresDatabase.queryRows(
-                                connection,
-                                "SELECT setting::bigint FROM pg_settings WHERE name = 'wal_sender_timeout'",
-                                row -> row.getLong(1))
-                        .getFirst();
-                Uninterruptibles.sleepUninterruptibly(WALSENDER_EXIT_DELAY.plusMillis(timeoutMillis));
-            }
-            for (int pid : isRetry ? slots.listActivePids() : List.<Integer>of()) {
-                if (pid != walsenderPid) {
-                    throw ConnectorException.createPermanent("the slot is in use by another session");
-                }
-                PostgresDatabase.queryRows(connection, "SELECT pg_terminate_backend(?)", _ -> true, pid);
-            }
-            slots.dropSlotsBelow(Long.MAX_VALUE);
         }
     }
 
@@ -175,7 +126,6 @@ public final class PostgresSource implements Connector {
                 Positions.putPublication(writer, publication.getName());
                 writer.commitPart();
             }
-            walsenderPid = replication.unwrap(PGConnection.class).getBackendPID();
             try (PrimaryMonitor primary =
                     new PrimaryMonitor(database, Positions.getValue(writer, Positions.SYSTEM_IDENTIFIER))) {
                 new ChangeStream(context, connection, writer, catalog, history, primary)

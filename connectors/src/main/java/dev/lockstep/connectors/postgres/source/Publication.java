@@ -176,6 +176,9 @@ final class Publication {
                     table.name(),
                     "has INHERITS children, whose keys and TRUNCATEs are separate; mirror each child as its own table");
         }
+        if (source.partitions().isEmpty()) {
+            return;
+        }
         List<String> names = queryRows(
                 connection,
                 INCOMPLETE_PARTITIONS_QUERY,

@@ -26,9 +26,6 @@ record ReplicationSlots(Connection connection, String instanceName) {
     private static final int MAX_ATTEMPT_COUNT = 100;
     private static final Duration RETRY_DELAY = Duration.ofMillis(50);
 
-    /** The highest generation that a source has announced, and the highest LSN that it may have confirmed. */
-    record Bounds(long maxGeneration, long maxConfirmedLsn) {}
-
     String getSlotName(long generation) {
         return instanceName + "_" + generation;
     }
@@ -95,27 +92,6 @@ record ReplicationSlots(Connection connection, String instanceName) {
         return queryRows(connection, """
                 SELECT generation::bigint FROM pg_replication_slots, substring(slot_name FROM ?) AS generation
                 WHERE generation IS NOT NULL""", row -> row.getLong(1), "^" + instanceName + "_(\\d+)$");
-    }
-
-    /** Returns whether a copy of the cluster, or a history that a restore has discarded, has created or advanced a slot. */
-    boolean hasSlotBeyond(Bounds bounds) throws SQLException {
-        return listGenerations().stream().anyMatch(generation -> generation > bounds.maxGeneration)
-                || !queryRows(
-                                connection,
-                                "SELECT FROM pg_replication_slots WHERE slot_name = ? AND confirmed_flush_lsn - '0/0' > ?",
-                                _ -> true,
-                                getSlotName(bounds.maxGeneration),
-                                bounds.maxConfirmedLsn)
-                        .isEmpty();
-    }
-
-    /** Returns the process ids of the sessions that use the slots. */
-    List<Integer> listActivePids() throws SQLException {
-        return queryRows(
-                connection,
-                "SELECT active_pid FROM pg_replication_slots WHERE active AND starts_with(slot_name, ?)",
-                row -> row.getInt(1),
-                instanceName + "_");
     }
 
     /** Creates a snapshot's slot. It first drops those of expendableGenerations only if the server has no free slot. */
