@@ -89,7 +89,7 @@ public final class Shard implements AutoCloseable {
 
     /** Creates an empty shard with the empty catalog. */
     public Shard(ShardConfiguration configuration) {
-        this(configuration, new StateStore(configuration.memoryBudget()), PlanState.EMPTY, false);
+        this(configuration, configuration.createStore(), PlanState.EMPTY, false);
     }
 
     /** Creates a shard over a store that is empty or restored. */
@@ -115,38 +115,6 @@ public final class Shard implements AutoCloseable {
         checksums = new ViewChecksums(store, plans.getActiveCatalog().getVersion());
         control.restoreFailures(planState.control().unloggedFailures());
         reader.recordErrors(listErrors());
-    }
-
-    /** Returns whether {@link #beginStep} must wait for {@link ShardRestorer#getDeferredParts}, because it may need all rows. */
-    public boolean needsDeferredParts(StepInput input) {
-        if (MissedUpdates.isCheckDue(getTimestamp(), input.timestamp())
-                && !tables.getMissedUpdates().isLoaded()) {
-            return true;
-        }
-        return (input.partCount() > 1
-                        || input.catalog() != null
-                        || plans.isBackfilling()
-                        || !input.control().failures().isEmpty())
-                && !tables.isLoaded();
-    }
-
-    /** Returns whether {@link #runStage} must wait for more of {@link ShardRestorer#getDeferredParts}. */
-    public boolean needsDeferredParts(int stage, List<byte[]> inbox) {
-        if (stage != PhysicalNode.SOURCE_STAGE || tables.isLoaded()) {
-            return false;
-        }
-        List<ByteReader> tableChanges = new ArrayList<>();
-        for (byte[] payload : inbox) {
-            for (ByteReader sections = new ByteReader(payload); sections.hasRemaining(); ) {
-                Section section = Section.readFrom(sections);
-                if (section.channel() == Section.TABLE_CHANGES) {
-                    tableChanges.add(section.body());
-                } else if (section.channel() == Section.WRITE_CHANGES && WriteVote.editsKeylessTable(section.body())) {
-                    return true;
-                }
-            }
-        }
-        return tables.needsMissingRows(tableChanges) || (vote != null && vote.editsKeylessTable());
     }
 
     /** Starts a timestamp and returns its number of stages without a vote or an activation check, which is the same on all shards. */
@@ -322,9 +290,14 @@ public final class Shard implements AutoCloseable {
         store.markCheckpoint();
     }
 
-    /** Notes that the checkpoint at {@code timestamp} is complete, so that the changes before it can be forgotten. */
-    public void confirmCheckpoint(long timestamp) {
-        store.confirmCheckpoint(timestamp);
+    /** Notes that a checkpoint is complete, so that the changes before it can be forgotten and its history offloaded. */
+    public void confirmCheckpoint(CheckpointManifest manifest) {
+        store.confirmCheckpoint(manifest);
+    }
+
+    /** See {@link StateStore#getLeasedTimestamp}. */
+    public long getLeasedTimestamp() {
+        return store.getLeasedTimestamp();
     }
 
     /** Starts measuring each operator's time, for {@link #getStatistics}; see {@link OperatorTimer}. */

@@ -1,6 +1,8 @@
 package dev.lockstep.dataflow;
 
 import dev.lockstep.dataflow.runtime.ResourceLimits;
+import dev.lockstep.state.StateStore;
+import dev.lockstep.state.checkpoint.PartSource;
 import dev.lockstep.state.checkpoint.ShardRange;
 import dev.lockstep.state.memory.MemoryBudget;
 
@@ -10,7 +12,12 @@ import dev.lockstep.state.memory.MemoryBudget;
  * @param backfillRowsPerStep about the most existing rows that a backfill reads at a timestamp
  */
 public record ShardConfiguration(
-        int shardIndex, int shardCount, MemoryBudget memoryBudget, ResourceLimits limits, int backfillRowsPerStep) {
+        int shardIndex,
+        int shardCount,
+        MemoryBudget memoryBudget,
+        ResourceLimits limits,
+        int backfillRowsPerStep,
+        PartSource partSource) {
     public static final int DEFAULT_BACKFILL_ROWS_PER_STEP = 32_768;
 
     public static ShardConfiguration of(int shardIndex, int shardCount) {
@@ -19,19 +26,32 @@ public record ShardConfiguration(
 
     public static ShardConfiguration of(int shardIndex, int shardCount, MemoryBudget memoryBudget) {
         return new ShardConfiguration(
-                shardIndex, shardCount, memoryBudget, ResourceLimits.DEFAULT, DEFAULT_BACKFILL_ROWS_PER_STEP);
+                shardIndex,
+                shardCount,
+                memoryBudget,
+                ResourceLimits.DEFAULT,
+                DEFAULT_BACKFILL_ROWS_PER_STEP,
+                PartSource.NONE);
     }
 
     public ShardConfiguration withShardIndex(int newShardIndex) {
-        return new ShardConfiguration(newShardIndex, shardCount, memoryBudget, limits, backfillRowsPerStep);
+        return new ShardConfiguration(newShardIndex, shardCount, memoryBudget, limits, backfillRowsPerStep, partSource);
     }
 
     public ShardConfiguration withLimits(ResourceLimits newLimits) {
-        return new ShardConfiguration(shardIndex, shardCount, memoryBudget, newLimits, backfillRowsPerStep);
+        return new ShardConfiguration(shardIndex, shardCount, memoryBudget, newLimits, backfillRowsPerStep, partSource);
     }
 
     public ShardConfiguration withBackfillRowsPerStep(int rowCount) {
-        return new ShardConfiguration(shardIndex, shardCount, memoryBudget, limits, rowCount);
+        return new ShardConfiguration(shardIndex, shardCount, memoryBudget, limits, rowCount, partSource);
+    }
+
+    public ShardConfiguration withPartSource(PartSource source) {
+        return new ShardConfiguration(shardIndex, shardCount, memoryBudget, limits, backfillRowsPerStep, source);
+    }
+
+    StateStore createStore() {
+        return new StateStore(null, memoryBudget, partSource, getRange().getHashes());
     }
 
     public ShardRange getRange() {

@@ -8,7 +8,6 @@ import dev.lockstep.dataflow.graph.PlanState;
 import dev.lockstep.state.StateStore;
 import dev.lockstep.state.checkpoint.CheckpointManifest;
 import dev.lockstep.state.checkpoint.CheckpointRestorer;
-import dev.lockstep.state.checkpoint.PartQueue;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -26,7 +25,7 @@ public final class ShardRestorer implements AutoCloseable {
     /** @param manifests of one checkpoint, including all that overlap this shard's range */
     public ShardRestorer(ShardConfiguration configuration, List<CheckpointManifest> manifests) {
         this.configuration = configuration;
-        this.store = new StateStore(configuration.memoryBudget());
+        this.store = configuration.createStore();
         this.restorer = new CheckpointRestorer(store, configuration.getRange(), manifests);
     }
 
@@ -41,11 +40,6 @@ public final class ShardRestorer implements AutoCloseable {
 
     public boolean isComplete() {
         return restorer.isComplete();
-    }
-
-    /** Returns the old rows of large keyless tables, to be loaded after {@link #finish}. */
-    public PartQueue getDeferredParts() {
-        return restorer.getDeferredParts();
     }
 
     /** Returns the shard, whose next step follows the checkpoint's timestamp. */

@@ -25,7 +25,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,7 +50,7 @@ public final class TableReplay implements AutoCloseable {
     public TableReplay(ShardConfiguration configuration, int tableId, List<CheckpointManifest> manifests) {
         this.configuration = configuration;
         this.tableId = tableId;
-        this.store = new StateStore(configuration.memoryBudget());
+        this.store = configuration.createStore();
         PlanState planState = manifests.isEmpty()
                 ? PlanState.EMPTY
                 : PlanState.decode(manifests.getFirst().metadata());
@@ -68,18 +67,11 @@ public final class TableReplay implements AutoCloseable {
     }
 
     public List<CheckpointManifest.Part> getParts() {
-        return restorer == null
-                ? List.of()
-                : Stream.concat(restorer.getParts().stream(), restorer.getDeferredParts().getParts().stream())
-                        .toList();
+        return restorer == null ? List.of() : restorer.getParts();
     }
 
     public void acceptPart(byte[] bytes) {
-        if (requireNonNull(restorer).isComplete()) {
-            restorer.getDeferredParts().acceptPart(bytes);
-        } else {
-            restorer.acceptPart(bytes);
-        }
+        requireNonNull(restorer).acceptPart(bytes);
     }
 
     public void finishRestore() {

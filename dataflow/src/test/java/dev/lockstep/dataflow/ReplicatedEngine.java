@@ -21,6 +21,7 @@ import dev.lockstep.expression.Expressions;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.state.checkpoint.CheckpointManifest;
 import dev.lockstep.state.checkpoint.CheckpointWriter;
+import dev.lockstep.state.checkpoint.PartSource;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -199,9 +200,15 @@ final class ReplicatedEngine implements AutoCloseable {
         return replicas.get(random.nextInt(REPLICA_COUNT));
     }
 
+    /** Every second shard offloads all that it can. */
+    private PartSource createPartSource(int shardIndex) {
+        return new TestPartSource(parts, shardIndex % 2 == 0 ? 1 : Long.MAX_VALUE);
+    }
+
     private List<Shard> createShards(Function<ShardConfiguration, Shard> factory) {
         List<Shard> shards = IntStream.range(0, configuration.shardCount())
-                .mapToObj(index -> factory.apply(configuration.withShardIndex(index)))
+                .mapToObj(index ->
+                        factory.apply(configuration.withShardIndex(index).withPartSource(createPartSource(index))))
                 .toList();
         if (supervisor != null) {
             shards.forEach(shard -> shard.getControl().setSupervisor(supervisor));

@@ -34,6 +34,8 @@ import dev.lockstep.plan.logical.WindowFunction;
 import dev.lockstep.plan.physical.Operator;
 import dev.lockstep.plan.physical.PhysicalNode;
 import dev.lockstep.plan.physical.PhysicalPlanBuilder;
+import dev.lockstep.state.checkpoint.CheckpointManifest;
+import dev.lockstep.state.checkpoint.ShardRange;
 import dev.lockstep.state.memory.MemoryBudget;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
@@ -192,7 +194,10 @@ final class RetainedHeapTest {
             step();
         }
         engine.getShards().getFirst().markCheckpoint();
-        engine.getShards().getFirst().confirmCheckpoint(timestamp);
+        engine.getShards()
+                .getFirst()
+                .confirmCheckpoint(new CheckpointManifest(
+                        timestamp, new ShardRange(0, 1), List.of(), List.of(), List.of(), new byte[0]));
         changes.addChange(ChangeShape.forDeleteWhere(table, call("<", number(0), literal(500_000))));
         finishSegment();
         step();

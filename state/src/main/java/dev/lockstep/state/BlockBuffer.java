@@ -1,7 +1,6 @@
 package dev.lockstep.state;
 
 import dev.lockstep.core.ByteWriter;
-import dev.lockstep.core.ColumnCodec;
 import dev.lockstep.core.Handles;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Words;
@@ -38,12 +37,12 @@ final class BlockBuffer {
     /** The working memory that the buffers of one checkpoint share. */
     record Encoder(
             StateStore store,
-            ColumnCodec codec,
+            BlockCodec codec,
             ByteWriter writer,
             ByteWriter valueWriter,
             TableCapture.Buffers buffers) {
         Encoder(StateStore store) {
-            this(store, new ColumnCodec(), new ByteWriter(), new ByteWriter(), new TableCapture.Buffers());
+            this(store, new BlockCodec(), new ByteWriter(), new ByteWriter(), new TableCapture.Buffers());
         }
 
         BlockHeap heap() {
@@ -89,8 +88,7 @@ final class BlockBuffer {
         finishRows(1);
     }
 
-    /** Queues rows of this buffer's kind that are encoded already. */
-    void addBlock(RowBlock block) {
+    private void addBlock(RowBlock block) {
         if (hasBlock()) {
             byte[] bytes = block.bytes();
             laterBlocks.add(
@@ -168,7 +166,7 @@ final class BlockBuffer {
             valueWriter.clear();
             for (int column = 0; column < columns.length; column++) {
                 sharedValues.extractValues(columns[column], from, to, column, valueWriter);
-                encoder.codec().encode(columns[column], from, to - from, pool, writer);
+                encoder.codec().encodeColumn(columns[column], from, to - from, pool, writer);
             }
             writer.writeRaw(valueWriter.getArray(), 0, valueWriter.getSize());
             addBlock(new RowBlock(kind, columnMask, to - from, writer.toByteArray()));

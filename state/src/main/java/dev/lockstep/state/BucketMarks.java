@@ -14,14 +14,8 @@ import java.util.List;
 final class BucketMarks {
     static final int RANGE_COUNT = 3;
 
-    /** The capture index of a leaf whose packed rows are to be copied too. */
-    static final int PACKED_ROWS = -1;
-
     private int[] baseIndexes = new int[1];
     private int[] markIndexes = new int[1];
-
-    /** The first row that the open capture has yet to copy; it copies up to the mark. */
-    private int[] captureIndexes = new int[1];
 
     private boolean isMarked;
     private boolean hasBase;
@@ -36,33 +30,29 @@ final class BucketMarks {
         return new int[] {baseIndexes[leafIndex], markIndexes[leafIndex], rowCount};
     }
 
-    /** Describes a leaf that was rewritten, and has nothing left to capture. */
+    /** Describes a leaf that was rewritten. */
     void setRangeEnds(int leafIndex, int[] ends) {
         ensureCapacity(leafIndex + 1);
         baseIndexes[leafIndex] = ends[0];
         markIndexes[leafIndex] = ends[1];
-        captureIndexes[leafIndex] = ends[1];
+    }
+
+    boolean isMarked() {
+        return isMarked;
+    }
+
+    int getBaseIndex(int leafIndex) {
+        return baseIndexes[leafIndex];
     }
 
     int getMarkIndex(int leafIndex) {
         return markIndexes[leafIndex];
     }
 
-    /** Returns the first row that the capture has yet to copy, and notes that it now copies all of them. */
-    int takeCaptureIndex(int leafIndex) {
-        int index = captureIndexes[leafIndex];
-        captureIndexes[leafIndex] = markIndexes[leafIndex];
-        return index;
-    }
-
-    /**
-     * Sets the mark after the rows of each leaf. A capture then starts at the base, or at the packed rows if
-     * {@code isFull}.
-     */
-    void mark(BucketPages pages, List<Bucket> leaves, boolean isFull) {
+    /** Sets the mark after the rows of each leaf. */
+    void mark(BucketPages pages, List<Bucket> leaves) {
         for (int index = 0; index < leaves.size(); index++) {
             markIndexes[index] = pages.getRowCount(leaves.get(index));
-            captureIndexes[index] = isFull ? PACKED_ROWS : baseIndexes[index];
         }
         isMarked = true;
     }
@@ -77,7 +67,6 @@ final class BucketMarks {
         if (leafCount > markIndexes.length) {
             baseIndexes = Arrays.copyOf(baseIndexes, 2 * leafCount);
             markIndexes = Arrays.copyOf(markIndexes, 2 * leafCount);
-            captureIndexes = Arrays.copyOf(captureIndexes, 2 * leafCount);
         }
     }
 }

@@ -3,8 +3,11 @@ package dev.lockstep.state;
 import dev.lockstep.state.index.KeyIndex;
 import dev.lockstep.state.index.ProbeBuffers;
 import dev.lockstep.state.index.RowStorage;
+import dev.lockstep.state.memory.Allocator;
 import dev.lockstep.state.memory.Memory;
+import dev.lockstep.state.run.RowList;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * The rows of a {@link DeltaTable}'s buckets, in fixed-size pages. A row's id is its page times the page size plus its
@@ -16,7 +19,8 @@ final class BucketPages {
 
     static final int MAX_SMALL_PAGE_COUNT = 4;
 
-    private final RowStorage pages;
+    private final Allocator allocator;
+    private RowStorage pages;
     private final ProbeBuffers buffers;
     private final int width;
     /** By leaf index, the id after the last row; it is a multiple of the page size if the next row needs a new page. */
@@ -25,6 +29,7 @@ final class BucketPages {
     private int rowCount;
 
     BucketPages(StateStore store, int width) {
+        this.allocator = store.getAllocator();
         this.pages = new RowStorage(store.getAllocator(), PAGE_ROWS * width);
         this.buffers = store.getProbeBuffers();
         this.width = width;
@@ -93,10 +98,15 @@ final class BucketPages {
         prefetchPages(bucket.pages.elements(), bucket.pages.size());
     }
 
-    /** Loads the pages of a bucket's rows from index {@code from} up to {@code to} into the cache. */
-    void prefetchRange(Bucket bucket, int from, int to) {
+    /** Appends a bucket's rows from index {@code from} up to {@code to} to {@code rows}. */
+    void copyRows(Bucket bucket, int from, int to, RowList rows) {
         int[] pageIds = Arrays.copyOfRange(bucket.pages.elements(), from >>> PAGE_SHIFT, Math.ceilDiv(to, PAGE_ROWS));
         prefetchPages(pageIds, from < to ? pageIds.length : 0);
+        for (int index = from, count; index < to; index += count) {
+            count = Math.min(to - index, PAGE_ROWS - index % PAGE_ROWS);
+            int offset = rows.addRows(count);
+            Memory.getWords(getAddress(getRow(bucket, index)), rows.getWords(), offset, count * width);
+        }
     }
 
     /** Loads the pages of those buckets that have few. Each loop takes one step towards the rows for all buckets. */
@@ -150,6 +160,24 @@ final class BucketPages {
             tails[bucket.index] = row + pageRowCount;
         }
         rowCount += count;
+    }
+
+    /** Moves the pages of {@code leaves}, which must be all, to new memory of the size that they need. */
+    void compactPages(List<Bucket> leaves) {
+        RowStorage oldPages = pages;
+        pages = new RowStorage(allocator, PAGE_ROWS * width);
+        for (Bucket leaf : leaves) {
+            leaf.pages.replaceAll((int oldPage) -> {
+                int page = pages.allocateUninitializedRow();
+                Memory.copy(
+                        oldPages.getAddress(oldPage), pages.getAddress(page), (long) PAGE_ROWS * width * Long.BYTES);
+                return page;
+            });
+            if (!leaf.pages.isEmpty()) {
+                tails[leaf.index] = leaf.pages.topInt() << PAGE_SHIFT | (tails[leaf.index] & (PAGE_ROWS - 1));
+            }
+        }
+        oldPages.free();
     }
 
     void free() {

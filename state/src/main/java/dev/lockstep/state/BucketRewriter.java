@@ -1,137 +1,207 @@
 package dev.lockstep.state;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.lockstep.core.Hashing;
+import dev.lockstep.core.ValuePool;
 import dev.lockstep.state.index.ProbeBuffers;
+import dev.lockstep.state.run.RowList;
+import dev.lockstep.state.run.RowPositions;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
 /**
- * Consolidates, splits and packs the buckets of a {@link DeltaTable}. The ranges between the checkpoint marks are
- * consolidated separately, because the later ones are the next increment. In a large table the first range, which a
- * checkpoint holds, moves to {@link PackedRows}, and those are consolidated each time that they have about doubled.
+ * Consolidates and splits the buckets of a {@link DeltaTable}. The ranges between the checkpoint marks are consolidated
+ * separately, because the later ones are the next increment. An offloaded bucket loses its first range.
  */
 final class BucketRewriter {
     static final int MIN_BUCKET_ROWS = 32;
+
     private static final int MAX_BUCKET_ROWS = 2048;
-    private static final int MIN_PACKED_ROWS = 384;
-    private static final int MAX_PACKED_ROWS = 12_288;
-    private static final int MIN_LARGE_TABLE_ROWS = 1 << 19;
     private static final long MAX_SMALL_TABLE_BYTES = 128 << 20;
     private static final int SMALL_TABLE_SLACK_FACTOR = 3;
 
-    /** A bucket is rewritten on the heap, so its limits are divided for rows of more words than this. */
+    /** A bucket is rewritten on the heap, so its limit is divided for rows of more words than this. */
     private static final int MAX_UNSCALED_WIDTH = 128;
 
     private static final int MAX_ROW_LIMIT_DIVISOR = 8;
 
+    /** Offloaded siblings merge if a checkpoint interval has given them less than one part in this many of a full bucket. */
+    private static final int MERGE_DIVISOR = 8;
+
     private final TableLayout layout;
     private final int width;
     private final int maxBucketRows;
-    private final int minPackedRows;
-    private final int maxPackedRows;
+    private final ValuePool pool;
     private final ProbeBuffers buffers;
     private final BucketTrie trie;
     private final BucketPages pages;
-    private final PackedRows packed;
     private final BucketMarks marks;
     private DeltaTable.Consolidator consolidator = (words, from, to) -> to;
 
-    /** Whether a large table is being restored, so that all of its rows are in a checkpoint. */
-    private boolean isLoading;
-
-    BucketRewriter(
-            TableLayout layout,
-            ProbeBuffers buffers,
-            BucketTrie trie,
-            BucketPages pages,
-            PackedRows packed,
-            BucketMarks marks) {
+    BucketRewriter(StateStore store, TableLayout layout, BucketTrie trie, BucketPages pages, BucketMarks marks) {
         this.layout = layout;
         this.width = layout.getWidth();
-        int divisor = Math.clamp(Math.ceilDiv(width, MAX_UNSCALED_WIDTH), 1, MAX_ROW_LIMIT_DIVISOR);
-        this.maxBucketRows = MAX_BUCKET_ROWS / divisor;
-        this.minPackedRows = MIN_PACKED_ROWS / divisor;
-        this.maxPackedRows = MAX_PACKED_ROWS / divisor;
-        this.buffers = buffers;
+        this.maxBucketRows =
+                MAX_BUCKET_ROWS / Math.clamp(Math.ceilDiv(width, MAX_UNSCALED_WIDTH), 1, MAX_ROW_LIMIT_DIVISOR);
+        this.pool = store.getPool();
+        this.buffers = store.getProbeBuffers();
         this.trie = trie;
         this.pages = pages;
-        this.packed = packed;
         this.marks = marks;
     }
 
-    /** Also ends a restore. */
+    DeltaTable.Consolidator getConsolidator() {
+        return consolidator;
+    }
+
     void setConsolidator(DeltaTable.Consolidator newConsolidator) {
         consolidator = newConsolidator;
-        endLoad();
     }
 
-    /** Splits an empty table for {@code rowCount} rows of a checkpoint. */
-    void beginLoad(int rowCount) {
-        isLoading = rowCount >= MIN_LARGE_TABLE_ROWS;
-        while ((long) trie.getLeaves().size() * (isLoading ? maxPackedRows : maxBucketRows) * 3 / 4 < rowCount) {
-            List.copyOf(trie.getLeaves()).forEach(trie::splitLeaf);
+    /** Splits a table without rows in its pages for {@code rowCount} rows of a checkpoint. */
+    void reserveRows(int rowCount) {
+        while ((long) trie.getLeaves().size() * maxBucketRows * 3 / 4 < rowCount) {
+            List<Bucket> leaves =
+                    trie.getLeaves().stream().filter(trie::hasSeveralOwnHashes).toList();
+            if (leaves.isEmpty()) {
+                break;
+            }
+            leaves.forEach(trie::splitLeaf);
         }
-        int expectedCount = rowCount / trie.getLeaves().size();
         for (Bucket bucket : trie.getLeaves()) {
             fillLeaf(bucket, new long[0], new int[BucketMarks.RANGE_COUNT]);
-            bucket.mergeCount = addSlack(bucket, expectedCount, 1);
-            bucket.rewriteCount = computeRewriteCount(bucket, isLoading ? 0 : expectedCount);
+            bucket.rewriteCount =
+                    computeRewriteCount(bucket, rowCount / trie.getLeaves().size());
         }
-    }
-
-    void endLoad() {
-        isLoading = false;
     }
 
     /** Rewrites a bucket that has grown to its {@link Bucket#rewriteCount}. */
     void rewriteBucket(Bucket bucket) {
-        int[] ends = getRangeEnds(bucket);
-        long[] words = buffers.getBucketWords((bucket.packedRowCount + ends[ends.length - 1]) * width);
-        pages.takeRows(bucket, words);
-        consolidateRanges(words, ends, ends.length);
-        boolean hasBlocks = bucket.packedRowCount > 0;
-        if (hasBlocks
-                && bucket.packedRowCount + ends[0] < bucket.mergeCount
-                && ends[ends.length - 1] - ends[0] <= maxBucketRows) {
-            fillLeaf(bucket, words, ends);
-            return;
-        }
-        if (hasBlocks) {
-            prependPackedRows(bucket, words, ends);
-            consolidateRanges(words, ends, 1);
-        }
-        storeRows(bucket, words, ends, Integer.MAX_VALUE);
+        rewriteBucket(bucket, Integer.MAX_VALUE);
     }
 
     /** Splits a bucket that is looked up often into about four. */
     void splitBucket(Bucket bucket) {
-        int[] ends = getRangeEnds(bucket);
-        int rowCount = bucket.packedRowCount + ends[ends.length - 1];
-        long[] words = buffers.getBucketWords(rowCount * width);
-        pages.takeRows(bucket, words);
-        prependPackedRows(bucket, words, ends);
-        consolidateRanges(words, ends, ends.length);
-        storeRows(bucket, words, ends, Math.max(MIN_BUCKET_ROWS, rowCount / 4));
+        rewriteBucket(bucket, Math.max(MIN_BUCKET_ROWS, pages.getRowCount(bucket) / 4));
     }
 
-    private int[] getRangeEnds(Bucket bucket) {
-        int rowCount = pages.getRowCount(bucket);
-        return isLoading ? new int[] {rowCount, rowCount, rowCount} : marks.getRangeEnds(bucket.index, rowCount);
+    /** Gives a leaf children, however few rows it has. */
+    void splitLeaf(Bucket leaf) {
+        int[] ends = getRangeEnds(leaf);
+        splitRows(leaf, takeRows(leaf, ends, 0), ends, Integer.MAX_VALUE);
     }
 
-    private void prependPackedRows(Bucket bucket, long[] words, int[] ends) {
-        int count = bucket.packedRowCount;
-        if (count > 0) {
-            System.arraycopy(words, 0, words, count * width, ends[ends.length - 1] * width);
-            packed.takeRows(bucket, words);
-            Arrays.setAll(ends, range -> ends[range] + count);
+    /** Frees the obsolete rows of an offloaded leaf. It will fill up again, so it keeps its {@link Bucket#rewriteCount}. */
+    void evictRows(Bucket leaf) {
+        int[] ends = getRangeEnds(leaf);
+        leaf.evictedRowCount = ends[0];
+        fillLeaf(leaf, takeRows(leaf, ends, 0), ends);
+    }
+
+    /** Merges a leaf with its siblings for as long as they are offloaded and were hardly used, as after a burst. */
+    void mergeSparseLeaves(Bucket leaf) {
+        for (Bucket node = leaf.parent; node != null && hasSparseChildren(node); node = node.parent) {
+            RowList rows = new RowList(layout, pool);
+            int[] ends = new int[BucketMarks.RANGE_COUNT];
+            Bucket[] children = requireNonNull(node.children);
+            for (Bucket child : children) {
+                if (marks.getBaseIndex(child.index) > 0) {
+                    evictRows(child);
+                }
+            }
+            for (int range = 1; range < ends.length; range++) {
+                for (Bucket child : children) {
+                    int[] childEnds = getRangeEnds(child);
+                    pages.copyRows(child, childEnds[range - 1], childEnds[range], rows);
+                }
+                ends[range] = rows.getRowCount();
+            }
+            for (Bucket child : children) {
+                takeRows(child, getRangeEnds(child), 0);
+                fillLeaf(child, rows.getWords(), new int[ends.length]);
+            }
+            trie.mergeChildren(node);
+            fillLeaf(node, rows.getWords(), ends);
+            node.isOffloaded = true;
+            node.evictedRowCount = children[0].evictedRowCount + children[1].evictedRowCount;
+            node.rewriteCount = computeRewriteCount(node, node.evictedRowCount + rows.getRowCount());
         }
     }
 
-    /** Consolidates each of the first {@code rangeCount} ranges, and closes the gaps. */
-    private void consolidateRanges(long[] words, int[] ends, int rangeCount) {
+    private boolean hasSparseChildren(Bucket node) {
+        int rowCount = 0;
+        for (Bucket child : requireNonNull(node.children)) {
+            if (child.children != null || !child.isOffloaded) {
+                return false;
+            }
+            rowCount += pages.getRowCount(child) + child.evictedRowCount;
+        }
+        return rowCount < maxBucketRows / MERGE_DIVISOR;
+    }
+
+    /** Ends the offloading of the leaves under {@code node}, given all rows of the runs in its range. */
+    void loadRows(Bucket node, RowList rows) {
+        int[] order = rows.sortRows();
+        List<Bucket> leaves = new ArrayList<>();
+        BucketTrie.visitLeaves(node, leaves::add);
+        int to = 0;
+        for (Bucket leaf : leaves) {
+            int from = to;
+            while (to < rows.getRowCount() && rows.getPosition(order[to]) < leaf.getPositionLimit()) {
+                to++;
+            }
+            if (leaf.isOffloaded) {
+                loadLeaf(leaf, rows.getWords(), Arrays.copyOfRange(order, from, to));
+            }
+        }
+    }
+
+    private void loadLeaf(Bucket leaf, long[] source, int[] sourceRows) {
+        int count = sourceRows.length;
+        int[] ends = getRangeEnds(leaf);
+        long[] words = takeRows(leaf, ends, count);
+        System.arraycopy(words, 0, words, count * width, ends[ends.length - 1] * width);
+        for (int index = 0; index < count; index++) {
+            System.arraycopy(source, sourceRows[index] * width, words, index * width, width);
+        }
+        RowList.retainHandles(words, count * width, pool);
+        Arrays.setAll(ends, range -> ends[range] + count);
+        leaf.isOffloaded = false;
+        consolidateRanges(words, ends);
+        storeRows(leaf, words, ends, Integer.MAX_VALUE);
+    }
+
+    private void rewriteBucket(Bucket bucket, int maxRowCount) {
+        int[] ends = getRangeEnds(bucket);
+        long[] words = takeRows(bucket, ends, 0);
+        consolidateRanges(words, ends);
+        storeRows(bucket, words, ends, maxRowCount);
+    }
+
+    private int[] getRangeEnds(Bucket bucket) {
+        return marks.getRangeEnds(bucket.index, pages.getRowCount(bucket));
+    }
+
+    /** Empties a leaf, and returns its rows that are not obsolete in a shared array with room for {@code spareRowCount} more. */
+    private long[] takeRows(Bucket leaf, int[] ends, int spareRowCount) {
+        long[] words = buffers.getBucketWords((ends[ends.length - 1] + spareRowCount) * width);
+        pages.takeRows(leaf, words);
+        int obsoleteCount = leaf.isOffloaded ? ends[0] : 0;
+        if (obsoleteCount > 0) {
+            RowList.releaseHandles(words, obsoleteCount * width, pool);
+            Arrays.setAll(ends, range -> ends[range] - obsoleteCount);
+            System.arraycopy(words, obsoleteCount * width, words, 0, ends[ends.length - 1] * width);
+        }
+        return words;
+    }
+
+    /** Consolidates each range, and closes the gaps. */
+    private void consolidateRanges(long[] words, int[] ends) {
         for (int range = 0, from = 0, newEnd = 0; range < ends.length; range++) {
             int to = ends[range] * width;
-            int length = (from < to && range < rangeCount ? consolidator.consolidateRows(words, from, to) : to) - from;
+            int length = (from < to ? consolidator.consolidateRows(words, from, to) : to) - from;
             System.arraycopy(words, from, words, newEnd, length);
             newEnd += length;
             ends[range] = newEnd / width;
@@ -142,16 +212,17 @@ final class BucketRewriter {
     /** Stores all rows of a bucket, which is split while it is too large or has several groups above {@code maxRowCount}. */
     private void storeRows(Bucket bucket, long[] words, int[] ends, int maxRowCount) {
         int count = ends[ends.length - 1];
-        int packedCount = countPackableRows(ends);
-        boolean isSplit = count - packedCount > maxBucketRows
-                || packedCount > maxPackedRows
-                || (count > maxRowCount && hasSeveralGroups(words, count));
-        if (!isSplit || bucket.depth == Long.SIZE) {
-            bucket.lookupCount = 0;
-            bucket.mergeCount = addSlack(bucket, Math.max(packedCount, maxBucketRows), 1);
+        boolean isSplit = count > maxBucketRows || (count > maxRowCount && hasSeveralGroups(words, count));
+        if (isSplit && bucket.depth < RowPositions.BITS) {
+            splitRows(bucket, words, ends, maxRowCount);
+        } else {
             fillLeaf(bucket, words, ends);
-            return;
+            bucket.rewriteCount = computeRewriteCount(bucket, count);
         }
+    }
+
+    private void splitRows(Bucket bucket, long[] words, int[] ends, int maxRowCount) {
+        int count = ends[ends.length - 1];
         byte[] childIndexes = new byte[count];
         int secondCount = 0;
         for (int index = 0; index < count; index++) {
@@ -179,40 +250,27 @@ final class BucketRewriter {
 
     /** Adds rows to a leaf that has no pages. */
     private void fillLeaf(Bucket bucket, long[] words, int[] ends) {
-        int packedCount = countPackableRows(ends);
-        if (packedCount > 0) {
-            packed.putRows(bucket, words, packedCount);
-            Arrays.setAll(ends, range -> ends[range] - packedCount);
-            System.arraycopy(words, packedCount * width, words, 0, ends[ends.length - 1] * width);
-        }
         pages.putRows(bucket, words, ends[ends.length - 1]);
         marks.setRangeEnds(bucket.index, ends);
-        bucket.rewriteCount = computeRewriteCount(bucket, ends[ends.length - 1]);
-    }
-
-    private int countPackableRows(int[] ends) {
-        boolean isLarge = isLoading || pages.getRowCount() >= MIN_LARGE_TABLE_ROWS - packed.getRowCount();
-        return isLarge && ends[0] >= minPackedRows ? ends[0] : 0;
+        bucket.lookupCount = 0;
     }
 
     private int selectChild(Bucket bucket, long[] words, int offset) {
         return bucket.selectChild(
-                bucket.depth < BucketTrie.GROUP_HASH_BITS
-                        ? (long) BucketHash.hashWords(words, offset, layout.groupWidth()) << BucketTrie.GROUP_HASH_BITS
-                        : BucketHash.computePath(words, offset, layout));
+                bucket.depth < RowPositions.GROUP_HASH_BITS
+                        ? RowPositions.getGroupStart(RowPositions.hashWords(words, offset, layout.groupWidth(), pool))
+                        : RowPositions.computePosition(words, offset, layout, pool));
     }
 
     /** A small table spends memory on more slack, which makes rewrites rarer. */
     private int computeRewriteCount(Bucket bucket, int rowCount) {
-        if (isLoading || bucket.packedRowCount > 0) {
-            return addSlack(bucket, Math.max(rowCount, minPackedRows), 1);
-        }
+
         return addSlack(bucket, rowCount, pages.getSizeBytes() < MAX_SMALL_TABLE_BYTES ? SMALL_TABLE_SLACK_FACTOR : 1);
     }
 
     /** Buckets grow at the same rate, so equal thresholds would make all of them due in one step. */
     private static int addSlack(Bucket bucket, int rowCount, int factor) {
-        int slack = rowCount / 2 + (int) ((rowCount * ((bucket.index * BucketHash.MULTIPLIER) >>> 56)) >>> 8);
+        int slack = rowCount / 2 + (int) ((rowCount * (Hashing.combine(Hashing.SEED, bucket.index) >>> 56)) >>> 8);
         return rowCount + slack * factor;
     }
 

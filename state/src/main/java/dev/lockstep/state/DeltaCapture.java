@@ -1,40 +1,33 @@
 package dev.lockstep.state;
 
-import java.util.List;
+import dev.lockstep.state.run.RowList;
+import dev.lockstep.state.run.RowPositions;
+import dev.lockstep.state.run.RunSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rows of a {@link DeltaTable} from before a checkpoint mark, read while the table keeps changing. Appending leaves
- * them in place, and a bucket that is about to be rewritten is copied first.
+ * The rows of a {@link DeltaTable} from before a checkpoint mark, read in the order of the buckets while the table keeps
+ * changing. Nothing is copied on write: a rewrite keeps the sum of the rows between two marks, and no buckets merge while a capture is open.
  */
-final class DeltaCapture implements RowCapture {
+public final class DeltaCapture implements RowCapture {
+    private static final int SLICE_WORD_COUNT = 1 << 14;
+
+    private final DeltaTable table;
     private final TableSummary summary;
+    private final RunSet runs;
     private final boolean isFull;
-    private final BucketPages pages;
-    private final PackedRows packed;
-    private final BucketMarks marks;
-    private final List<Bucket> leaves;
     private final BlockBuffer buffer;
-    private final long[] addresses = new long[BucketPages.PAGE_ROWS];
-    private int nextLeafIndex;
+    private final RowList sliceRows;
+    private long position;
     private boolean isClosed;
 
-    /** @param leaves the table's own list; leaves that are added later have nothing to capture */
-    DeltaCapture(
-            TableSummary summary,
-            boolean isFull,
-            BucketPages pages,
-            PackedRows packed,
-            BucketMarks marks,
-            List<Bucket> leaves,
-            BlockBuffer.Encoder encoder) {
-        this.summary = summary;
+    DeltaCapture(DeltaTable table, boolean isFull, BlockBuffer.Encoder encoder) {
+        this.table = table;
+        this.summary = table.getSummary();
+        this.runs = table.getRuns();
         this.isFull = isFull;
-        this.pages = pages;
-        this.packed = packed;
-        this.marks = marks;
-        this.leaves = leaves;
         this.buffer = new BlockBuffer(encoder, summary.layout(), RowBlock.Kind.ROWS, 0);
+        this.sliceRows = new RowList(summary.layout(), encoder.store().getPool());
     }
 
     @Override
@@ -47,12 +40,34 @@ final class DeltaCapture implements RowCapture {
         return isFull;
     }
 
+    /** Returns the runs that hold the table's other rows. */
+    public RunSet getRuns() {
+        return runs;
+    }
+
+    public DeltaTable.Consolidator getConsolidator() {
+        return table.getConsolidator();
+    }
+
     @Override
     public @Nullable RowBlock readBlock() {
-        while (!buffer.hasBlock() && nextLeafIndex < leaves.size()) {
-            captureBucket(leaves.get(nextLeafIndex++));
+        while (!buffer.hasBlock() && position < RowPositions.LIMIT) {
+            sliceRows.clear();
+            readRows(sliceRows);
+            for (int row = 0; row < sliceRows.getRowCount(); row++) {
+                buffer.addRow(sliceRows.getWords(), row * summary.layout().getWidth());
+            }
         }
         return buffer.takeBlock();
+    }
+
+    /** Appends the rows of the next range of positions to {@code rows}, and returns whether that was the last. */
+    public boolean readRows(RowList rows) {
+        while (position < RowPositions.LIMIT
+                && rows.getRowCount() * summary.layout().getWidth() < SLICE_WORD_COUNT) {
+            position = table.copyMarkedRows(position, isFull, rows);
+        }
+        return position == RowPositions.LIMIT;
     }
 
     @Override
@@ -63,33 +78,11 @@ final class DeltaCapture implements RowCapture {
     @Override
     public void close() {
         isClosed = true;
+        position = RowPositions.LIMIT;
         buffer.discard();
     }
 
     boolean isClosed() {
         return isClosed;
-    }
-
-    void captureBucket(Bucket bucket) {
-        if (isClosed) {
-            return;
-        }
-        int from = marks.takeCaptureIndex(bucket.index);
-        if (from == BucketMarks.PACKED_ROWS) {
-            bucket.blocks.forEach(block -> packed.copyBlock(block, buffer));
-            from = 0;
-        }
-        int to = marks.getMarkIndex(bucket.index);
-        pages.prefetchRange(bucket, from, to);
-        long rowBytes = (long) summary.layout().getWidth() * Long.BYTES;
-        while (from < to) {
-            int count = Math.min(to - from, BucketPages.PAGE_ROWS - from % BucketPages.PAGE_ROWS);
-            long address = pages.getAddress(BucketPages.getRow(bucket, from));
-            for (int index = 0; index < count; index++) {
-                addresses[index] = address + index * rowBytes;
-            }
-            buffer.addRows(addresses, count);
-            from += count;
-        }
     }
 }

@@ -1,16 +1,25 @@
 package dev.lockstep.state;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.state.index.KeyIndex;
 import dev.lockstep.state.index.ProbeBuffers;
 import dev.lockstep.state.index.RowStorage;
-import dev.lockstep.state.memory.Allocator;
+import dev.lockstep.state.memory.CorruptStateException;
 import dev.lockstep.state.memory.Memory;
+import dev.lockstep.state.memory.MemoryBudget;
+import dev.lockstep.state.run.HashRange;
+import dev.lockstep.state.run.RowList;
+import dev.lockstep.state.run.RowPositions;
+import dev.lockstep.state.run.RunReader;
+import dev.lockstep.state.run.RunSet;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,39 +29,58 @@ import org.jspecify.annotations.Nullable;
  * <p>A row is appended to the bucket of its group key, which costs one cache miss and no comparison. A bucket is
  * consolidated each time that it has about doubled, and is split while it is large. A lookup scans the bucket, so a bucket
  * that is looked up often is split further. An incremental checkpoint is the rows appended since the last one.
- * {@link BucketRewriter} also packs the old rows of a large table.
+ *
+ * <p>A large table is offloaded: its checkpoints are runs, and the buckets keep only the rows since the last one. While its {@link
+ * LookupRate} is high and memory is free, the buckets also cache the ranges of the runs that lookups hit.
  */
 public final class DeltaTable {
     /** A bucket that is scanned more often than this between two rewrites is split. */
     private static final int LOOKUPS_PER_SPLIT = 4;
 
-    /** Scanning a packed row costs less, and rewriting one more. */
-    private static final int PACKED_LOOKUPS_PER_SPLIT = 64;
-
     private static final int PREFETCHED_GROUP_COUNT = 32;
     private static final int FREE_SLICE_ROW_COUNT = 1 << 15;
+    private static final int MIN_EVICTED_ROW_COUNT = 4096;
+    private static final int EVICTED_ROWS_PER_APPENDED_ROW = 4;
+
+    /** After a burst, the pages are compacted once their memory is this many times what a checkpoint interval needs. */
+    private static final int COMPACTION_RATIO = 3;
+
+    /** Compaction happens within one step, so it copies at most this much. */
+    private static final long MAX_COMPACTED_BYTES = 32 << 20;
 
     /** The heap of a leaf with few pages, its parent, and its entries in the directory and the marks. */
     private static final int BUCKET_BYTES = 350;
 
-    private final Allocator allocator;
+    /** Runs are cached only while one part in this many of the memory budget is free. */
+    private static final int FREE_MEMORY_DIVISOR = 8;
+
     private final String name;
     private final TableLayout layout;
     private final int width;
     private final ValuePool pool;
     private final ProbeBuffers buffers;
-    private final BucketTrie trie = new BucketTrie();
+    private final HashRange ownHashes;
+    private final BucketTrie trie;
     private final BucketPages pages;
     private final BucketMarks marks = new BucketMarks();
     private final List<Bucket> fullBuckets = new ArrayList<>();
-    private final PackedRows packed;
+    private final StateStore store;
+    private final LookupRate lookupRate = new LookupRate();
+    private final RowList runRows;
     private final BucketRewriter rewriter;
 
-    /** Copies of the packed rows that lookups have found. Their ids are the complements of their indexes. */
+    /** Copies of the offloaded rows that lookups have found. Their ids are the complements of their indexes. */
     private final RowStorage foundRows;
 
     private @Nullable DeltaCapture capture;
+    private @Nullable OffloadedRows offloaded;
+
+    /** The leaves below this index may have obsolete rows. */
+    private int evictionLimit;
+
+    private int stepRowCount;
     private int chargedBucketCount;
+    private boolean isCompactionDue;
 
     /** Adds up rows with equal keys. The owner supplies it, because only the owner knows how values add. */
     public interface Consolidator {
@@ -64,15 +92,17 @@ public final class DeltaTable {
     }
 
     DeltaTable(StateStore store, String name, TableLayout layout) {
-        this.allocator = store.getAllocator();
         this.name = name;
         this.layout = layout;
         this.width = layout.getWidth();
         this.pool = store.getPool();
         this.buffers = store.getProbeBuffers();
         this.pages = new BucketPages(store, width);
-        this.packed = new PackedRows(store, width);
-        this.rewriter = new BucketRewriter(layout, buffers, trie, pages, packed, marks);
+        this.store = store;
+        this.ownHashes = RowPositions.isPartitionedByGroup(layout) ? store.getHashes() : HashRange.ALL;
+        this.trie = new BucketTrie(ownHashes);
+        this.runRows = new RowList(layout, pool);
+        this.rewriter = new BucketRewriter(store, layout, trie, pages, marks);
         this.foundRows = new RowStorage(store.getAllocator(), width);
     }
 
@@ -85,12 +115,17 @@ public final class DeltaTable {
     }
 
     /** Returns the number of stored rows, which depends on when buckets were last consolidated. */
-    public int getRowCount() {
-        return Math.addExact(pages.getRowCount(), packed.getRowCount());
+    public long getRowCount() {
+        return pages.getRowCount() + (offloaded == null ? 0 : offloaded.getRowCount());
     }
 
+    /** Returns the bytes in memory and in runs. */
     public long getSizeBytes() {
-        return pages.getSizeBytes() + packed.getSizeBytes();
+        return getMemoryBytes() + (offloaded == null ? 0 : offloaded.getSizeBytes());
+    }
+
+    public long getMemoryBytes() {
+        return pages.getSizeBytes();
     }
 
     /** Until this is called, as during a restore, buckets are split but not consolidated. */
@@ -98,24 +133,37 @@ public final class DeltaTable {
         rewriter.setConsolidator(newConsolidator);
     }
 
-    /** Prepares a table that is still empty for a restore of {@code rowCount} rows, which a mark or a consolidator ends. */
+    /** Prepares a table that is still empty for a restore of {@code rowCount} rows. */
     public void reserveRows(int rowCount) {
-        if (getRowCount() == 0) {
-            rewriter.beginLoad(rowCount);
+        if (pages.getRowCount() == 0) {
+            rewriter.reserveRows(rowCount);
         }
+    }
+
+    /** Adds the rows of a checkpoint's runs by reference, before the first mark. */
+    public void restoreRuns(RunSet runs) {
+        setRuns(
+                offloaded == null
+                        ? runs
+                        : new RunSet(
+                                Stream.concat(getRuns().listRuns().stream(), runs.listRuns().stream())
+                                        .toList(),
+                                List.of()));
     }
 
     /** Appends {@code count} rows, given as one array per key and value column. */
     public void appendRows(long[][] columns, int count) {
+        lookupRate.addAppendedRows(count);
+        stepRowCount += count;
         for (int from = 0; from < count; from += KeyIndex.BLOCK_SIZE) {
             appendBlock(columns, from, Math.min(KeyIndex.BLOCK_SIZE, count - from));
             for (int index = 0; index < fullBuckets.size(); index++) {
-                captureBucket(fullBuckets.get(index));
+
                 rewriter.rewriteBucket(fullBuckets.get(index));
             }
             fullBuckets.clear();
         }
-        chargeBuckets(trie.getLeaves().size());
+        chargeBuckets(trie.getLeafCount());
     }
 
     /** Invalidates the ids that {@link #findRows} has listed, and reuses the memory of their rows. */
@@ -125,28 +173,83 @@ public final class DeltaTable {
         }
     }
 
-    /**
-     * Passes the ids of the rows with this group key to {@code visitor}, one bucket at a time, so that the heap does not grow with the
-     * group. All rows with equal keys are in one bucket. The ids are valid until the next split or append, which the visitor must
-     * not cause.
-     *
-     * @param rowBuffer is overwritten for each bucket
-     */
-    public void findRows(long[] groupKey, IntArrayList rowBuffer, Consumer<IntArrayList> visitor) {
-        trie.forEachLeaf(hashGroupKey(groupKey), leaf -> {
-            rowBuffer.clear();
-            scanBucket(leaf, groupKey, rowBuffer);
-            visitor.accept(rowBuffer);
-        });
+    /** Returns the number of offloaded rows that lookups have copied since {@link #clearFoundRows}. */
+    public int getFoundRowCount() {
+        return foundRows.getRowLimit();
     }
 
     /**
-     * Loads the small buckets of some group keys from index {@code from} on, with their cache misses overlapped, and returns
+     * Passes the ids of the rows with this group key to {@code visitor}, one range of positions at a time, so that the heap does not
+     * grow with the group. All rows with equal keys are in one range. The ids are valid until the next split or append, which the
+     * visitor must not cause.
+     *
+     * @param rowBuffer is overwritten for each range
+     */
+    public void findRows(long[] groupKey, IntArrayList rowBuffer, Consumer<IntArrayList> visitor) {
+        lookupRate.addLookup();
+        trie.forEachLeaf(hashGroupKey(groupKey), leaf -> {
+            rowBuffer.clear();
+            scanBucket(leaf, groupKey, rowBuffer);
+            if (leaf.isOffloaded) {
+                findOffloadedRows(leaf, groupKey, rowBuffer, visitor);
+            } else {
+                lookupRate.addFoundRows(rowBuffer.size());
+                visitor.accept(rowBuffer);
+            }
+        });
+    }
+
+    /** Visits the group's rows of the runs in the range of {@code leaf}, together with the leaf's own, which {@code rowBuffer} has. */
+    private void findOffloadedRows(
+            Bucket leaf, long[] groupKey, IntArrayList rowBuffer, Consumer<IntArrayList> visitor) {
+        int[] leafRows = rowBuffer.toIntArray();
+        long[] positions =
+                Arrays.stream(leafRows).mapToLong(this::computePosition).toArray();
+        long groupStart = RowPositions.getGroupStart(hashGroupKey(groupKey));
+        long end = Math.min(leaf.getPositionLimit(), groupStart + RowPositions.GROUP_SPAN);
+        for (long from = Math.max(leaf.fromPosition, groupStart), to; from < end; from = to) {
+            RunReader.RangeRead read = requireNonNull(offloaded).openPrefix(from, end);
+            to = read.getToPosition();
+            rowBuffer.clear();
+            for (int index = 0; index < leafRows.length; index++) {
+                if (positions[index] >= from && positions[index] < to) {
+                    rowBuffer.add(leafRows[index]);
+                }
+            }
+            read.readRows(groupKey, runRows);
+            moveFoundRows(rowBuffer);
+            lookupRate.addFoundRows(rowBuffer.size());
+            visitor.accept(rowBuffer);
+        }
+    }
+
+    private long computePosition(int row) {
+        long[] key = buffers.getBucketWords(layout.keyWidth());
+        Memory.getWords(pages.getAddress(row), key, 0, layout.keyWidth());
+        return RowPositions.computePosition(key, 0, layout, pool);
+    }
+
+    private void moveFoundRows(IntArrayList rows) {
+        for (int index = 0; index < runRows.getRowCount(); index++) {
+            int row = foundRows.allocateUninitializedRow();
+            Memory.putWords(foundRows.getAddress(row), runRows.getWords(), index * width, width);
+            rows.add(~row);
+        }
+        runRows.clear();
+    }
+
+    /**
+     * Loads the small buckets of some group keys from index {@code from} on, with their cache misses and their reads of runs overlapped, and returns
      * the index after the last of them.
      */
     public int prefetchGroups(long[][] keyColumns, int from, int to) {
         int count = Math.min(PREFETCHED_GROUP_COUNT, to - from);
         int[] leafIndexes = hashGroupKeys(keyColumns, from, count);
+        if (offloaded != null && !isLoadDue()) {
+            IntArrayList groupHashes = new IntArrayList(leafIndexes, 0, count);
+            groupHashes.removeIf((int hash) -> !findFirstLeaf(hash).isOffloaded);
+            offloaded.prefetchGroups(groupHashes);
+        }
         for (int index = 0; index < count; index++) {
             leafIndexes[index] = Math.max(0, trie.findLeafIndex(leafIndexes[index]));
         }
@@ -158,35 +261,76 @@ public final class DeltaTable {
         return from + count;
     }
 
-    /** Returns whether the group's bucket has been scanned often enough to repay {@link #splitBucket}, and the heap has room. */
+    /** Returns whether the group's bucket has been scanned often enough to repay {@link #splitBucket}. */
     public boolean isSplitDue(long[] groupKey) {
-        Bucket bucket = findFirstLeaf(groupKey);
-        boolean isRepaid = bucket.packedRowCount > 0
-                ? bucket.lookupCount > PACKED_LOOKUPS_PER_SPLIT
-                : bucket.lookupCount > LOOKUPS_PER_SPLIT && pages.getRowCount(bucket) > BucketRewriter.MIN_BUCKET_ROWS;
-        return isRepaid && allocator.getBudget().getHeap().hasBucketRoom();
+        Bucket bucket = findFirstLeaf(hashGroupKey(groupKey));
+        return (bucket.isOffloaded && isLoadDue()) || isScannedOften(bucket);
     }
 
-    /** Makes later lookups of this group, and of those that share its bucket, scan fewer rows. */
+    /** Makes later lookups of this group, and of those near it, read no runs and scan fewer rows. */
     public void splitBucket(long[] groupKey) {
-        Bucket bucket = findFirstLeaf(groupKey);
-        captureBucket(bucket);
-        rewriter.splitBucket(bucket);
-        chargeBuckets(trie.getLeaves().size());
+        int groupHash = hashGroupKey(groupKey);
+        if (offloaded != null && findFirstLeaf(groupHash).isOffloaded && isLoadDue()) {
+            loadRange(offloaded, RowPositions.getGroupStart(groupHash));
+        }
+        Bucket bucket = findFirstLeaf(groupHash);
+        if (isScannedOften(bucket)) {
+            rewriter.splitBucket(bucket);
+        }
+        chargeBuckets(trie.getLeafCount());
+    }
+
+    /** The runs cost more than the scan of an offloaded bucket, so splitting that would gain little. */
+    private boolean isScannedOften(Bucket bucket) {
+        return !bucket.isOffloaded
+                && bucket.lookupCount > LOOKUPS_PER_SPLIT
+                && pages.getRowCount(bucket) > BucketRewriter.MIN_BUCKET_ROWS
+                && getBudget().getHeap().hasBucketRoom();
+    }
+
+    private boolean isLoadDue() {
+        return lookupRate.isExceeded() && hasCacheCapacity();
+    }
+
+    private boolean hasCacheCapacity() {
+        return store.hasMemoryRoom(getBudget().getLimitBytes() / FREE_MEMORY_DIVISOR)
+                && getBudget().getHeap().getBucketBytes()
+                        < getBudget().getHeap().getLimitBytes();
+    }
+
+    private MemoryBudget getBudget() {
+        return store.getAllocator().getBudget();
     }
 
     private void chargeBuckets(int bucketCount) {
         if (bucketCount != chargedBucketCount) {
-            allocator.addBucketBytes((long) (bucketCount - chargedBucketCount) * BUCKET_BYTES);
+            store.getAllocator().addBucketBytes((long) (bucketCount - chargedBucketCount) * BUCKET_BYTES);
             chargedBucketCount = bucketCount;
         }
     }
 
-    private Bucket findFirstLeaf(long[] groupKey) {
-        int groupHash = hashGroupKey(groupKey);
+    /** Loads the largest node around a group that is small enough. A very large group stays in the runs. */
+    private void loadRange(OffloadedRows runs, long groupStart) {
+        Bucket node = trie.getRoot();
+        RunReader.RangeRead read = runs.tryOpenNode(node);
+        while (read == null && node.depth < RowPositions.GROUP_HASH_BITS) {
+            if (node.children == null) {
+                rewriter.splitLeaf(node);
+            }
+            node = requireNonNull(node.children)[node.selectChild(groupStart)];
+            read = runs.tryOpenNode(node);
+        }
+        if (read != null) {
+            read.readRows(runRows);
+            rewriter.loadRows(node, runRows);
+            runRows.clear();
+        }
+    }
+
+    private Bucket findFirstLeaf(int groupHash) {
         int leafIndex = trie.findLeafIndex(groupHash);
         return leafIndex == BucketTrie.DEEPER
-                ? trie.findLeaf((long) groupHash << BucketTrie.GROUP_HASH_BITS)
+                ? trie.findLeaf(RowPositions.getGroupStart(groupHash))
                 : trie.getLeaves().get(leafIndex);
     }
 
@@ -200,8 +344,9 @@ public final class DeltaTable {
         trie.findLeafIndexes(leafIndexes, count);
         for (int index = 0; index < count; index++) {
             if (leafIndexes[index] == BucketTrie.DEEPER) {
-                leafIndexes[index] =
-                        trie.findLeaf(BucketHash.computePath(gatherKey(columns, from + index), 0, layout)).index;
+                leafIndexes[index] = trie.findLeaf(
+                                RowPositions.computePosition(gatherKey(columns, from + index), 0, layout, pool))
+                        .index;
             }
         }
         int pageCount = pages.appendRows(leafIndexes, count, buffers.relatedRows);
@@ -228,16 +373,16 @@ public final class DeltaTable {
     private void scanBucket(Bucket bucket, long[] groupKey, IntArrayList rows) {
         int count = pages.getRowCount(bucket);
         bucket.lookupCount++;
-        if (bucket.packedRowCount > 0) {
-            packed.findRows(bucket, groupKey, words -> rows.add(addFoundRow(words)));
-        }
+        int start = bucket.isOffloaded ? marks.getBaseIndex(bucket.index) : 0;
         if (bucket.pages.size() > BucketPages.MAX_SMALL_PAGE_COUNT) {
             pages.prefetchPages(bucket);
         }
-        for (int from = 0; from < count; from += BucketPages.PAGE_ROWS) {
+        for (int from = start & -BucketPages.PAGE_ROWS; from < count; from += BucketPages.PAGE_ROWS) {
             int firstRow = BucketPages.getRow(bucket, from);
             long address = pages.getAddress(firstRow);
-            for (int index = 0, end = Math.min(BucketPages.PAGE_ROWS, count - from); index < end; index++) {
+            for (int index = Math.max(0, start - from), end = Math.min(BucketPages.PAGE_ROWS, count - from);
+                    index < end;
+                    index++) {
                 long rowAddress = address + (long) index * width * Long.BYTES;
                 if (groupKey.length == 0
                         || (Memory.getLong(rowAddress) == groupKey[0] && hasKey(rowAddress, groupKey))) {
@@ -256,24 +401,12 @@ public final class DeltaTable {
         return true;
     }
 
-    private int addFoundRow(long[] words) {
-        int row = foundRows.allocateUninitializedRow();
-        Memory.putWords(foundRows.getAddress(row), words, 0, width);
-        return ~row;
-    }
-
-    private void captureBucket(Bucket bucket) {
-        if (capture != null) {
-            capture.captureBucket(bucket);
-        }
-    }
-
     private int hashGroupKey(long[] groupKey) {
-        return BucketHash.hashWords(groupKey, 0, layout.groupWidth());
+        return RowPositions.hashWords(groupKey, 0, layout.groupWidth(), pool);
     }
 
     private int[] hashGroupKeys(long[][] columns, int from, int count) {
-        return BucketHash.hashColumns(columns, layout.groupWidth(), from, count, buffers);
+        return RowPositions.hashColumns(columns, layout.groupWidth(), from, count, pool, buffers);
     }
 
     private long[] gatherKey(long[][] columns, int row) {
@@ -284,48 +417,131 @@ public final class DeltaTable {
         return key;
     }
 
-    int getPackedRowCount() {
-        return packed.getRowCount();
+    TableSummary getSummary() {
+        return new TableSummary(name, layout, true, pages.getRowCount(), 0, 0);
     }
 
-    TableSummary getSummary() {
-        return new TableSummary(name, layout, true, getRowCount(), 0, 0);
+    Consolidator getConsolidator() {
+        return rewriter.getConsolidator();
+    }
+
+    RunSet getRuns() {
+        return offloaded == null ? RunSet.EMPTY : offloaded.getRunSet();
+    }
+
+    /** Returns whether the next checkpoint is to hold the table as runs. That is final, because a replica may rely on them. */
+    boolean needsRuns() {
+
+        return offloaded != null || getRowBytes() >= store.getPartSource().getMinOffloadBytes();
+    }
+
+    /** Starts a step {@code elapsedMillis} after the last, and frees obsolete rows faster than that one appended. */
+    void beginStep(long elapsedMillis) {
+        lookupRate.addTime(elapsedMillis);
+        releaseReads();
+        long remainingCount = MIN_EVICTED_ROW_COUNT + (long) EVICTED_ROWS_PER_APPENDED_ROW * stepRowCount;
+        for (; remainingCount > 0 && evictionLimit > 0; remainingCount--) {
+            Bucket leaf = trie.getLeaves().get(--evictionLimit);
+            leaf.evictedRowCount = 0;
+            if (leaf.isOffloaded && marks.getBaseIndex(leaf.index) > 0) {
+                remainingCount -= pages.getRowCount(leaf);
+                rewriter.evictRows(leaf);
+            }
+            if (!isCapturing()) {
+                rewriter.mergeSparseLeaves(leaf);
+            }
+        }
+        chargeBuckets(trie.getLeafCount());
+        stepRowCount = 0;
+        if (isCompactionDue && evictionLimit == 0 && getRowBytes() <= MAX_COMPACTED_BYTES) {
+            pages.compactPages(trie.getLeaves());
+            isCompactionDue = false;
+        }
+    }
+
+    private long getRowBytes() {
+        return (long) pages.getRowCount() * width * Long.BYTES;
+    }
+
+    private boolean isCapturing() {
+        return capture != null && !capture.isClosed();
+    }
+
+    private void releaseReads() {
+        if (offloaded != null) {
+            offloaded.releaseReads();
+        }
+    }
+
+    boolean isOffloaded() {
+        return offloaded != null;
     }
 
     void mark() {
-        mark(false);
-    }
-
-    void confirmMark() {
-        marks.confirmMark();
-    }
-
-    /** Sets a checkpoint mark, and returns the rows appended since the confirmed one, or all rows if {@code isFull}. */
-    DeltaCapture beginCapture(BlockBuffer.Encoder encoder, boolean isFull) {
-        boolean capturesAll = isFull || !marks.hasBase();
-        mark(capturesAll);
-        capture = new DeltaCapture(getSummary(), capturesAll, pages, packed, marks, trie.getLeaves(), encoder);
-        return capture;
-    }
-
-    private void mark(boolean capturesAll) {
         if (capture != null) {
             capture.close();
         }
-        rewriter.endLoad();
-        marks.mark(pages, trie.getLeaves(), capturesAll);
+        marks.mark(pages, trie.getLeaves());
+    }
+
+    /** Makes the last mark the base. {@code runs} are the table's runs in that checkpoint, if it has any. */
+    void confirmMark(@Nullable RunSet runs) {
+        if (!marks.isMarked()) {
+            return;
+        }
+        if (runs == null && offloaded != null) {
+            throw new CorruptStateException(
+                    "table=%s is read from runs, but a newer checkpoint has none for it".formatted(name));
+        }
+        marks.confirmMark();
+        if (runs != null) {
+            setRuns(runs);
+        }
+        lookupRate.beginInterval();
+    }
+
+    private void setRuns(RunSet runs) {
+        releaseReads();
+        offloaded = new OffloadedRows(runs, store.createRunReader(layout), ownHashes);
+        if (!lookupRate.wasExceeded() || !hasCacheCapacity()) {
+            trie.getLeaves().forEach(leaf -> leaf.isOffloaded = true);
+        }
+        evictionLimit = trie.getLeaves().size();
+        isCompactionDue = pages.getSizeBytes() > COMPACTION_RATIO * getRowBytes() + MAX_COMPACTED_BYTES;
+    }
+
+    /**
+     * Sets a checkpoint mark, and returns the rows appended since the confirmed one, or if {@code isFull} all rows that are in
+     * no run.
+     */
+    DeltaCapture beginCapture(BlockBuffer.Encoder encoder, boolean isFull) {
+        boolean capturesAll = offloaded == null && (isFull || !marks.hasBase());
+        mark();
+        capture = new DeltaCapture(this, capturesAll, encoder);
+        return capture;
+    }
+
+    /** Appends the rows before the mark of the leaf at {@code position} to {@code rows}, and returns the end of that leaf. */
+    long copyMarkedRows(long position, boolean includesBase, RowList rows) {
+        Bucket leaf = trie.findLeaf(position);
+        pages.copyRows(leaf, includesBase ? 0 : marks.getBaseIndex(leaf.index), marks.getMarkIndex(leaf.index), rows);
+        return leaf.getPositionLimit();
     }
 
     /** Releases the handles of some more buckets; after the last it frees the memory and returns true. */
     boolean freeSlice() {
-        if (capture != null && !capture.isClosed()) {
+        if (isCapturing()) {
             return false;
         }
+        releaseReads();
         List<Bucket> leaves = trie.getLeaves();
         for (int releasedCount = 0; releasedCount < FREE_SLICE_ROW_COUNT && !leaves.isEmpty(); releasedCount++) {
             Bucket bucket = leaves.removeLast();
-            releasedCount += releaseRows(pages.getRowCount(bucket), words -> pages.takeRows(bucket, words));
-            releasedCount += releaseRows(bucket.packedRowCount, words -> packed.takeRows(bucket, words));
+            int count = pages.getRowCount(bucket);
+            long[] words = buffers.getBucketWords(count * width);
+            pages.takeRows(bucket, words);
+            RowList.releaseHandles(words, count * width, pool);
+            releasedCount += count;
         }
         if (leaves.isEmpty()) {
             freeMemory();
@@ -333,15 +549,9 @@ public final class DeltaTable {
         return leaves.isEmpty();
     }
 
-    private int releaseRows(int count, Consumer<long[]> taker) {
-        long[] words = buffers.getBucketWords(count * width);
-        taker.accept(words);
-        Arrays.stream(words, 0, count * width).forEach(pool::release);
-        return count;
-    }
-
     void freeMemory() {
         chargeBuckets(0);
+
         foundRows.free();
         pages.free();
     }

@@ -8,7 +8,7 @@ import java.util.stream.IntStream;
  * Some rows of one table in a checkpoint.
  *
  * @param columnMask for {@link Kind#PATCHES}, the value columns that are present, as bits numbered modulo 64
- * @param bytes the present columns, as {@link dev.lockstep.core.ColumnCodec#encode} writes them, and the entries of {@link SharedValues}
+ * @param bytes the present columns, as {@link BlockCodec} writes them, and the entries of {@link SharedValues}
  */
 public record RowBlock(Kind kind, long columnMask, int rowCount, byte[] bytes) {
     public enum Kind {

@@ -44,7 +44,7 @@ public final class SharedValues {
     }
 
     /** Returns the size of {@code word}'s value if it is long enough to be shared, and otherwise 0. */
-    static int getSharedByteCount(long word, ValuePool pool) {
+    public static int getSharedByteCount(long word, ValuePool pool) {
         int byteCount = Words.isHandle(word) ? pool.getByteCount(word) : 0;
         return byteCount >= MIN_BYTE_COUNT ? byteCount : 0;
     }
@@ -87,7 +87,7 @@ public final class SharedValues {
     }
 
     /** After the last block, releases a bounded number of values. Returns whether none remains. */
-    boolean releaseValues() {
+    public boolean releaseValues() {
         for (int count = 0; count < MAX_RELEASE_COUNT && valueCount > 0; count++) {
             pool.release(handles.getWord(--valueCount));
         }
@@ -106,14 +106,22 @@ public final class SharedValues {
         }
     }
 
-    private void writeReference(long handle, ByteWriter entries) {
+    /** Returns the number of a value that is being written. A new value gets the next number. */
+    public int findOrAddValue(long handle) {
         if (numbers == null) {
             numbers = new HashIndex(store.getAllocator());
         }
         int number = numbers.insertIfAbsent(HashCommon.murmurHash3((int) handle), valueCount, _ -> true);
-        entries.writeVarint(number < 0 ? valueCount : number);
         if (number < 0) {
             addValue(handle);
+        }
+        return number < 0 ? valueCount - 1 : number;
+    }
+
+    private void writeReference(long handle, ByteWriter entries) {
+        int oldCount = valueCount;
+        entries.writeVarint(findOrAddValue(handle));
+        if (valueCount > oldCount) {
             ColumnCodec.writeWord(handle, pool, entries);
         }
     }

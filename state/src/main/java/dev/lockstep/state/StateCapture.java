@@ -1,5 +1,6 @@
 package dev.lockstep.state;
 
+import dev.lockstep.state.checkpoint.CheckpointManifest.ChunkRun;
 import dev.lockstep.state.chunk.ChunkLog;
 import java.util.List;
 import java.util.NavigableSet;
@@ -10,9 +11,15 @@ public record StateCapture(long timestamp, List<RowCapture> tables, List<LogCapt
     /**
      * A chunk log, to be read at the capture's timestamp.
      *
+     * @param runs those of the confirmed checkpoint
      * @param replacedSequences the chunks that were replaced or removed since the confirmed checkpoint
      */
-    public record LogCapture(ChunkLog log, long sequenceLimit, long rowCount, NavigableSet<Long> replacedSequences) {}
+    public record LogCapture(
+            ChunkLog log,
+            long sequenceLimit,
+            long rowCount,
+            List<ChunkRun> runs,
+            NavigableSet<Long> replacedSequences) {}
 
     @Override
     public void close() {

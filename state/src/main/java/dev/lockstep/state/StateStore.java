@@ -2,9 +2,14 @@ package dev.lockstep.state;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.WordArray;
+import dev.lockstep.state.checkpoint.CheckpointManifest;
+import dev.lockstep.state.checkpoint.PartSource;
 import dev.lockstep.state.chunk.ChunkLog;
+import dev.lockstep.state.chunk.ChunkPartCache;
 import dev.lockstep.state.index.ProbeBuffers;
 import dev.lockstep.state.memory.Allocator;
 import dev.lockstep.state.memory.BlockHeap;
@@ -12,6 +17,9 @@ import dev.lockstep.state.memory.MemoryBudget;
 import dev.lockstep.state.memory.MemoryUse;
 import dev.lockstep.state.memory.NativePoolMemory;
 import dev.lockstep.state.memory.Residency;
+import dev.lockstep.state.run.BlockIndexCache;
+import dev.lockstep.state.run.HashRange;
+import dev.lockstep.state.run.RunReader;
 import java.lang.ref.Cleaner;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -44,14 +52,18 @@ public final class StateStore implements AutoCloseable {
     private final boolean ownsPool;
     private final NativePoolMemory poolMemory;
     private final BlockHeap undoHeap;
-    private final BlockHeap chunkHeap;
     private final BlockHeap bufferHeap;
+    private final PartSource partSource;
+    private final HashRange hashes;
+    private final ChunkPartCache chunkParts;
+    private final BlockIndexCache blockIndexes;
     private final ProbeBuffers probeBuffers = new ProbeBuffers();
     private final Map<String, RowTable> tables = new LinkedHashMap<>();
     private final Map<String, DeltaTable> deltaTables = new LinkedHashMap<>();
     private final Map<String, ChunkLog> logs = new LinkedHashMap<>();
     private final List<RowTable> versionedTables = new ArrayList<>();
     private final List<DeferredFree> deferredFrees = new ArrayList<>();
+    private final List<ChunkLog> droppedLogs = new ArrayList<>();
     private final List<Pin> pins = new ArrayList<>();
     private final HistoryClock clock = new HistoryClock();
     private final RewriteBackoff rewriteBackoff = new RewriteBackoff();
@@ -62,6 +74,11 @@ public final class StateStore implements AutoCloseable {
 
     /** The last mark whose checkpoint is known to be complete. */
     private long baseTimestamp = NO_MARK;
+
+    /** The checkpoint from whose runs tables or logs are read, or {@link ChunkLog#NO_LEASE}. */
+    private long runTimestamp = ChunkLog.NO_LEASE;
+
+    private @Nullable Pin capturePin;
 
     /** Keeps a timestamp readable until it is closed. */
     public final class Pin implements AutoCloseable {
@@ -87,12 +104,20 @@ public final class StateStore implements AutoCloseable {
 
     /** Creates an empty store whose values are in {@code sharedPool}, if that is given. */
     public StateStore(@Nullable ValuePool sharedPool, MemoryBudget budget) {
+        this(sharedPool, budget, PartSource.NONE, HashRange.ALL);
+    }
+
+    /** Creates an empty store for the rows with {@code hashes}, which offloads its history and reads it from {@code partSource}. */
+    public StateStore(@Nullable ValuePool sharedPool, MemoryBudget budget, PartSource partSource, HashRange hashes) {
+        this.hashes = hashes;
+        this.partSource = partSource;
+        this.chunkParts = new ChunkPartCache(partSource);
+        this.blockIndexes = new BlockIndexCache(partSource);
         this.allocator = new Allocator(budget);
         this.ownsPool = sharedPool == null;
         this.poolMemory = new NativePoolMemory(allocator);
         this.pool = sharedPool == null ? new ValuePool(poolMemory) : sharedPool;
         this.undoHeap = new BlockHeap(allocator, MemoryUse.UNDO_LOGS, Residency.WARM);
-        this.chunkHeap = new BlockHeap(allocator, MemoryUse.CHUNKS, Residency.COLD);
         this.bufferHeap = new BlockHeap(allocator, MemoryUse.BUFFERS, Residency.COLD);
         // Every table refers to the pool and the probe buffers, so they are reachable for as long as any of the memory
         // is.
@@ -107,6 +132,27 @@ public final class StateStore implements AutoCloseable {
     /** Returns the memory for bytes that are written once and read soon, and may be too many for the Java heap. */
     public BlockHeap getBufferHeap() {
         return bufferHeap;
+    }
+
+    public PartSource getPartSource() {
+        return partSource;
+    }
+
+    /** Returns the oldest checkpoint whose parts the store may read, or {@link ChunkLog#NO_LEASE}. */
+    public long getLeasedTimestamp() {
+        long leasedTimestamp = runTimestamp;
+        for (ChunkLog log : Iterables.concat(logs.values(), droppedLogs)) {
+            leasedTimestamp = Math.min(leasedTimestamp, log.getLeasedTimestamp());
+        }
+        return leasedTimestamp;
+    }
+
+    HashRange getHashes() {
+        return hashes;
+    }
+
+    public RunReader createRunReader(TableLayout layout) {
+        return new RunReader(layout, pool, blockIndexes);
     }
 
     public ValuePool getPool() {
@@ -158,8 +204,11 @@ public final class StateStore implements AutoCloseable {
         if (timestamp / RECLAIM_INTERVAL_MILLIS != newTimestamp / RECLAIM_INTERVAL_MILLIS) {
             reclaimRemovedRows();
         }
+        long elapsedMillis = newTimestamp - timestamp;
         timestamp = newTimestamp;
         allocator.rebalance();
+        chunkParts.beginStep(timestamp);
+        deltaTables.values().forEach(table -> table.beginStep(elapsedMillis));
         versionedTables.forEach(this::beginUndoStep);
         logs.values().forEach(log -> log.beginStep(timestamp, horizon));
         deferredFrees.removeIf(
@@ -179,6 +228,7 @@ public final class StateStore implements AutoCloseable {
     /** Makes restored content the state at {@code restoredTimestamp}, with no history before it. */
     public void resetHistory(long restoredTimestamp) {
         horizon = restoredTimestamp;
+        updateRunTimestamp(restoredTimestamp);
         beginStep(restoredTimestamp);
     }
 
@@ -253,7 +303,7 @@ public final class StateStore implements AutoCloseable {
 
     /** Returns the chunk log with this name, creating it if needed. The name of a dropped log is not reused. */
     public ChunkLog openLog(String name) {
-        return logs.computeIfAbsent(name, _ -> new ChunkLog(allocator, createWordArray(), name, timestamp));
+        return logs.computeIfAbsent(name, _ -> new ChunkLog(allocator, createWordArray(), chunkParts, name, timestamp));
     }
 
     /** Removes a chunk log if it exists, and frees it once no checkpoint can still be reading it. */
@@ -261,11 +311,13 @@ public final class StateStore implements AutoCloseable {
         ChunkLog log = logs.remove(name);
         if (log != null) {
             long dropTimestamp = timestamp;
+            droppedLogs.add(log);
             deferredFrees.add(new DeferredFree(timestamp, () -> {
                 if (dropTimestamp >= horizon) {
                     return false;
                 }
                 log.free();
+                droppedLogs.remove(log);
                 return true;
             }));
         }
@@ -275,9 +327,9 @@ public final class StateStore implements AutoCloseable {
     public long getSizeBytes() {
         return tables.values().stream().mapToLong(RowTable::getSizeBytes).sum()
                 + deltaTables.values().stream()
-                        .mapToLong(DeltaTable::getSizeBytes)
+                        .mapToLong(DeltaTable::getMemoryBytes)
                         .sum()
-                + logs.values().stream().mapToLong(ChunkLog::getSizeBytes).sum();
+                + logs.values().stream().mapToLong(ChunkLog::getMemoryBytes).sum();
     }
 
     public RewriteBackoff getRewriteBackoff() {
@@ -297,21 +349,49 @@ public final class StateStore implements AutoCloseable {
         tables.values().forEach(table -> table.getTracker().mark());
         deltaTables.values().forEach(DeltaTable::mark);
         logs.values().forEach(ChunkLog::mark);
+        capturePin = null;
         markTimestamp = timestamp;
     }
 
     /**
      * Notes that a checkpoint is complete, and returns whether the next capture is relative to it. The changes before
-     * a mark are kept until it is confirmed, so an abandoned checkpoint only makes the next increment longer.
+     * a mark are kept until it is confirmed, so an abandoned checkpoint only makes the next increment longer. An
+     * open capture still needs those changes, so the call has no effect then.
      */
-    public boolean confirmCheckpoint(long checkpointTimestamp) {
-        if (checkpointTimestamp == markTimestamp && baseTimestamp != markTimestamp) {
+    public boolean confirmCheckpoint(CheckpointManifest manifest) {
+        if (manifest.timestamp() == markTimestamp && baseTimestamp != markTimestamp && !pins.contains(capturePin)) {
             tables.values().forEach(table -> table.getTracker().confirmMark());
-            deltaTables.values().forEach(DeltaTable::confirmMark);
-            logs.values().forEach(ChunkLog::confirmMark);
-            baseTimestamp = checkpointTimestamp;
+            Map<String, CheckpointManifest.Table> entries =
+                    Maps.uniqueIndex(manifest.tables(), CheckpointManifest.Table::name);
+            deltaTables.forEach((name, table) -> {
+                CheckpointManifest.Table entry = entries.get(name);
+                table.confirmMark(entry == null ? null : entry.runs());
+            });
+            for (CheckpointManifest.Log entry : manifest.logs()) {
+                ChunkLog log = logs.get(entry.name());
+                if (log != null) {
+                    log.confirmMark(entry, markTimestamp);
+                }
+            }
+            blockIndexes.retainParts(manifest.listRunParts());
+            baseTimestamp = markTimestamp;
+            updateRunTimestamp(markTimestamp);
         }
-        return checkpointTimestamp == baseTimestamp;
+        return manifest.timestamp() == baseTimestamp;
+    }
+
+    private void updateRunTimestamp(long checkpointTimestamp) {
+        boolean readsRuns = deltaTables.values().stream().anyMatch(DeltaTable::isOffloaded)
+                || logs.values().stream().anyMatch(ChunkLog::isOffloaded);
+        runTimestamp = readsRuns ? checkpointTimestamp : ChunkLog.NO_LEASE;
+    }
+
+    /** Returns the names of the delta tables that the next checkpoint is to hold as runs. */
+    public List<String> listTablesToOffload() {
+        return deltaTables.values().stream()
+                .filter(DeltaTable::needsRuns)
+                .map(DeltaTable::getName)
+                .toList();
     }
 
     /** Sets a mark, and returns the changes since the confirmed checkpoint, or all rows of the tables that need it. */
@@ -329,10 +409,12 @@ public final class StateStore implements AutoCloseable {
         }
         List<StateCapture.LogCapture> logCaptures = new ArrayList<>();
         for (ChunkLog log : logs.values()) {
-            logCaptures.add(new StateCapture.LogCapture(log, log.getSequenceLimit(), log.getRowCount(), log.mark()));
+            logCaptures.add(new StateCapture.LogCapture(
+                    log, log.getSequenceLimit(), log.getRowCount(), log.listRuns(), log.mark()));
         }
         markTimestamp = timestamp;
-        return new StateCapture(timestamp, tableCaptures, logCaptures, pin(timestamp));
+        capturePin = pin(timestamp);
+        return new StateCapture(timestamp, tableCaptures, logCaptures, capturePin);
     }
 
     /** Frees all native memory without reading it, as it may be corrupt. The store's tables and logs must not be used afterward. */
@@ -351,10 +433,6 @@ public final class StateStore implements AutoCloseable {
             pool.detachMemory();
         }
         cleanable.clean();
-    }
-
-    BlockHeap getChunkHeap() {
-        return chunkHeap;
     }
 
     public Allocator getAllocator() {

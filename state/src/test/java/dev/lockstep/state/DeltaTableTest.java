@@ -1,7 +1,9 @@
 package dev.lockstep.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Maps;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.TextWords;
 import dev.lockstep.core.ValuePool;
@@ -10,15 +12,19 @@ import dev.lockstep.state.checkpoint.CheckpointRestorer;
 import dev.lockstep.state.checkpoint.CheckpointWriter;
 import dev.lockstep.state.checkpoint.ShardRange;
 import dev.lockstep.state.memory.Memory;
-import dev.lockstep.state.memory.MemoryBudget;
+import dev.lockstep.state.run.RunSet;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A row is (group, member, count). Group 0 is large, and every tenth member is text in the pool. */
@@ -29,14 +35,26 @@ final class DeltaTableTest {
 
     private final PartStore parts = new PartStore();
 
+    private long minOffloadBytes = 1 << 20;
+    private TableLayout layout = LAYOUT;
+
     private record Key(long group, long member) {}
 
-    private static final class Replica implements AutoCloseable {
-        final ValuePool pool = new ValuePool();
-        final StateStore store = new StateStore(pool, MemoryBudget.createUnlimited());
+    private final class Replica implements AutoCloseable {
+        final StateStore store;
+        final ValuePool pool;
+
+        Replica() {
+            this(new ShardRange(0, 1));
+        }
+
+        Replica(ShardRange range) {
+            store = parts.createStore(range, minOffloadBytes);
+            pool = store.getPool();
+        }
 
         DeltaTable getTable() {
-            DeltaTable table = store.openDeltaTable("rows", LAYOUT);
+            DeltaTable table = store.openDeltaTable("rows", layout);
             table.setConsolidator(this::consolidateRows);
             return table;
         }
@@ -93,8 +111,9 @@ final class DeltaTableTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2, 3})
-    void restoresIncrementsThatAlternatingReplicasWriteDuringChanges(int shardCount) {
+    @CsvSource({"1,false", "2,false", "3,false", "1,true", "3,true"})
+    void restoresIncrementsThatAlternatingReplicasWriteDuringChanges(int shardCount, boolean isOffloaded) {
+        minOffloadBytes = isOffloaded ? 1 : Long.MAX_VALUE;
         Random random = new Random(shardCount);
         Map<Key, Long> expected = new HashMap<>();
         try (Replica first = new Replica();
@@ -113,7 +132,7 @@ final class DeltaTableTest {
                     continue;
                 }
                 manifest = parts.writeCheckpoint(writer, () -> applyRandomStep(replicas, expected, random, 4_000));
-                second.store.confirmCheckpoint(manifest.timestamp());
+                second.store.confirmCheckpoint(manifest);
                 assertThat(readCheckpoint(manifest, shardCount)).isEqualTo(expectedAtMark);
                 // Only one replica is read, so their buckets split differently.
                 Map<Key, Long> content = new HashMap<>();
@@ -124,7 +143,7 @@ final class DeltaTableTest {
     }
 
     @Test
-    void packsCheckpointedRowsOfALargeTableAndStillFindsCancelsAndRestoresThem() {
+    void offloadsCheckpointedRowsOfALargeTableAndStillFindsCancelsAndRestoresThem() {
         Random random = new Random(1);
         Map<Key, Long> expected = new HashMap<>();
         try (Replica replica = new Replica()) {
@@ -138,19 +157,28 @@ final class DeltaTableTest {
                         new CheckpointWriter(
                                 replica.store, new ShardRange(0, 1), isFull ? null : manifest, new byte[0]),
                         () -> applyWideStep(replica, expected, random, 500));
-                replica.store.confirmCheckpoint(manifest.timestamp());
+                replica.store.confirmCheckpoint(manifest);
+                parts.retainParts(List.of(manifest));
             }
 
-            assertThat(replica.getTable().getPackedRowCount())
-                    .isGreaterThan(replica.getTable().getRowCount() / 2);
+            assertThat((long) replica.getTable().getSummary().rowCount())
+                    .isLessThan(replica.getTable().getRowCount() / 2);
             assertThat(readCheckpoint(manifest, 1).equals(expectedAtMark)).isTrue();
-            // Enough lookups to split the packed buckets.
-            for (int count = 0; count < 100; count++) {
-                replica.getTable().findRows(new long[] {1}, new IntArrayList(), _ -> {});
-            }
             Map<Key, Long> content = new HashMap<>();
             replica.addContent(content);
             assertThat(content.equals(expected)).isTrue();
+
+            // Enough lookups to load the runs back into memory.
+            for (int count = 0; count < 2_000; count++) {
+                replica.getTable().findRows(new long[] {1}, new IntArrayList(), _ -> {});
+                replica.getTable().clearFoundRows();
+            }
+            replica.addContent(new HashMap<>());
+            int readCount = parts.getReadCount();
+            content.clear();
+            replica.addContent(content);
+            assertThat(content.equals(expected)).isTrue();
+            assertThat(parts.getReadCount()).isEqualTo(readCount);
             replica.store.dropDeltaTable("rows");
             for (int step = 0; step < 100; step++) {
                 replica.store.beginStep(replica.store.getTimestamp() + 1);
@@ -158,6 +186,154 @@ final class DeltaTableTest {
             replica.pool.sweep();
             assertThat(replica.pool.getValueCount()).isZero();
         }
+    }
+
+    @Test
+    void mergesRunsAcrossCheckpointsOfAlternatingAndLaggingReplicas() {
+        minOffloadBytes = 16_000;
+        Random random = new Random(1);
+        Map<Key, Long> expected = new HashMap<>();
+        try (Replica first = new Replica();
+                Replica second = new Replica()) {
+            List<Replica> replicas = new ArrayList<>(List.of(first, second));
+            CheckpointManifest manifest = null;
+            int openMergeCount = 0;
+            for (int round = 0; round < 70; round++) {
+                applyRandomStep(replicas, expected, random, 1_000);
+                Collections.shuffle(replicas, random);
+                replicas.getLast().store.markCheckpoint();
+                manifest = writeCheckpoint(replicas.getFirst(), new ShardRange(0, 1), manifest);
+                if (random.nextInt(4) > 0) {
+                    replicas.getLast().store.confirmCheckpoint(manifest);
+                }
+                RunSet runs = manifest.tables().getFirst().runs();
+                openMergeCount += runs.merges().size();
+                assertThat(runs.listRuns()).hasSizeLessThan(24);
+                if (round % 7 == 0) {
+                    Map<Key, Long> content = new HashMap<>();
+                    replicas.getLast().addContent(content);
+                    assertThat(content.equals(expected)
+                                    && readCheckpoint(manifest, 2).equals(expected))
+                            .isTrue();
+                }
+            }
+            assertThat(openMergeCount).isPositive();
+        }
+    }
+
+    @Test
+    void releasesAllPartsOnceAllRowsAreRetracted() {
+        Map<Key, Long> expected = new HashMap<>();
+        try (Replica replica = new Replica()) {
+            applyWideStep(replica, expected, new Random(1), 50_000);
+            CheckpointManifest manifest = writeCheckpoint(replica, new ShardRange(0, 1), null);
+            assertThat(manifest.listRunParts()).isNotEmpty();
+            replica.applyStep(Maps.transformValues(expected, count -> -count));
+            for (int round = 0; round < 3; round++) {
+                manifest = writeCheckpoint(replica, new ShardRange(0, 1), manifest);
+                replica.applyStep(Map.of());
+            }
+            assertThat(manifest.getParts()).isEmpty();
+        }
+    }
+
+    @Test
+    void returnsTheMemoryOfABurstOnceItIsOffloaded() {
+        try (Replica replica = new Replica()) {
+            long[] keys = LongStream.range(0, 1_500_000).toArray();
+            DeltaTable table = replica.store.openDeltaTable("rows", LAYOUT);
+            table.appendRows(new long[][] {keys, keys, keys}, keys.length);
+            CheckpointManifest manifest = null;
+            for (int round = 0; round < 2; round++) {
+                manifest = writeCheckpoint(replica, new ShardRange(0, 1), manifest);
+                table.appendRows(new long[][] {keys, keys, keys}, 100);
+                for (int step = 0; step < 500; step++) {
+                    replica.store.beginStep(replica.store.getTimestamp() + 1);
+                }
+            }
+            table.appendRows(new long[][] {keys, keys, keys}, 100);
+            IntArrayList rows = new IntArrayList();
+            table.findRows(new long[] {7}, new IntArrayList(), rows::addAll);
+
+            assertThat(table.getMemoryBytes()).isLessThan(1 << 20);
+            assertThat(replica.store.getAllocator().getBudget().getHeap().getBucketBytes())
+                    .isLessThan(2_000);
+            assertThat(rows.intStream().mapToLong(row -> Memory.getWord(table.getAddress(row), 2)))
+                    .containsExactly(7L, 7L, 7L, 7L);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void rescalesRepeatedlyWithoutRewritingRuns(int partitionColumn) {
+        layout = LAYOUT.withPartitioning(Partitioning.byColumns(partitionColumn));
+        Map<Key, Long> expected = new HashMap<>();
+        List<CheckpointManifest> manifests;
+        try (Replica replica = new Replica()) {
+            applyWideStep(replica, expected, new Random(1), 50_000);
+            manifests = List.of(writeCheckpoint(replica, new ShardRange(0, 1), null));
+        }
+        int partCount = parts.getParts().size();
+        for (int shardCount : new int[] {3, 2, 5, 1}) {
+            List<CheckpointManifest> sources = manifests;
+            Map<Key, Long> content = new HashMap<>();
+            manifests = new ArrayList<>();
+            for (int index = 0; index < shardCount; index++) {
+                ShardRange range = new ShardRange(index, shardCount);
+                try (Replica shard = new Replica(range)) {
+                    assertThat(new CheckpointRestorer(shard.store, range, sources).isComplete())
+                            .isTrue();
+                    shard.applyStep(Map.of());
+                    shard.addContent(content);
+                    manifests.add(writeCheckpoint(shard, range, sources.getFirst()));
+                }
+            }
+            assertThat(content.equals(expected)).isTrue();
+        }
+        assertThat(parts.getParts()).hasSize(partCount);
+    }
+
+    @Test
+    void movesOnlyThePartsOfItsOwnHashesToANewShard() {
+        CheckpointManifest manifest;
+        try (Replica replica = new Replica()) {
+            long[] keys = new Random(1).longs(500_000, 1, 1L << 60).toArray();
+            replica.store.openDeltaTable("rows", layout).appendRows(new long[][] {keys, keys, keys}, keys.length);
+            manifest = writeCheckpoint(replica, new ShardRange(0, 1), null);
+        }
+        ShardRange range = new ShardRange(2, 4);
+        try (Replica shard = new Replica(range)) {
+            parts.restoreCheckpoint(shard.store, range, List.of(manifest));
+
+            assertThat(shard.getTable().getRowCount()).isBetween(120_000L, 130_000L);
+            assertThat(manifest.listRunParts()).hasSizeGreaterThan(10);
+            assertThat(writeCheckpoint(shard, range, null).listRunParts()).hasSizeLessThan(6);
+        }
+    }
+
+    @Test
+    void refusesToCompleteAMergeThatChangesTheSum() {
+        minOffloadBytes = 1;
+        try (Replica replica = new Replica()) {
+            CheckpointManifest manifest = null;
+            for (long member = 1; member <= 7; member++) {
+                replica.applyStep(Map.of(new Key(1, member), 1L));
+                manifest = writeCheckpoint(replica, new ShardRange(0, 1), manifest);
+            }
+            replica.applyStep(Map.of());
+            replica.getTable().setConsolidator((_, from, to) -> Math.max(from, to - 3));
+            CheckpointManifest base = manifest;
+
+            assertThatThrownBy(() -> writeCheckpoint(replica, new ShardRange(0, 1), base))
+                    .hasMessageContaining("has changed digest=");
+        }
+    }
+
+    private CheckpointManifest writeCheckpoint(Replica replica, ShardRange range, CheckpointManifest base) {
+        CheckpointManifest manifest =
+                parts.writeCheckpoint(new CheckpointWriter(replica.store, range, base, new byte[0]), () -> {});
+        replica.store.confirmCheckpoint(manifest);
+        return manifest;
     }
 
     @Test
@@ -204,7 +380,7 @@ final class DeltaTableTest {
     private Map<Key, Long> readCheckpoint(CheckpointManifest manifest, int shardCount) {
         Map<Key, Long> content = new HashMap<>();
         for (int index = 0; index < shardCount; index++) {
-            try (Replica restored = new Replica()) {
+            try (Replica restored = new Replica(new ShardRange(index, shardCount))) {
                 CheckpointRestorer restorer =
                         new CheckpointRestorer(restored.store, new ShardRange(index, shardCount), List.of(manifest));
                 restorer.getParts().forEach(part -> restorer.acceptPart(parts.readPart(part)));

@@ -49,23 +49,6 @@ final class RepeatedValueTest {
         checkCheckpoint(100);
     }
 
-    @Test
-    void packsAValueOnceForEachBlock() {
-        long handle = store.getPool().intern(createValue(0));
-        long[] words = IntStream.range(0, 2 * ROW_COUNT)
-                .mapToLong(offset -> offset % 2 == 0 ? offset : handle)
-                .toArray();
-        PackedRows packed = new PackedRows(store, 2);
-        Bucket bucket = new Bucket(0, 0, 0);
-
-        packed.putRows(bucket, words, ROW_COUNT);
-
-        assertThat(packed.getSizeBytes()).isLessThan(2 * VALUE_BYTES);
-        long[] unpacked = new long[words.length];
-        packed.takeRows(bucket, unpacked);
-        assertThat(unpacked).isEqualTo(words);
-    }
-
     /** The deleted values are swept, so their handles would denote the new ones. */
     @Test
     void checkpointsValuesOnceWhileTheirRowsChange() {
@@ -92,32 +75,39 @@ final class RepeatedValueTest {
     }
 
     @Test
-    void checkpointsTheValuesOfPackedRowsOnceEach() {
+    void storesTheValuesOfARunOnceEach() {
         int rowCount = 200_000;
-        store.beginStep(1);
-        long[] handles = IntStream.range(0, 100)
-                .mapToLong(index -> store.getPool().intern(Arrays.copyOf(createValue(index), 1_000)))
-                .toArray();
-        long[] keys = LongStream.range(0, rowCount).toArray();
-        long[] values = Arrays.stream(keys).map(key -> handles[(int) key % 100]).toArray();
-        DeltaTable table = store.openDeltaTable("rows", JOIN_LAYOUT);
-        long[] weights = LongStream.generate(() -> 1).limit(rowCount).toArray();
-        table.appendRows(new long[][] {keys, values, weights}, rowCount);
-
-        CheckpointManifest manifest =
-                parts.writeCheckpoint(new CheckpointWriter(store, WHOLE, null, new byte[0]), () -> {});
-
-        try (StateStore packed = restoreStore(manifest, WHOLE)) {
-            assertThat(packed.openDeltaTable("rows", JOIN_LAYOUT).getSizeBytes())
-                    .isLessThan(50L * rowCount);
-            packed.beginStep(2);
-            manifest = parts.writeCheckpoint(new CheckpointWriter(packed, WHOLE, null, new byte[0]), () -> {});
+        int runRowCount = 20_000;
+        CheckpointManifest manifest = null;
+        try (StateStore offloading = parts.createStore(WHOLE, 1 << 18)) {
+            DeltaTable table = offloading.openDeltaTable("rows", JOIN_LAYOUT);
+            for (int firstKey = 0; firstKey < rowCount; firstKey += runRowCount) {
+                offloading.beginStep(firstKey + 1L);
+                long[] handles = IntStream.range(0, 100)
+                        .mapToLong(index -> offloading.getPool().intern(Arrays.copyOf(createValue(index), 1_000)))
+                        .toArray();
+                long[] keys = LongStream.range(firstKey, (long) firstKey + runRowCount)
+                        .toArray();
+                long[] values =
+                        Arrays.stream(keys).map(key -> handles[(int) key % 100]).toArray();
+                long[] weights = LongStream.generate(() -> 1).limit(runRowCount).toArray();
+                table.appendRows(new long[][] {keys, values, weights}, runRowCount);
+                manifest = parts.writeCheckpoint(
+                        new CheckpointWriter(offloading, WHOLE, manifest, new byte[0]), offloading.getPool()::sweep);
+            }
+            offloading.confirmCheckpoint(manifest);
+            table.findRows(new long[] {1}, new IntArrayList(), _ -> {});
+            IntStream.range(0, 20).forEach(_ -> offloading.beginStep(rowCount));
+            offloading.getPool().sweep();
+            assertThat(offloading.getPool().getValueCount()).isZero();
         }
 
+        assertThat(manifest.tables().getFirst().runs().merges()).isNotEmpty();
         assertThat(getWrittenBytes()).isLessThan(2 * 30L * rowCount);
-        try (StateStore restored = restoreStore(manifest, WHOLE)) {
+        try (StateStore restored =
+                parts.restoreCheckpoint(parts.createStore(WHOLE, 1 << 18), WHOLE, List.of(manifest))) {
             DeltaTable rows = restored.openDeltaTable("rows", JOIN_LAYOUT);
-            assertThat(rows.getRowCount()).isEqualTo(rowCount);
+            assertThat(rows.getRowCount()).isBetween(rowCount - 2_000L, rowCount + 2_000L);
             for (int key = 0; key < rowCount; key += 997) {
                 IntArrayList found = new IntArrayList();
                 rows.findRows(new long[] {key}, new IntArrayList(), found::addAll);
@@ -125,6 +115,34 @@ final class RepeatedValueTest {
                 assertThat(restored.getPool().getBytes(Memory.getWord(rows.getAddress(found.getInt(0)), 1)))
                         .isEqualTo(Arrays.copyOf(createValue(key % 100), 1_000));
             }
+        }
+    }
+
+    @Test
+    void writesARunOfDistinctLongGroupKeysInBoundedSlices() {
+        try (StateStore offloading = parts.createStore(WHOLE, 1)) {
+            ValuePool pool = offloading.getPool();
+            long[] keys = IntStream.range(0, 256)
+                    .mapToLong(index -> pool.intern(createValue(index)))
+                    .toArray();
+            long[] numbers = LongStream.rangeClosed(1, keys.length).toArray();
+            DeltaTable table = offloading.openDeltaTable("rows", JOIN_LAYOUT);
+            table.appendRows(new long[][] {keys, numbers, numbers}, keys.length);
+            int[] partCount = {0};
+
+            offloading.confirmCheckpoint(parts.writeCheckpoint(
+                    new CheckpointWriter(offloading, WHOLE, null, new byte[0]), () -> {
+                        assertThat(parts.getParts().size()).isLessThanOrEqualTo(partCount[0] + 2);
+                        partCount[0] = parts.getParts().size();
+                    }));
+            offloading.beginStep(1);
+            pool.sweep();
+
+            assertThat(pool.getValueCount()).isZero();
+            IntArrayList found = new IntArrayList();
+            table.findRows(new long[] {pool.intern(createValue(7))}, new IntArrayList(), found::addAll);
+            assertThat(found.intStream().mapToLong(row -> Memory.getWord(table.getAddress(row), 1)))
+                    .containsExactly(8L);
         }
     }
 

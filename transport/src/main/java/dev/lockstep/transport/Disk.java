@@ -1,5 +1,6 @@
 package dev.lockstep.transport;
 
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -29,6 +30,12 @@ public interface Disk {
 
     /** Reads up to {@code length} bytes at {@code offset}; the result is shorter only at the end of the file. */
     CompletableFuture<byte[]> read(String name, long offset, int length, Lane lane);
+
+    /**
+     * Like {@link #read}, but through the page cache and on the calling thread, which must not be the event loop. It is for small
+     * reads of files that are likely to be cached, and may fail if the range exceeds the file.
+     */
+    byte[] readBuffered(String name, long offset, int length) throws IOException;
 
     /** Creates or replaces the file atomically and durably: after a crash it has either the old or the new content. */
     CompletableFuture<Void> replace(String name, List<ByteBuffer> pieces, Lane lane);

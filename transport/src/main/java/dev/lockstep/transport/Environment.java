@@ -34,6 +34,12 @@ public interface Environment {
      */
     Executor createComputeExecutor(String threadName);
 
+    /**
+     * Blocks the calling task of a compute executor until {@code future} is done or the node stops. The event loop must never
+     * call it.
+     */
+    void waitUntilDone(CompletableFuture<?> future);
+
     /** Terminates the node because an invariant is violated. Thread-safe. */
     void halt(Throwable cause);
 

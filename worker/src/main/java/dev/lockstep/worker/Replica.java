@@ -7,6 +7,7 @@ import dev.lockstep.sequencer.StoredCatalog;
 import dev.lockstep.sequencer.TimestampRecord;
 import dev.lockstep.state.StateStore;
 import dev.lockstep.state.checkpoint.ShardRange;
+import dev.lockstep.state.chunk.ChunkLog;
 import dev.lockstep.state.memory.HeapBudget;
 import dev.lockstep.storage.ObjectClient;
 import dev.lockstep.transport.Environment;
@@ -14,6 +15,7 @@ import dev.lockstep.transport.rpc.Messenger;
 import dev.lockstep.worker.checkpoint.CheckpointLoader;
 import dev.lockstep.worker.checkpoint.CheckpointLoader.RestoredState;
 import dev.lockstep.worker.checkpoint.Checkpointer;
+import dev.lockstep.worker.checkpoint.PartAccess;
 import dev.lockstep.worker.checkpoint.UploadSchedule;
 import dev.lockstep.worker.coordinator.BlobUsage;
 import dev.lockstep.worker.exchange.Exchange;
@@ -25,7 +27,6 @@ import dev.lockstep.worker.input.RecordStream;
 import dev.lockstep.worker.output.CompletedTimestamp;
 import dev.lockstep.worker.output.OutputPublisher;
 import dev.lockstep.worker.read.ReadService;
-import dev.lockstep.worker.rpc.Futures;
 import dev.lockstep.worker.shard.ProgressReporter;
 import dev.lockstep.worker.shard.ReplicaSupervisor;
 import dev.lockstep.worker.shard.ShardThread;
@@ -66,6 +67,7 @@ final class Replica implements ReplicaSupervisor.Listener {
     private final ReplicaSupervisor supervisor;
     private final HeapBudget heap;
     private final ObjectClient blobs;
+    private final PartAccess parts;
     private final List<ShardThread> threads;
     private final Exchange exchange;
     private final RecordStream records;
@@ -116,7 +118,8 @@ final class Replica implements ReplicaSupervisor.Listener {
         groupIndex = layout.findGroup(messenger.getLocalAddress());
         heap = configuration.memoryBudget().getHeap().openAccount(heapConflictListener);
         blobs = new ObjectClient(environment, context.sequencers().getLogClient());
-        threads = context.createThreads(layout, groupIndex, supervisor, this::close);
+        parts = context.createPartAccess();
+        threads = context.createThreads(layout, groupIndex, parts, supervisor, this::close);
         supervisor.updateTopology(topology);
         exchange = new Exchange(
                 messenger, context.exchangeSpool(), layout, groupIndex, start, configuration.exchangeRetentionBytes());
@@ -140,13 +143,15 @@ final class Replica implements ReplicaSupervisor.Listener {
         checkpointer = new Checkpointer(
                 environment,
                 blobs,
+                parts,
                 context.coordinator(),
-                new Checkpointer.Source(layout.generation(), groupIndex, threads, history),
+                new Checkpointer.Source(layout.generation(), groupIndex, threads, history, this::close),
                 this::getUploadSchedule);
         configureExchange();
         LOGGER.info("Restoring group={} of generation={} at timestamp={}", groupIndex, layout.generation(), start);
         ShardRange groupRange = new ShardRange(groupIndex, layout.getGroupCount());
-        loader = new CheckpointLoader(blobs, topology.getCheckpoint(layout), groupRange, threads, this::finishRestore);
+        loader = new CheckpointLoader(
+                blobs, parts, topology.getCheckpoint(layout), groupRange, threads, this::finishRestore);
         loader.start();
     }
 
@@ -200,7 +205,7 @@ final class Replica implements ReplicaSupervisor.Listener {
                 Math.min(completedTimestamp - startTimestamp, StateStore.HISTORY_MILLIS),
                 driver.getActiveMicros(),
                 checkpointer.getBaseTimestamp(),
-                isLoading() ? startTimestamp : 0,
+                getLeasedTimestamp(),
                 loader.getLoadedPartCount(),
                 checkpointer.isWriting(),
                 supervisor.getSemantics(),
@@ -244,8 +249,9 @@ final class Replica implements ReplicaSupervisor.Listener {
         publisher.expireLeases();
         // A lease expires if the coordinator does not hear from this worker, and a newer checkpoint then releases its
         // blobs.
-        boolean hasLostBlob = blobs.hasFailingRead()
-                && topology.getCheckpoint(layout).timestamp() > (isLoading() ? startTimestamp : completedTimestamp);
+        long newestTimestamp = topology.getCheckpoint(layout).timestamp();
+        boolean hasLostBlob = (parts.hasFailingRead() && newestTimestamp > getLeasedTimestamp())
+                || (blobs.hasFailingRead() && newestTimestamp > completedTimestamp);
         if (!exchange.repair() || !records.repair() || hasLostBlob) {
             LOGGER.warn(
                     "The input or exchange messages of group={} after timestamp={} are gone; waiting for a newer checkpoint",
@@ -267,6 +273,7 @@ final class Replica implements ReplicaSupervisor.Listener {
             checkpointer.close();
             history.close();
             threads.forEach(thread -> thread.close(context.idleExecutors()::add));
+            parts.close();
             supervisor.stopProposals();
             heap.revokeAccount();
         }
@@ -289,28 +296,21 @@ final class Replica implements ReplicaSupervisor.Listener {
         threads.forEach(ShardThread::freeState);
     }
 
-    /** Returns whether this replica still reads the checkpoint at {@link #startTimestamp}. */
-    private boolean isLoading() {
-        return phase == Phase.RESTORING
-                || threads.stream()
-                        .anyMatch(thread -> !thread.getLoadCompletion().isDone());
+    /** Returns the oldest checkpoint whose parts this replica reads, or 0. */
+    private long getLeasedTimestamp() {
+        long timestamp = phase == Phase.RESTORING ? startTimestamp : checkpointer.getLeasedTimestamp();
+        return timestamp == ChunkLog.NO_LEASE ? 0 : timestamp;
     }
 
     private void finishRestore(RestoredState state) {
         LOGGER.info("Restored group={} of generation={}", groupIndex, layout.generation());
-        context.getEnvironment()
-                .whenComplete(
-                        Futures.collectAll(threads.stream()
-                                .map(ShardThread::getLoadCompletion)
-                                .toList()),
-                        _ -> LOGGER.info("Loaded all rows of group={} at timestamp={}", groupIndex, completedTimestamp),
-                        context.getEnvironment()::halt);
+
         phase = Phase.RUNNING;
         catalog = state.catalog();
         threads.forEach(
                 thread -> thread.runBeforeNextStep(shard -> shard.getControl().setHeapAccount(heap)));
 
-        checkpointer.setBase(completedTimestamp, state.shardManifests(), state.histories());
+        checkpointer.finishRestore(completedTimestamp, state);
         configureHistory();
         startNextStep();
     }
@@ -405,7 +405,7 @@ final class Replica implements ReplicaSupervisor.Listener {
     private void completeStep(TimestampRecord record, List<FinishedStep> steps) {
         completedTimestamp = record.timestamp();
         boolean isBehind = records.getLagMillis(completedTimestamp) > BACKLOG_LAG_MILLIS;
-        threads.forEach(thread -> thread.setBacklog(isBehind));
+        parts.setBacklog(isBehind);
         hasOtherSemantics = !steps.getFirst().semantics().equals(supervisor.getSemantics());
         supervisor.completeStep(completedTimestamp, steps.getFirst());
         CompletedTimestamp output = CompletedTimestamp.fromShards(

@@ -21,7 +21,8 @@ public record WorkerConfiguration(
         long exchangeRetentionBytes,
         long historyBufferBytes,
         long checkpointBytesPerSecond,
-        DataflowOptions dataflow) {
+        DataflowOptions dataflow,
+        StorageOptions storage) {
     private static final long CHECKPOINT_BYTES_PER_THREAD_SECOND = 24 << 20;
 
     public WorkerConfiguration {
@@ -41,7 +42,8 @@ public record WorkerConfiguration(
                 heapBytes / 4,
                 heapBytes / 6,
                 checkpointBytesPerSecond,
-                DataflowOptions.DEFAULT);
+                DataflowOptions.DEFAULT,
+                StorageOptions.DEFAULT);
     }
 
     public WorkerConfiguration withSpare(boolean spare) {
@@ -52,12 +54,20 @@ public record WorkerConfiguration(
                 exchangeRetentionBytes,
                 historyBufferBytes,
                 checkpointBytesPerSecond,
-                dataflow);
+                dataflow,
+                storage);
     }
 
     public WorkerConfiguration withBufferBytes(long exchangeBytes, long historyBytes) {
         return new WorkerConfiguration(
-                threadCount, isSpare, memoryBudget, exchangeBytes, historyBytes, checkpointBytesPerSecond, dataflow);
+                threadCount,
+                isSpare,
+                memoryBudget,
+                exchangeBytes,
+                historyBytes,
+                checkpointBytesPerSecond,
+                dataflow,
+                storage);
     }
 
     public WorkerConfiguration withDataflow(DataflowOptions options) {
@@ -68,6 +78,19 @@ public record WorkerConfiguration(
                 exchangeRetentionBytes,
                 historyBufferBytes,
                 checkpointBytesPerSecond,
+                options,
+                storage);
+    }
+
+    public WorkerConfiguration withStorage(StorageOptions options) {
+        return new WorkerConfiguration(
+                threadCount,
+                isSpare,
+                memoryBudget,
+                exchangeRetentionBytes,
+                historyBufferBytes,
+                checkpointBytesPerSecond,
+                dataflow,
                 options);
     }
 }

@@ -2,8 +2,11 @@ package dev.lockstep.worker;
 
 import dev.lockstep.dataflow.ShardConfiguration;
 import dev.lockstep.sequencer.SequencerClient;
+import dev.lockstep.storage.ObjectClient;
+import dev.lockstep.storage.cache.ObjectCache;
 import dev.lockstep.transport.Environment;
 import dev.lockstep.transport.rpc.Messenger;
+import dev.lockstep.worker.checkpoint.PartAccess;
 import dev.lockstep.worker.coordinator.CoordinatorClient;
 import dev.lockstep.worker.exchange.ExchangeSpool;
 import dev.lockstep.worker.history.HistoryFilter;
@@ -28,15 +31,25 @@ record WorkerContext(
         ReplicaCaller caller,
         HistoryFilter historyFilter,
         ExchangeSpool exchangeSpool,
+        ObjectCache cache,
         WorkerConfiguration configuration,
         Deque<Executor> idleExecutors) {
     Environment getEnvironment() {
         return messenger.getEnvironment();
     }
 
+    PartAccess createPartAccess() {
+        return new PartAccess(
+                getEnvironment(), new ObjectClient(getEnvironment(), sequencers.getLogClient()), cache, configuration);
+    }
+
     /** Creates the threads of one group's shards. {@code corruptionListener} runs if one of them has discarded its state. */
     List<ShardThread> createThreads(
-            Layout layout, int groupIndex, ReplicaSupervisor supervisor, Runnable corruptionListener) {
+            Layout layout,
+            int groupIndex,
+            PartAccess parts,
+            ReplicaSupervisor supervisor,
+            Runnable corruptionListener) {
         List<ShardThread> threads = new ArrayList<>();
         for (int index = 0; index < layout.shardsPerGroup(); index++) {
             Executor executor = idleExecutors.isEmpty()
@@ -47,6 +60,7 @@ record WorkerContext(
                     getEnvironment(),
                     executor,
                     ShardConfiguration.of(shardIndex, layout.getShardCount(), configuration.memoryBudget())
+                            .withPartSource(parts)
                             .withLimits(configuration.dataflow().limits())
                             .withBackfillRowsPerStep(configuration.dataflow().backfillRowsPerStep()),
                     supervisor,

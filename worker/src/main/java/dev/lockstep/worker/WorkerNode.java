@@ -7,6 +7,7 @@ import dev.lockstep.sequencer.SequencerClient;
 import dev.lockstep.state.memory.HeapBudget;
 import dev.lockstep.state.memory.MemoryBudget;
 import dev.lockstep.state.memory.MemoryUse;
+import dev.lockstep.storage.cache.ObjectCache;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.rpc.MessageType;
 import dev.lockstep.transport.rpc.Messenger;
@@ -47,7 +48,7 @@ import java.util.function.ToLongFunction;
 
 /**
  * The entry point of a worker process. It runs a {@link Replica} for each layout that lists it, usually one, and routes
- * messages to them by generation. A worker keeps nothing on its own disk that it would need after a restart.
+ * messages to them by generation. Its own disk holds only copies, which shorten a restart.
  */
 public final class WorkerNode {
     private final WorkerContext context;
@@ -71,12 +72,15 @@ public final class WorkerNode {
                 new ReplicaCaller(messenger),
                 new HistoryFilter(messenger.getEnvironment(), Math.ceilDiv(configuration.threadCount(), 2)),
                 new ExchangeSpool(messenger.getEnvironment()),
+                new ObjectCache(
+                        messenger.getEnvironment(), configuration.storage().cacheLimitBytes()),
                 configuration,
                 new ArrayDeque<>());
         this.replays = new ReplayService(
                 messenger,
                 sequencers,
                 new OutcomeReader(context.caller(), () -> topology.serving()),
+                context::createPartAccess,
                 configuration.memoryBudget(),
                 configuration.threadCount());
         new HeartbeatRelay(messenger, sequencers, this::getStatus, this::updateTopology);
@@ -260,6 +264,7 @@ public final class WorkerNode {
                 account -> MemoryStatus.measureBudget(account).getHeadroomBytes());
         metrics.gauge("lockstep.worker.operator.heap.bytes", budget.getHeap(), HeapBudget::getUsedBytes);
         metrics.gauge("lockstep.worker.exchange.spooled.bytes", context.exchangeSpool(), ExchangeSpool::getStoredBytes);
+        metrics.gauge("lockstep.worker.cache.bytes", context.cache(), ObjectCache::getSizeBytes);
         metrics.gauge("lockstep.worker.state.spilled.bytes", budget, MemoryBudget::getSpilledBytes);
     }
 }

@@ -67,6 +67,7 @@ final class TestCluster implements AutoCloseable {
             CoordinatorConfiguration coordinator,
             SequencerConfiguration configuration) {
         simulation = new Simulation(seed);
+        simulation.allowBlockingTasks();
         simulation.addNode(SEEDS.getFirst(), environment -> {
             Messenger messenger = new Messenger(environment);
             SequencerNode sequencer =

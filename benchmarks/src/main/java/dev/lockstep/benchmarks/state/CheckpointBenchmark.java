@@ -89,7 +89,7 @@ public final class CheckpointBenchmark {
 
     private void writeCheckpoints(double scale, int incrementCount) {
         int rate = (int) (PEAK_RATE_AT_SCALE_1 * scale);
-        try (TreasuryEngine engine = TreasuryEngine.load(scale, shardCount, rate, STEP_MILLIS)) {
+        try (TreasuryEngine engine = TreasuryEngine.load(scale, shardCount, rate, STEP_MILLIS, directory)) {
             List<ShardCheckpoints> shards =
                     engine.getShards().stream().map(ShardCheckpoints::new).toList();
             for (int index = 0; index <= incrementCount; index++) {
@@ -114,7 +114,7 @@ public final class CheckpointBenchmark {
             ShardCheckpoints shard = shards.get(index);
             shard.manifest = writers.get(index).finish(shard.locators);
             directory.writeManifest(shard.manifest);
-            shard.shard.confirmCheckpoint(shard.manifest.timestamp());
+            shard.shard.confirmCheckpoint(shard.manifest);
             sliceNanos.add(shard.sliceNanos);
         }
         while (stepNanos.getTotalCount() < stepCount) {

@@ -1,22 +1,27 @@
 package dev.lockstep.benchmarks.state;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.common.primitives.Ints;
 import dev.lockstep.dataflow.Shard;
 import dev.lockstep.dataflow.ShardConfiguration;
 import dev.lockstep.dataflow.ShardRestorer;
 import dev.lockstep.state.checkpoint.CheckpointManifest;
+import dev.lockstep.state.checkpoint.PartSource;
 import dev.lockstep.state.memory.MemoryBudget;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** Checkpoints as files, in place of the log nodes. Thread-safe. */
-final class CheckpointDirectory {
+final class CheckpointDirectory implements PartSource {
     private final Path directory;
     private final AtomicInteger partCount = new AtomicInteger();
 
@@ -31,6 +36,23 @@ final class CheckpointDirectory {
         return Ints.toByteArray(partIndex);
     }
 
+    @Override
+    public long getMinOffloadBytes() {
+        return DEFAULT_MIN_OFFLOAD_BYTES;
+    }
+
+    @Override
+    public Read startRead(CheckpointManifest.Part part, int offset, int length, Predicate<byte[]> isValid) {
+        try (InputStream input = Files.newInputStream(directory.resolve(getFileName(part)))) {
+            input.skipNBytes(offset);
+            byte[] bytes = input.readNBytes(length);
+            checkState(isValid.test(bytes), "file=%s has a wrong checksum at offset=%s", getFileName(part), offset);
+            return () -> bytes;
+        } catch (IOException cause) {
+            throw new UncheckedIOException(cause);
+        }
+    }
+
     void writeManifest(CheckpointManifest manifest) {
         writeFile("manifest-" + manifest.range().index(), manifest.encode());
     }
@@ -41,7 +63,8 @@ final class CheckpointDirectory {
         int shardCount = readManifest(0).range().count();
         List<CompletableFuture<Shard>> futures = IntStream.range(0, shardCount)
                 .mapToObj(index -> CompletableFuture.supplyAsync(
-                        () -> restoreShard(ShardConfiguration.of(index, shardCount, budget)),
+                        () -> restoreShard(
+                                ShardConfiguration.of(index, shardCount, budget).withPartSource(this)),
                         Thread.ofPlatform()::start))
                 .toList();
         List<Shard> shards = futures.stream().map(CompletableFuture::join).toList();
@@ -54,14 +77,17 @@ final class CheckpointDirectory {
     private Shard restoreShard(ShardConfiguration configuration) {
         try (ShardRestorer restorer =
                 new ShardRestorer(configuration, List.of(readManifest(configuration.shardIndex())))) {
-            restorer.getParts()
-                    .forEach(part -> restorer.acceptPart(readFile("part-" + Ints.fromByteArray(part.locator()))));
+            restorer.getParts().forEach(part -> restorer.acceptPart(readFile(getFileName(part))));
             return restorer.finish();
         }
     }
 
     private CheckpointManifest readManifest(int shardIndex) {
         return CheckpointManifest.decode(readFile("manifest-" + shardIndex));
+    }
+
+    private static String getFileName(CheckpointManifest.Part part) {
+        return "part-" + Ints.fromByteArray(part.locator());
     }
 
     private void writeFile(String name, byte[] bytes) {

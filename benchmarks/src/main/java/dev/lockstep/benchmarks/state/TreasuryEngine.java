@@ -6,7 +6,9 @@ import dev.lockstep.benchmarks.workload.Workload;
 import dev.lockstep.benchmarks.workload.WorkloadCatalog;
 import dev.lockstep.dataflow.LocalEngine;
 import dev.lockstep.dataflow.Shard;
+import dev.lockstep.dataflow.ShardConfiguration;
 import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.state.checkpoint.PartSource;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
@@ -28,10 +30,11 @@ final class TreasuryEngine implements AutoCloseable {
     }
 
     /** Creates the views and loads the initial data. */
-    static TreasuryEngine load(double scale, int shardCount, int rate, int stepMillis) {
+    static TreasuryEngine load(double scale, int shardCount, int rate, int stepMillis, PartSource parts) {
         long startNanos = System.nanoTime();
         Workload workload = new TreasuryWorkload(scale, 1);
-        LocalEngine engine = new LocalEngine(shardCount, true);
+        LocalEngine engine =
+                new LocalEngine(ShardConfiguration.of(0, shardCount).withPartSource(parts), true);
         engine.step(START_TIMESTAMP, List.of(), WorkloadCatalog.create(Catalog.EMPTY, workload, Set.of()));
         createInput(engine, workload).generateLoad(START_TIMESTAMP, step -> runStep(engine, step));
         System.out.printf(

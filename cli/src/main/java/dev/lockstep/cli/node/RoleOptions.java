@@ -11,6 +11,7 @@ import dev.lockstep.server.RoleSettings;
 import dev.lockstep.server.Secrets;
 import dev.lockstep.state.memory.MemoryBudget;
 import dev.lockstep.transport.Address;
+import dev.lockstep.worker.StorageOptions;
 import dev.lockstep.worker.WorkerConfiguration;
 import dev.lockstep.worker.coordinator.CoordinatorConfiguration;
 import java.io.IOException;
@@ -44,6 +45,13 @@ final class RoleOptions {
             converter = SizeConverter.class,
             description = "Worker: growing writes are refused with this much on disk. Default: 90%% of the free space.")
     private @Nullable Long spillLimitBytes;
+
+    @Option(
+            names = "--cache-limit",
+            paramLabel = "SIZE",
+            converter = SizeConverter.class,
+            description = "Worker: disk for copies of checkpoint parts. Default: half of the free space.")
+    private @Nullable Long cacheLimitBytes;
 
     @Option(names = "--spare", description = "Worker: only replace failed workers.")
     private boolean isSpare;
@@ -126,6 +134,8 @@ final class RoleOptions {
                         spillLimitBytes != null ? spillLimitBytes : Long.MAX_VALUE,
                         Files.createDirectories(dataDirectory));
                 yield new RoleSettings.Worker(WorkerConfiguration.createDefault(getThreadCount(), budget)
+                        .withStorage(StorageOptions.DEFAULT.withCacheLimitBytes(
+                                cacheLimitBytes != null ? cacheLimitBytes : Long.MAX_VALUE))
                         .withSpare(isSpare));
             }
             case GATEWAY ->

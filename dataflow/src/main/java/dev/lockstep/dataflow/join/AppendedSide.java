@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A side of a join in {@link AppendedRows}. */
 record AppendedSide(AppendedRows rows, Scratch scratch) implements StoredSide {
+    private static final int MAX_FOUND_ROW_COUNT = 4096;
+
     @Override
     public void addRows(Batch delta, long @Nullable [] counters) {
         rows.addRows(delta);
@@ -44,6 +46,10 @@ record AppendedSide(AppendedRows rows, Scratch scratch) implements StoredSide {
             table.findRows(key, rowIds, found -> {
                 for (int index = 0; index < found.size(); index++) {
                     pairs.addPairs(found.getInt(index), fromProbe, toProbe);
+                }
+                if (table.getFoundRowCount() > MAX_FOUND_ROW_COUNT) {
+                    pairs.flush();
+                    table.clearFoundRows();
                 }
             });
         }

@@ -54,11 +54,10 @@ public final class ExtremumOperator extends StreamOperator implements Accumulati
     private final RowTable groups;
     /** For each changed group: its row id, its old count, and for each call its old extremum and its state. */
     private final LongArrayList changedGroups = new LongArrayList();
-    /** By call and by the group's row id. */
+    /** By call and by the group's row id. They retain their handles, because offloaded input rows do not. */
     private final List<Int2ObjectMap<TopRows>> runnersUp = new ArrayList<>();
 
-    private final HeapLedger.Charge cacheCharge =
-            scratch.getHeap().openCharge(() -> runnersUp.replaceAll(_ -> new Int2ObjectOpenHashMap<>()));
+    private final HeapLedger.Charge cacheCharge = scratch.getHeap().openCharge(this::discardCaches);
 
     private final HeapLedger.Charge changeCharge = scratch.getHeap().openCharge(this::discardChanges);
 
@@ -231,9 +230,21 @@ public final class ExtremumOperator extends StreamOperator implements Accumulati
             appendCurrentRow(output, row);
         }
         if (!exists) {
-            runnersUp.forEach(cache -> cacheCharge.addBytes(-estimateCacheBytes(cache.remove(row))));
+            runnersUp.forEach(cache -> releaseCacheEntry(cache.remove(row)));
             groups.remove(row);
         }
+    }
+
+    private void releaseCacheEntry(@Nullable TopRows cached) {
+        if (cached != null) {
+            cacheCharge.addBytes(-estimateCacheBytes(cached));
+            cached.releaseRows();
+        }
+    }
+
+    private void discardCaches() {
+        runnersUp.forEach(cache -> cache.values().forEach(TopRows::releaseRows));
+        runnersUp.replaceAll(_ -> new Int2ObjectOpenHashMap<>());
     }
 
     private void finishExtremum(int row, int call, boolean isStale) {
@@ -250,7 +261,7 @@ public final class ExtremumOperator extends StreamOperator implements Accumulati
             cacheCharge.addBytes(estimateCacheBytes(top) - oldBytes);
         } else if (values.getSize() >= MIN_CACHED_VALUES && cacheCharge.hasCacheRoom(CACHE_ENTRY_BYTES)) {
             cacheCharge.addBytes(CACHE_ENTRY_BYTES);
-            top = new TopRows(orderings[call], 1, values);
+            top = new TopRows(orderings[call], 1, values, pool);
             runnersUp.get(call).put(row, top);
         }
         long extremum = top == null ? findFirstValue(values, orderings[call]) : requireNonNull(top.getFirstRow())[0];

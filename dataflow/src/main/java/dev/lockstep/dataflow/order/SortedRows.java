@@ -1,9 +1,11 @@
 package dev.lockstep.dataflow.order;
 
+import dev.lockstep.core.ValuePool;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Distinct rows with nonzero weights, in an ordering. They lie back to back in a list of small sorted arrays, so a search of a
@@ -16,6 +18,7 @@ final class SortedRows {
     private final RowOrdering ordering;
     private final int width;
     private final int stride;
+    private final @Nullable ValuePool retainingPool;
 
     /** No block is empty. */
     private final List<Block> blocks = new ArrayList<>(1);
@@ -33,7 +36,9 @@ final class SortedRows {
         }
     }
 
-    SortedRows(RowOrdering ordering) {
+    /** @param retainingPool holds a reference to each handle of the rows; null if their source keeps the handles valid */
+    SortedRows(RowOrdering ordering, @Nullable ValuePool retainingPool) {
+        this.retainingPool = retainingPool;
         this.ordering = ordering;
         this.width = ordering.getWidth();
         this.stride = width + 1;
@@ -109,6 +114,12 @@ final class SortedRows {
         removeRow(blocks.size() - 1, blocks.getLast().end - stride);
     }
 
+    void removeAllRows() {
+        while (size > 0) {
+            removeLastRow();
+        }
+    }
+
     void forEachRow(ObjLongConsumer<long[]> visitor) {
         for (Block block : blocks) {
             for (int offset = 0; offset < block.end; offset += stride) {
@@ -157,6 +168,9 @@ final class SortedRows {
 
     private void insertRow(int blockIndex, int offset, long[] row, long weight) {
         Block block = blocks.get(blockIndex);
+        for (int column = 0; retainingPool != null && column < width; column++) {
+            retainingPool.retain(row[column]);
+        }
         if (block.end == block.words.length) {
             block.words = Arrays.copyOf(block.words, Math.min(2 * block.end, MAX_BLOCK_ROWS * stride));
         }
@@ -173,6 +187,9 @@ final class SortedRows {
 
     private void removeRow(int blockIndex, int offset) {
         Block block = blocks.get(blockIndex);
+        for (int column = 0; retainingPool != null && column < width; column++) {
+            retainingPool.release(block.words[offset + column]);
+        }
         block.end -= stride;
         System.arraycopy(block.words, offset + stride, block.words, offset, block.end - offset);
         size--;

@@ -1,6 +1,7 @@
 package dev.lockstep.dataflow.order;
 
 import dev.lockstep.core.Batch;
+import dev.lockstep.core.ValuePool;
 import dev.lockstep.dataflow.runtime.HeapLedger;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -31,16 +32,31 @@ final class TopRows {
     private long @Nullable [] bound;
 
     TopRows(RowOrdering ordering, long limit) {
+        this(ordering, null, limit);
+    }
+
+    private TopRows(RowOrdering ordering, @Nullable ValuePool retainingPool, long limit) {
         this.ordering = ordering;
         this.limit = limit;
-        this.selection = new SortedRows(ordering);
-        this.reserve = new SortedRows(ordering);
+        this.selection = new SortedRows(ordering, retainingPool);
+        this.reserve = new SortedRows(ordering, retainingPool);
     }
 
     TopRows(RowOrdering ordering, long limit, RowSource partition) {
-        this(ordering, limit);
+        this(ordering, limit, partition, null);
+    }
+
+    /** With {@code retainingPool}, the held rows keep their handles valid until they leave or {@link #releaseRows} is called. */
+    TopRows(RowOrdering ordering, long limit, RowSource partition, @Nullable ValuePool retainingPool) {
+        this(ordering, retainingPool, limit);
         partition.forEachRow((words, weight) -> addChange(words, weight, TopRows::ignoreChange));
         fillSelection(TopRows::ignoreChange);
+    }
+
+    /** Releases the handles of all held rows. The instance must not be used afterward. */
+    void releaseRows() {
+        selection.removeAllRows();
+        reserve.removeAllRows();
     }
 
     /** Adds a chunk of insertions. */

@@ -10,6 +10,7 @@ import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Words;
 import dev.lockstep.core.WorkBudget;
 import dev.lockstep.dataflow.output.ViewError;
+import dev.lockstep.dataflow.table.BoundsFilter;
 import dev.lockstep.dataflow.table.RowDescriptions;
 import dev.lockstep.dataflow.table.RowSelector;
 import dev.lockstep.expression.Expression;
@@ -86,6 +87,10 @@ final class PageBuilder implements AutoCloseable {
                 || sizeBytes >= getMaxSizeBytes()
                 || deferredRows != null
                 || budget.getChargedUnits() >= MAX_PAGE_UNITS;
+    }
+
+    BoundsFilter createBoundsFilter() {
+        return new BoundsFilter(Expressions.guardFallibleConjuncts(predicate));
     }
 
     long getMaxSizeBytes() {

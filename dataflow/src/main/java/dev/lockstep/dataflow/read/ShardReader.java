@@ -23,10 +23,12 @@ import dev.lockstep.state.RowSnapshot;
 import dev.lockstep.state.RowTable;
 import dev.lockstep.state.StateStore;
 import dev.lockstep.state.TableLayout;
+import dev.lockstep.state.chunk.ColumnBounds;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
 
@@ -110,7 +112,7 @@ public final class ShardReader {
         }
         return switch (tables.findTableAt(request.relationId(), request.timestamp())) {
             case KeylessTable table ->
-                buildPage(request, table.getRowCount(), page -> readChunks(table, request, page, rows -> rows));
+                buildPage(request, table.getRowCount(), page -> readChunks(table, request, page));
             case KeyedTable table
             when request.changedAfter() != 0 -> buildPage(request, 0, page -> readChangedRows(table, request, page));
             case KeyedTable table
@@ -154,13 +156,14 @@ public final class ShardReader {
         KeylessTable stored = tables.getMissedUpdates().getTable();
         return buildPage(later, stored.getRowCount(), page -> {
             if (offset < DELETED_ROWS_OFFSET) {
-                long position = readChunks(stored, later.withPosition(offset), page, rows -> rows);
+                long position = readChunks(stored, later.withPosition(offset), page);
                 return origin + (position == ReadPage.END ? DELETED_ROWS_OFFSET : position);
             }
             long position = readChunks(
                     deleted.getTable(),
                     later.withPosition(offset - DELETED_ROWS_OFFSET),
                     page,
+                    _ -> true,
                     rows -> DeletedMissedUpdates.selectDeletedAfter(rows, request.timestamp()));
             return position == ReadPage.END ? position : origin + DELETED_ROWS_OFFSET + position;
         });
@@ -215,17 +218,26 @@ public final class ShardReader {
                 .toList();
     }
 
-    private long readChunks(KeylessTable table, ReadRequest request, PageBuilder page, UnaryOperator<Batch> selector) {
-        if (!table.isLoaded()) {
-            throw LockstepException.format(
-                    ErrorCode.UNAVAILABLE,
-                    "table \"%s\" is still being restored",
-                    table.getDefinition().name());
-        }
+    private long readChunks(KeylessTable table, ReadRequest request, PageBuilder page) {
+        return readChunks(table, request, page, page.createBoundsFilter(), rows -> rows);
+    }
+
+    /** {@code filter} refers to the stored columns, and the request to those that {@code selector} returns. */
+    private long readChunks(
+            KeylessTable table,
+            ReadRequest request,
+            PageBuilder page,
+            Predicate<ColumnBounds> filter,
+            UnaryOperator<Batch> selector) {
+
         Batch rows = new Batch(table.getDefinition().columns().size());
-        long position = Math.max(request.position(), table.getFirstPosition());
-        for (long limit = table.getPositionLimitAt(request.timestamp()); position < limit; position++) {
-            if (page.isFull()) {
+
+        long position = table.seekChunk(Math.max(request.position(), table.getFirstPosition()), filter);
+        for (long limit = table.getPositionLimitAt(request.timestamp());
+                position < limit;
+                position = table.seekChunk(position + 1, filter)) {
+            // A page ends early rather than keep the shard waiting for a stored part.
+            if (page.isFull() || !table.prefetchChunk(position, request.timestamp())) {
                 snapshots.renewLease(request.timestamp(), Map.of());
                 return position;
             }

@@ -69,6 +69,11 @@ public abstract sealed class BaseTable permits KeyedTable, KeylessTable {
 
     abstract void fillExpiryQueue(ExpiryQueue queue, int column);
 
+    /** Returns about the number of entries that the expiry queue needs. */
+    long countExpiryEntries() {
+        return getRowCount();
+    }
+
     abstract void drop();
 
     /** Returns whether the table holds working memory, of about {@link #estimateBufferBytes}. */
@@ -113,7 +118,7 @@ public abstract sealed class BaseTable permits KeyedTable, KeylessTable {
             return;
         }
         // Updates leave stale entries behind, which a rebuild discards.
-        if (expiryQueue == null || expiryQueue.getSize() > 2 * getRowCount() + TableDelta.MAX_ROW_COUNT) {
+        if (expiryQueue == null || expiryQueue.getSize() > 2 * countExpiryEntries() + TableDelta.MAX_ROW_COUNT) {
             discardExpiryQueue();
             expiryQueue = new ExpiryQueue(store.createWordArray());
             fillExpiryQueue(expiryQueue, retention.columnIndex());

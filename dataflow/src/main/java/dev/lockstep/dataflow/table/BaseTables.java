@@ -1,6 +1,5 @@
 package dev.lockstep.dataflow.table;
 
-import com.google.common.collect.Iterables;
 import dev.lockstep.change.ChangeKind;
 import dev.lockstep.change.ChangeList;
 import dev.lockstep.change.ChangeSegment;
@@ -15,6 +14,7 @@ import dev.lockstep.core.TableDefinition;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogTable;
+import dev.lockstep.state.BlockCodec;
 import dev.lockstep.state.StateStore;
 import dev.lockstep.state.memory.MemoryBudget;
 import java.util.ArrayList;
@@ -34,7 +34,6 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,14 +62,13 @@ public final class BaseTables {
     private final SequencedMap<Integer, DroppedTable> droppedTables = new LinkedHashMap<>();
     private final MissedUpdates missedUpdates;
     private final ChangeRouter router;
-    private final ColumnCodec codec = new ColumnCodec();
+    private final BlockCodec chunkCodec = new BlockCodec();
+    private final ColumnCodec codec = chunkCodec.getFastCodec();
 
     private ChangeList pending = new ChangeList();
     private final List<Share> shares = new ArrayList<>();
     private ByteWriter ownShares = new ByteWriter();
     private List<Catalog> lastCatalogs = List.of(Catalog.EMPTY);
-    private boolean editsKeylessTable;
-    private boolean isLoaded;
 
     /** This shard's changes of one segment, which {@code loader} appends to {@link #pending}. */
     private record Share(long order, boolean hasPermanentOverflows, Runnable loader) {}
@@ -159,7 +157,7 @@ public final class BaseTables {
      * @param writerByShard is asked only for other shards that get any changes
      */
     public void route(long order, ChangeSegment segment, int skipCount, IntFunction<ByteWriter> writerByShard) {
-        if (shardCount == 1 && skipCount == 0 && isLoaded() && buffers.tryRetainOnHeap(segment.getSizeBytes())) {
+        if (shardCount == 1 && skipCount == 0 && buffers.tryRetainOnHeap(segment.getSizeBytes())) {
             shares.add(new Share(order, segment.hasPermanentOverflows(), () -> segment.appendTo(pending, codec, pool)));
             return;
         }
@@ -200,32 +198,9 @@ public final class BaseTables {
 
     /** Adds changes to the step. Those of equal order apply in the order of these calls. */
     public void addChanges(RoutedChanges changes) {
-        editsKeylessTable |= changes.editsKeylessTable();
+
         shares.add(new Share(
                 changes.order(), changes.hasPermanentOverflows(), () -> changes.appendTo(pending, codec, pool)));
-    }
-
-    /** Returns whether a restore has loaded all rows of the keyless tables. */
-    public boolean isLoaded() {
-        isLoaded = isLoaded || streamKeylessTables().allMatch(KeylessTable::isLoaded);
-        return isLoaded;
-    }
-
-    /**
-     * Returns whether {@link #apply} would need rows that a restore has not loaded yet.
-     *
-     * @param inbox what {@link #receive} is about to get; it is consumed
-     */
-    public boolean needsMissingRows(List<ByteReader> inbox) {
-        boolean hasEdit = editsKeylessTable;
-        for (ByteReader reader : Iterables.concat(inbox, List.of(readOwnShares()))) {
-            while (reader.hasRemaining()) {
-                hasEdit |= RoutedChanges.readFrom(reader).editsKeylessTable();
-            }
-        }
-        return hasEdit
-                ? !isLoaded()
-                : streamKeylessTables().anyMatch(table -> table.mayExpireMissingRows(store.getTimestamp()));
     }
 
     /** Applies the step's changes in order, deletes the rows that have expired, and passes on the deltas. */
@@ -247,7 +222,7 @@ public final class BaseTables {
         }
         shares.clear();
         buffers.clear();
-        editsKeylessTable = false;
+
         ownShares = ownShares.getArray().length > MAX_RETAINED_BYTES ? new ByteWriter() : ownShares;
         ownShares.clear();
         if (pending.getChangeCount() > 0) {
@@ -257,10 +232,6 @@ public final class BaseTables {
             table.expireRows(context);
             tableBuffers.recordWrite(table);
         }
-    }
-
-    private Stream<KeylessTable> streamKeylessTables() {
-        return tables.values().stream().filter(KeylessTable.class::isInstance).map(KeylessTable.class::cast);
     }
 
     private void receiveLargeOwnShares() {
@@ -288,7 +259,7 @@ public final class BaseTables {
         creationTimestamps.put(definition.id(), store.getTimestamp());
         return definition.hasPrimaryKey()
                 ? new KeyedTable(store, definition)
-                : new KeylessTable(store, definition, codec);
+                : new KeylessTable(store, definition, chunkCodec);
     }
 
     /**

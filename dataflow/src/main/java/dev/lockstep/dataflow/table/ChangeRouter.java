@@ -126,20 +126,9 @@ final class ChangeRouter {
     }
 
     private void writeShare(ByteWriter writer) {
-        int start = writer.writeBoolean(editsKeylessTable()).writeInt(0).getSize();
+        int start = writer.writeInt(0).getSize();
         share.encode(codec, pool, writer);
         LittleEndian.setInt(writer.getArray(), start - Integer.BYTES, writer.getSize() - start);
-    }
-
-    private boolean editsKeylessTable() {
-        for (ChangeList.Group group : share.getGroups()) {
-            if (group.shape().getKind().isBroadcast()
-                    && !group.words().isEmpty()
-                    && tableById.apply(group.shape().getTableId()) instanceof KeylessTable) {
-                return true;
-            }
-        }
-        return false;
     }
 
     private void assignChanges(int[] rows, int from, int to) {

@@ -2,9 +2,9 @@ package dev.lockstep.dataflow.table;
 
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.Column;
-import dev.lockstep.core.ColumnCodec;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.TableDefinition;
+import dev.lockstep.state.BlockCodec;
 import dev.lockstep.state.RowTable;
 import dev.lockstep.state.StateStore;
 import java.util.Arrays;
@@ -31,7 +31,7 @@ public final class DeletedMissedUpdates {
     private final StateStore store;
     private final KeylessTable table;
 
-    DeletedMissedUpdates(StateStore store, ColumnCodec codec) {
+    DeletedMissedUpdates(StateStore store, BlockCodec codec) {
         this.store = store;
         this.table = new KeylessTable(store, DEFINITION, codec);
     }
@@ -80,7 +80,7 @@ public final class DeletedMissedUpdates {
         });
     }
 
-    /** Discards the rows that were deleted before the window. All rows must be loaded. */
+    /** Discards the rows that were deleted before the window.  */
     void expireRows() {
         table.deleteChunks(timestamp -> timestamp < store.getTimestamp() - StateStore.HISTORY_MILLIS);
     }

@@ -5,16 +5,18 @@ import dev.lockstep.change.ChangeList;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.ByteReader;
 import dev.lockstep.core.ByteWriter;
-import dev.lockstep.core.ColumnCodec;
 import dev.lockstep.core.Handles;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.core.TypeKind;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Words;
+import dev.lockstep.state.BlockCodec;
 import dev.lockstep.state.StateStore;
 import dev.lockstep.state.chunk.Chunk;
 import dev.lockstep.state.chunk.ChunkLog;
-import dev.lockstep.state.chunk.MissingChunks;
+import dev.lockstep.state.chunk.ColumnBounds;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.Arrays;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
@@ -36,13 +38,16 @@ public final class KeylessTable extends BaseTable {
 
     private final ChunkLog log;
     private final int[] timestampColumns;
-    private final ColumnCodec codec;
+    private final BlockCodec codec;
 
     private @Nullable TableDelta delta;
     private long deltaSequence;
 
-    /** The chunks that were not loaded when the expiry queue was last given any. */
-    private MissingChunks unscheduledChunks = MissingChunks.NONE;
+    /** By first sequence number, the ends of the offloaded runs that the expiry queue has as one entry, its complement. */
+    private final Long2LongMap scheduledRunEnds = new Long2LongOpenHashMap(0);
+
+    /** The chunks of the last run that became due, which have an entry each. */
+    private long scheduledChunkCount;
 
     /** What a scan does to a row. */
     private enum Verdict {
@@ -57,7 +62,7 @@ public final class KeylessTable extends BaseTable {
     }
 
     /** @param codec is shared by the tables of a shard, because it keeps buffers */
-    KeylessTable(StateStore store, TableDefinition definition, ColumnCodec codec) {
+    KeylessTable(StateStore store, TableDefinition definition, BlockCodec codec) {
         super(store, definition);
         this.codec = codec;
         log = store.openLog(getStateName(definition.id()));
@@ -65,6 +70,7 @@ public final class KeylessTable extends BaseTable {
                 .filter(column ->
                         isTimestamp(definition.columns().get(column).type().kind()))
                 .toArray();
+        log.setEncoderFactory(() -> new ChunkCompressor(definition.columns().size(), timestampColumns));
     }
 
     @Override
@@ -75,16 +81,6 @@ public final class KeylessTable extends BaseTable {
     @Override
     public long getSizeBytes() {
         return log.getSizeBytes();
-    }
-
-    /** Returns whether a restore has loaded all rows. Until then they cannot be read, scanned or edited. */
-    public boolean isLoaded() {
-        return log.getMissingChunks().isEmpty();
-    }
-
-    /** Returns whether a row that is not loaded yet may expire at {@code timestamp}. */
-    boolean mayExpireMissingRows(long timestamp) {
-        return !isLoaded() && log.getMissingChunks().minSortKey() <= getCutoff(timestamp);
     }
 
     /** Returns a position below which no readable timestamp has rows. */
@@ -111,6 +107,7 @@ public final class KeylessTable extends BaseTable {
     public long getRangeEnd(long fromPosition, int rowCount) {
         long sequence = Math.max(fromPosition, log.getFirstSequence());
         for (long remaining = rowCount; remaining > 0 && sequence < log.getSequenceLimit(); sequence++) {
+            log.readAhead(sequence, _ -> true);
             remaining -= log.getRowCount(sequence);
         }
         return sequence;
@@ -121,6 +118,7 @@ public final class KeylessTable extends BaseTable {
         Batch rows = new Batch(getDefinition().columns().size());
         long end = Math.min(toPosition, log.getSequenceLimit());
         for (long sequence = Math.max(fromPosition, log.getFirstSequence()); sequence < end; sequence++) {
+            log.readAhead(sequence, _ -> true);
             rows.clear();
             readChunk(sequence, store.getTimestamp(), rows);
             if (!rows.isEmpty()) {
@@ -129,21 +127,31 @@ public final class KeylessTable extends BaseTable {
         }
     }
 
+    /** See {@link ChunkLog#seekChunk}. */
+    public long seekChunk(long position, Predicate<ColumnBounds> mayMatch) {
+        return log.seekChunk(position, mayMatch);
+    }
+
+    /** Starts reading the rows at a position, and returns whether {@link #readChunk} would not have to wait for them. */
+    public boolean prefetchChunk(long position, long timestamp) {
+        return log.prefetchChunk(position, timestamp);
+    }
+
     /** Appends the rows that were at a position at a readable timestamp. */
     public void readChunk(long position, long timestamp, Batch rows) {
         readChunk(position, timestamp, rows, store.getPool());
     }
 
     /**
-     * Passes each chunk and its position to {@code visitor} until that returns false. The values are in {@code scanPool}, which is
+     * Passes at least the chunks whose bounds satisfy {@code mayMatch}, and their positions, to {@code visitor} until that returns false. The values are in {@code scanPool}, which is
      * swept after each chunk, so a scan needs no memory for the table's values.
      */
-    public void scanChunks(ValuePool scanPool, BiPredicate<Batch, Long> visitor) {
+    public void scanChunks(ValuePool scanPool, Predicate<ColumnBounds> mayMatch, BiPredicate<Batch, Long> visitor) {
         Batch rows = new Batch(getDefinition().columns().size());
         boolean continues = true;
-        for (long sequence = log.getFirstSequence(), limit = log.getSequenceLimit();
+        for (long sequence = log.seekChunk(log.getFirstSequence(), mayMatch), limit = log.getSequenceLimit();
                 continues && sequence < limit;
-                sequence++) {
+                sequence = log.seekChunk(sequence + 1, mayMatch)) {
             rows.clear();
             readChunk(sequence, store.getTimestamp(), rows, scanPool);
             continues = rows.isEmpty() || visitor.test(rows, sequence);
@@ -153,9 +161,18 @@ public final class KeylessTable extends BaseTable {
 
     private void readChunk(long position, long timestamp, Batch rows, ValuePool pool) {
         Chunk chunk = log.read(position, timestamp);
-        if (!chunk.isEmpty()) {
-            codec.decodeBatch(new ByteReader(chunk.bytes()), rows, pool);
+        if (chunk.isEmpty()) {
+            return;
         }
+        ByteReader reader = new ByteReader(chunk.bytes());
+        int offset = rows.getRowCount();
+        int end = offset + reader.readVarintAsInt();
+        rows.ensureCapacity(end);
+        for (long[] words : rows.getColumns()) {
+            codec.decodeColumn(reader, words, offset, end - offset, pool);
+        }
+        codec.decodeColumn(reader, rows.getWeights(), offset, end - offset, pool);
+        rows.setRowCount(end);
     }
 
     @Override
@@ -195,12 +212,13 @@ public final class KeylessTable extends BaseTable {
 
     @Override
     void deleteExpiredRows(ExpiryQueue queue, int column, long cutoff, ApplyContext context) {
-        scheduleChunks(
-                queue,
-                unscheduledChunks.fromSequence(),
-                Math.min(unscheduledChunks.toSequence(), log.getMissingChunks().fromSequence()));
+
         while (queue.hasDueEntry(cutoff)) {
             long sequence = queue.removeFirst();
+            if (sequence < 0) {
+                scheduleChunks(queue, ~sequence, scheduledRunEnds.remove(~sequence));
+                continue;
+            }
             Batch kept = editChunk(
                     sequence, loadChunk(sequence), deleteIf(row -> getDueTime(row[column], cutoff) <= cutoff), context);
             if (!kept.isEmpty()) {
@@ -216,7 +234,18 @@ public final class KeylessTable extends BaseTable {
 
     @Override
     void fillExpiryQueue(ExpiryQueue queue, int column) {
-        scheduleChunks(queue, log.getFirstSequence(), log.getSequenceLimit());
+        scheduledRunEnds.clear();
+        log.visitContent(sequence -> queue.add(log.getSortKey(sequence), sequence), run -> {
+            queue.add(
+                    run.bounds().hasColumn(column) ? run.bounds().getMinimum(column) : run.minSortKey(),
+                    ~run.fromSequence());
+            scheduledRunEnds.put(run.fromSequence(), run.toSequence());
+        });
+    }
+
+    @Override
+    long countExpiryEntries() {
+        return log.getContentCount() + scheduledChunkCount;
     }
 
     @Override
@@ -255,17 +284,18 @@ public final class KeylessTable extends BaseTable {
         ByteReader reader =
                 new ByteReader(log.read(sequence, store.getTimestamp()).bytes());
         long[] words = new long[reader.readVarintAsInt()];
-        codec.decode(reader, words, 0, words.length, store.getPool());
+        codec.decodeColumn(reader, words, 0, words.length, store.getPool());
         return words[0];
     }
 
     private void scheduleChunks(ExpiryQueue queue, long fromSequence, long toSequence) {
+        log.readAhead(fromSequence, _ -> true);
         for (long sequence = fromSequence; sequence < toSequence; sequence++) {
             if (log.getRowCount(sequence) > 0) {
                 queue.add(log.getSortKey(sequence), sequence);
             }
         }
-        unscheduledChunks = log.getMissingChunks();
+        scheduledChunkCount = toSequence - fromSequence;
     }
 
     private void applyBroadcast(ChangeList.Group group, ApplyContext context) {
@@ -274,9 +304,9 @@ public final class KeylessTable extends BaseTable {
                 ? deleteIf(rule::matches)
                 : row -> rule.assign(row) ? Verdict.UPDATE : Verdict.KEEP;
         ValuePool scanPool = new ValuePool();
-        try (RowSelector selector = new RuleEvaluator(group.shape().getRule(), getDefinition(), scanPool, context)
-                .createSelector(getRowCount())) {
-            scanChunks(scanPool, (rows, sequence) -> {
+        try (RowSelector selector =
+                new RuleEvaluator(group.shape().getRule(), getDefinition(), scanPool, context).createSelector(0)) {
+            scanChunks(scanPool, rule.createBoundsFilter(), (rows, sequence) -> {
                 if (selector.selectRows(rows)) {
                     editChunk(sequence, loadChunk(sequence), editor, context);
                 }
@@ -360,7 +390,7 @@ public final class KeylessTable extends BaseTable {
             earliestTime = Math.min(earliestTime, findEarliestTime(rows, column));
         }
         ByteWriter chunkWriter = new ByteWriter();
-        codec.encodeBatch(rows, store.getPool(), chunkWriter);
+        codec.getFastCodec().encodeBatch(rows, store.getPool(), chunkWriter);
         return new Chunk(rows.getRowCount(), earliestTime, chunkWriter.toByteArray());
     }
 

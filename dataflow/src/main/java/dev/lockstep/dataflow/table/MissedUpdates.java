@@ -7,7 +7,6 @@ import dev.lockstep.core.Batch;
 import dev.lockstep.core.ByteReader;
 import dev.lockstep.core.ByteWriter;
 import dev.lockstep.core.Column;
-import dev.lockstep.core.ColumnCodec;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.core.TextWords;
@@ -19,6 +18,7 @@ import dev.lockstep.expression.text.TextOutput;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogRelation;
 import dev.lockstep.plan.catalog.CatalogTable;
+import dev.lockstep.state.BlockCodec;
 import dev.lockstep.state.StateStore;
 import java.math.BigDecimal;
 import java.util.HashSet;
@@ -66,7 +66,7 @@ public final class MissedUpdates {
         this.store = store;
         this.pool = store.getPool();
         this.lastTimestamp = store.getTimestamp();
-        ColumnCodec codec = new ColumnCodec();
+        BlockCodec codec = new BlockCodec();
         this.storedRows = new KeylessTable(store, TableDefinition.MISSED_UPDATES, codec);
         this.deletedRows = new DeletedMissedUpdates(store, codec);
     }
@@ -82,11 +82,6 @@ public final class MissedUpdates {
 
     public DeletedMissedUpdates getDeletedRows() {
         return deletedRows;
-    }
-
-    /** Returns whether a restore has loaded all rows, which a check needs. */
-    public boolean isLoaded() {
-        return storedRows.isLoaded() && deletedRows.getTable().isLoaded();
     }
 
     /**

@@ -13,28 +13,24 @@ import java.util.stream.IntStream;
  * One shard's share of a segment or statement, as {@link ChangeRouter} writes it:
  *
  * <pre>
- * | order | has permanent overflows | edits a keyless table | byte count: 4 bytes | a {@link ChangeList} |
+ * | order | has permanent overflows |  byte count: 4 bytes | a {@link ChangeList} |
  * </pre>
  *
  * @param order the segment's rank among all segments of the timestamp
  * @param bytes returns a new reader of the change list
  */
-public record RoutedChanges(
-        long order, boolean hasPermanentOverflows, boolean editsKeylessTable, Supplier<ByteReader> bytes) {
+public record RoutedChanges(long order, boolean hasPermanentOverflows, Supplier<ByteReader> bytes) {
     /** The order of all conditional transactions, which precede the other transactions of their timestamp. */
     public static final long CONDITIONAL_ORDER = -1;
 
     /** Reads a share without copying it, so the array of {@code reader} must stay unchanged. */
     public static RoutedChanges readFrom(ByteReader reader) {
         return new RoutedChanges(
-                reader.readSignedVarint(),
-                reader.readBoolean(),
-                reader.readBoolean(),
-                toSource(reader.readSlice(reader.readInt())));
+                reader.readSignedVarint(), reader.readBoolean(), toSource(reader.readSlice(reader.readInt())));
     }
 
     RoutedChanges retainIn(StepBuffers buffers) {
-        return new RoutedChanges(order, hasPermanentOverflows, editsKeylessTable, buffers.retainBytes(bytes));
+        return new RoutedChanges(order, hasPermanentOverflows, buffers.retainBytes(bytes));
     }
 
     private static Supplier<ByteReader> toSource(ByteReader slice) {
@@ -43,7 +39,7 @@ public record RoutedChanges(
 
     /** Returns the changes whose indexes {@code isSelected} accepts. They are selected when they are decoded. */
     public RoutedChanges selectChanges(IntPredicate isSelected) {
-        return new RoutedChanges(order, hasPermanentOverflows, editsKeylessTable, () -> {
+        return new RoutedChanges(order, hasPermanentOverflows, () -> {
             ColumnCodec codec = new ColumnCodec();
             ValuePool pool = new ValuePool();
             ChangeList changes = new ChangeList();

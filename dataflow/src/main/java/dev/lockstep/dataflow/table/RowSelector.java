@@ -13,14 +13,22 @@ public final class RowSelector implements AutoCloseable {
     /** Interpreting this many rows takes about as long as compiling, which is cached by the predicate's structure. */
     private static final long MIN_COMPILED_ROW_COUNT = 50_000;
 
-    private final Kernel kernel;
+    private final Expression predicate;
+    private final ValuePool pool;
     private final Batch matches = new Batch(0);
     private final Batch errors = new Batch(1);
     private long[] rowIndexes = new long[0];
+    private Kernel kernel;
 
-    /** {@code predicate} must not contain {@code now()}; {@code rowCount} is the size of the whole scan. */
+    /** The rows that are still to be interpreted before the predicate is compiled. */
+    private long remainingRowCount;
+
+    /** {@code predicate} must not contain {@code now()}; {@code rowCount} is the size of the whole scan, or 0 if that is unknown. */
     public RowSelector(Expression predicate, long rowCount, ValuePool pool) {
-        kernel = rowCount >= MIN_COMPILED_ROW_COUNT
+        this.predicate = predicate;
+        this.pool = pool;
+        remainingRowCount = rowCount >= MIN_COMPILED_ROW_COUNT ? 0 : MIN_COMPILED_ROW_COUNT;
+        kernel = remainingRowCount == 0
                 ? KernelCompiler.compile(predicate, List.of(), pool)
                 : KernelCompiler.interpret(predicate, List.of(), pool);
     }
@@ -30,6 +38,12 @@ public final class RowSelector implements AutoCloseable {
         if (rowIndexes.length < rows.getRowCount()) {
             rowIndexes = LongStream.range(0, 2L * rows.getRowCount()).toArray();
         }
+        if (remainingRowCount > 0 && remainingRowCount <= rows.getRowCount()) {
+            Kernel interpreted = kernel;
+            kernel = KernelCompiler.compile(predicate, List.of(), pool);
+            interpreted.close();
+        }
+        remainingRowCount -= rows.getRowCount();
         matches.clear();
         errors.clear();
         kernel.apply(new Batch(rows.getColumns(), rowIndexes, rows.getRowCount()), matches, errors);

@@ -48,6 +48,10 @@ final class RuleEvaluator {
         return new RowSelector(boundPredicate, rowCount, pool);
     }
 
+    BoundsFilter createBoundsFilter() {
+        return new BoundsFilter(boundPredicate);
+    }
+
     boolean matches(long[] row) {
         return predicate.evaluate(row) == Words.TRUE;
     }

@@ -1,12 +1,16 @@
 package dev.lockstep.dataflow.write;
 
+import com.google.common.collect.Lists;
 import dev.lockstep.change.RowRule;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.dataflow.table.BaseTable;
+import dev.lockstep.dataflow.table.BoundsFilter;
 import dev.lockstep.dataflow.table.KeyedTable;
 import dev.lockstep.dataflow.table.KeylessTable;
 import dev.lockstep.dataflow.table.TableDelta;
+import dev.lockstep.expression.Expression;
+import dev.lockstep.expression.Expressions;
 import dev.lockstep.state.RowTable;
 import java.util.Arrays;
 import java.util.List;
@@ -48,10 +52,13 @@ record ShardRows(BaseTable table, ValuePool pool) implements StoredRows {
     }
 
     @Override
-    public void scanRows(List<RowRule> rules, int firstRuleIndex, RowConsumer consumer) {
+    public void scanRows(List<RowRule> rules, int firstRuleIndex, boolean isMetered, RowConsumer consumer) {
         if (table instanceof KeylessTable keylessTable) {
             ValuePool scanPool = new ValuePool();
-            keylessTable.scanChunks(scanPool, (chunk, _) -> consumer.acceptRows(chunk, scanPool));
+            Expression predicate =
+                    isMetered ? Expressions.TRUE : new Expression.Or(Lists.transform(rules, RowRule::predicate));
+            keylessTable.scanChunks(
+                    scanPool, new BoundsFilter(predicate), (chunk, _) -> consumer.acceptRows(chunk, scanPool));
             return;
         }
         Batch rows = new Batch(table.getDefinition().columns().size());
@@ -66,6 +73,7 @@ record ShardRows(BaseTable table, ValuePool pool) implements StoredRows {
 
     @Override
     public long estimateScanSize() {
-        return table.getRowCount();
+        // The scan of a keyless table may skip nearly all rows.
+        return table instanceof KeylessTable ? 0 : table.getRowCount();
     }
 }

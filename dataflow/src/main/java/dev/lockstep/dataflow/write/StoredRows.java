@@ -21,9 +21,11 @@ public interface StoredRows {
 
     /**
      * Passes on at least the rows that the {@code rules} from {@code firstRuleIndex} on may match or fail for, after the
-     * earlier rules have been applied. Replicas pass on the same batches.
+     * earlier rules have been applied.
+     *
+     * @param isMetered whether the other rows count too, so that replicas must pass on the same batches
      */
-    void scanRows(List<RowRule> rules, int firstRuleIndex, RowConsumer consumer);
+    void scanRows(List<RowRule> rules, int firstRuleIndex, boolean isMetered, RowConsumer consumer);
 
     /** Returns the approximate number of rows that a scan passes on, or 0 if it is unknown. */
     long estimateScanSize();

@@ -190,6 +190,7 @@ public final class TableOverlay {
                 storedRows.scanRows(
                         Lists.transform(scanningRules, rule -> rule.shape.getRule()),
                         finishedRuleCount,
+                        scanningRules.stream().anyMatch(TableOverlay::metersUnselectedRows),
                         (rows, rowPool) -> scanRows(scanningRules, selector, rows, rowPool));
             }
         }
@@ -255,6 +256,11 @@ public final class TableOverlay {
             finishRow();
         }
         return !activeRules.isEmpty();
+    }
+
+    private static boolean metersUnselectedRows(Rule rule) {
+        return rule.scanIndex >= InputMeter.FREE_SCAN_COUNT
+                || rule.transaction.getInputMeter().isCostly(rule.statementIndex, Clause.PREDICATE);
     }
 
     /** Counts a batch before its evaluation, which cannot be interrupted. */

@@ -32,7 +32,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -115,20 +114,6 @@ public final class WriteVote {
         this.tables = tables;
         this.shardPool = shardPool;
         this.shardIndex = shardIndex;
-    }
-
-    /** Returns whether the body of a {@link Section#WRITE_CHANGES} needs the rows of a keyless table. */
-    public static boolean editsKeylessTable(ByteReader body) {
-        return editsKeylessTable(StatementShare.readShares(body, UnaryOperator.identity()));
-    }
-
-    /** Returns whether the changes that this shard has routed to itself need the rows of a keyless table. */
-    public boolean editsKeylessTable() {
-        return editsKeylessTable(shares);
-    }
-
-    private static boolean editsKeylessTable(List<StatementShare> shares) {
-        return shares.stream().anyMatch(share -> share.changes().editsKeylessTable());
     }
 
     /** Sends a chunk's changes to their shards. The last chunk also announces the transaction to all shards. */

@@ -17,7 +17,7 @@ class SortedRowsTest {
     void matchesATreeWhileBlocksSplitAndEmpty() {
         RowOrdering.Key descending = RowOrdering.Key.of(0, DataType.BIGINT, true, false);
         SortedRows rows =
-                new SortedRows(new RowOrdering(List.of(descending), List.of(DataType.BIGINT), new ValuePool()));
+                new SortedRows(new RowOrdering(List.of(descending), List.of(DataType.BIGINT), new ValuePool()), null);
         TreeMap<Long, Long> expected = new TreeMap<>(Comparator.reverseOrder());
         Random random = new Random(1);
         for (int round = 0; round < 6; round++) {

@@ -2,8 +2,8 @@ package dev.lockstep.dataflow.table;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.lockstep.core.ColumnCodec;
 import dev.lockstep.core.ValuePool;
+import dev.lockstep.state.BlockCodec;
 import dev.lockstep.state.Partitioning;
 import dev.lockstep.state.RowTable;
 import dev.lockstep.state.StateStore;
@@ -21,7 +21,7 @@ class OldMissedUpdatesTest {
             RowTable deletions = store.openTable(
                     "missed_updates/deletions", TableLayout.of(1, 1).withPartitioning(Partitioning.LOCAL));
             deletions.set(deletions.findOrInsert(new long[] {2_000}), 1, 1);
-            DeletedMissedUpdates deleted = new DeletedMissedUpdates(store, new ColumnCodec());
+            DeletedMissedUpdates deleted = new DeletedMissedUpdates(store, new BlockCodec());
             assertThat(deleted.isCompleteAfter(2_000)).isTrue();
 
             assertThat(deleted.isCompleteAfter(1_999))

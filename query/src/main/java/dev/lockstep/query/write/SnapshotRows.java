@@ -78,7 +78,7 @@ final class SnapshotRows implements StoredRows {
      * Lets the workers filter by the predicates, unless one must be metered or reads what an earlier rule assigns.
      */
     @Override
-    public void scanRows(List<RowRule> rules, int firstRuleIndex, RowConsumer consumer) {
+    public void scanRows(List<RowRule> rules, int firstRuleIndex, boolean isMetered, RowConsumer consumer) {
         BitSet assignedColumns = new BitSet();
         List<Expression> predicates = new ArrayList<>();
         for (int index = 0; index < rules.size(); index++) {

@@ -6,6 +6,7 @@ import dev.lockstep.transport.Environment;
 import dev.lockstep.transport.Network;
 import dev.lockstep.transport.Scheduler;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 
@@ -50,6 +51,11 @@ public class ForwardingEnvironment implements Environment {
     @Override
     public Executor createComputeExecutor(String threadName) {
         return delegate.createComputeExecutor(threadName);
+    }
+
+    @Override
+    public void waitUntilDone(CompletableFuture<?> future) {
+        delegate.waitUntilDone(future);
     }
 
     @Override

@@ -78,6 +78,7 @@ public final class EngineCluster {
         ResourceLimits limits = workerLimits.chooseLimits(process.messenger().getLocalAddress());
         WorkerConfiguration configuration = WorkerConfiguration.createDefault(
                         shape.threadCount(), MemoryBudget.createUnlimited())
+                .withStorage(shape.storage())
                 .withBufferBytes(shape.bufferBytes(), shape.bufferBytes())
                 .withDataflow(new DataflowOptions(limits, backfillRowsPerStep, SemanticsVersion.CURRENT));
         WorkerNode worker =

@@ -1,6 +1,7 @@
 package dev.lockstep.simulation.engine;
 
 import dev.lockstep.simulation.cluster.SimulatedCluster;
+import dev.lockstep.worker.StorageOptions;
 import dev.lockstep.worker.coordinator.CoordinatorConfiguration;
 import java.time.Duration;
 import java.util.random.RandomGenerator;
@@ -18,7 +19,8 @@ public record EngineShape(
         int threadCount,
         int gatewayCount,
         long bufferBytes,
-        Resizing resizing) {
+        Resizing resizing,
+        StorageOptions storage) {
     /** When nodes are added and drained. */
     public enum Resizing {
         NONE,
@@ -26,8 +28,34 @@ public record EngineShape(
         SWITCHING_LAYOUTS_AT_FIRST_FAULTS
     }
 
+    /** Creates a shape with the default storage options, under which no state of a simulation is large enough to be offloaded. */
+    public EngineShape(
+            SimulatedCluster.Settings settings,
+            CoordinatorConfiguration coordinator,
+            int workerCount,
+            int threadCount,
+            int gatewayCount,
+            long bufferBytes,
+            Resizing resizing) {
+        this(
+                settings,
+                coordinator,
+                workerCount,
+                threadCount,
+                gatewayCount,
+                bufferBytes,
+                resizing,
+                StorageOptions.DEFAULT);
+    }
+
     public EngineShape withResizing(Resizing newResizing) {
-        return new EngineShape(settings, coordinator, workerCount, threadCount, gatewayCount, bufferBytes, newResizing);
+        return new EngineShape(
+                settings, coordinator, workerCount, threadCount, gatewayCount, bufferBytes, newResizing, storage);
+    }
+
+    public EngineShape withStorage(StorageOptions newStorage) {
+        return new EngineShape(
+                settings, coordinator, workerCount, threadCount, gatewayCount, bufferBytes, resizing, newStorage);
     }
 
     /** Returns a cluster of up to 3 groups, or rarely a multi-hop one, because that costs several times as much. */
@@ -76,6 +104,7 @@ public record EngineShape(
                 random.nextInt(4) == 0 ? 2 : 1,
                 2,
                 random.nextBoolean() ? 64 << 20 : 1 << random.nextInt(14, 19),
-                random.nextInt(4) == 0 ? Resizing.AT_RANDOM_MOMENTS : Resizing.NONE);
+                random.nextInt(4) == 0 ? Resizing.AT_RANDOM_MOMENTS : Resizing.NONE,
+                StorageOptions.DEFAULT);
     }
 }

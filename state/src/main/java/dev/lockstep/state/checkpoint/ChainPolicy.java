@@ -20,7 +20,6 @@ final class ChainPolicy {
 
     private static final int MAX_SHORT_CHAIN_LENGTH = 256;
     private static final int EXTRA_LENGTH_PER_FULL_PART = 8;
-    private static final double MAX_DELTA_ROW_RATIO = 1.5;
 
     private static final long MIN_REWRITTEN_GARBAGE_BYTES = 1 << 20;
 
@@ -42,7 +41,7 @@ final class ChainPolicy {
         for (TableSummary table : tables) {
             Table baseTable =
                     baseTables.computeIfPresent(table.name(), (_, entry) -> entry.discountRemovedValues(table));
-            if (baseTable != null && baseTable.parts().isEmpty() && !hasOwnChain(table)) {
+            if (baseTable != null && baseTable.parts().isEmpty() && baseTable.runs() == null && !hasOwnChain(table)) {
                 liveBytes += baseTable.estimateLiveBytes(table.rowCount());
             }
         }
@@ -75,18 +74,16 @@ final class ChainPolicy {
     /** Call it once for each table. */
     boolean needsFullCapture(TableSummary table) {
         Table base = baseTables.get(table.name());
-        if (base == null || hasOwnChain(table) == base.parts().isEmpty()) {
+        if (base == null
+                || base.runs() != null
+                || hasOwnChain(table) == base.parts().isEmpty()) {
             return true;
         }
         if (base.parts().isEmpty()) {
             return sharedParts.isEmpty();
         }
         long liveBytes = base.estimateLiveBytes(table.rowCount());
-        // Appended rows supersede none, so a rewrite gains only what consolidation has removed in memory.
-        boolean isRewriteDue = table.isDeltaTable()
-                ? base.storedRowCount() > MAX_DELTA_ROW_RATIO * table.rowCount() || isTooLong(base.parts())
-                : !canExtend(base.parts(), liveBytes);
-        return isRewriteDue && reserveRewrite(liveBytes);
+        return !canExtend(base.parts(), liveBytes) && reserveRewrite(liveBytes);
     }
 
     private boolean reserveRewrite(long liveBytes) {

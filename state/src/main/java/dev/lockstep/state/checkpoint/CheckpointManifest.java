@@ -8,9 +8,14 @@ import dev.lockstep.core.LittleEndian;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.state.TableLayout;
 import dev.lockstep.state.TableSummary;
-import java.util.ArrayList;
+import dev.lockstep.state.chunk.ColumnBounds;
+import dev.lockstep.state.run.RunSet;
+import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One shard's complete state at a timestamp, as references to stored parts, some of them written by earlier
@@ -21,7 +26,10 @@ import java.util.Set;
  */
 public record CheckpointManifest(
         long timestamp, ShardRange range, List<Table> tables, List<Part> rowParts, List<Log> logs, byte[] metadata) {
-    static final int FORMAT_VERSION = 4;
+    static final int FORMAT_VERSION = 5;
+
+    /** The first format in which delta tables have runs, and chunk runs have a row count and bounds. */
+    private static final int RUN_FORMAT_VERSION = 5;
 
     /** Its parts have no {@link dev.lockstep.state.SharedValues}, and its tables no {@code liveBytes}. */
     private static final int OLDEST_FORMAT_VERSION = 3;
@@ -38,18 +46,23 @@ public record CheckpointManifest(
             return bytes.length == sizeBytes && Hashing.computeChecksum(bytes, 0, bytes.length) == checksum;
         }
 
-        static long sumBytes(List<Part> parts) {
+        /** Returns a value that is equal for all references to this part. */
+        public ByteBuffer getKey() {
+            return ByteBuffer.wrap(locator);
+        }
+
+        public static long sumBytes(List<Part> parts) {
             return parts.stream().mapToLong(Part::sizeBytes).sum();
         }
 
-        private void writeTo(ByteWriter writer) {
+        public void writeTo(ByteWriter writer) {
             writer.writeBytes(locator)
                     .writeVarint(timestamp)
                     .writeVarint(sizeBytes)
                     .writeInt(checksum);
         }
 
-        private static Part readFrom(ByteReader reader) {
+        public static Part readFrom(ByteReader reader) {
             return new Part(reader.readBytes(), reader.readVarint(), reader.readVarintAsInt(), reader.readInt());
         }
     }
@@ -60,6 +73,7 @@ public record CheckpointManifest(
      * @param storedRowCount the rows in its blocks that are not obsolete, superseded ones included
      * @param parts the chain of a large table, in the order it is applied; empty if the table is in the shared parts
      * @param liveBytes the size of its blocks that are not obsolete, reduced in proportion whenever its row count or its size has fallen
+     * @param runs all rows of an offloaded delta table, which then has no chain
      */
     public record Table(
             String name,
@@ -69,7 +83,8 @@ public record CheckpointManifest(
             int rowCount,
             long storedRowCount,
             List<Part> parts,
-            long liveBytes) {
+            long liveBytes,
+            @Nullable RunSet runs) {
         /** Returns {@link #liveBytes} for a table that has {@code newRowCount} rows now. */
         long estimateLiveBytes(int newRowCount) {
             return newRowCount >= rowCount ? liveBytes : (long) ((double) liveBytes * newRowCount / rowCount);
@@ -84,14 +99,23 @@ public record CheckpointManifest(
             double sizeRatio = (current.rowCount() * rowBytes + current.sharedValueBytes())
                     / (rowCount * rowBytes + current.baseSharedValueBytes());
             double factor = Math.min(1, sizeRatio * Math.max(rowCount, current.rowCount()) / current.rowCount());
-            return new Table(name, layout, isDeltaTable, fullTimestamp, rowCount, storedRowCount, parts, (long)
-                    (liveBytes * factor));
+            return new Table(
+                    name,
+                    layout,
+                    isDeltaTable,
+                    fullTimestamp,
+                    rowCount,
+                    storedRowCount,
+                    parts,
+                    (long) (liveBytes * factor),
+                    runs);
         }
 
         private void writeTo(ByteWriter writer) {
             layout.writeTo(writer.writeString(name));
             writer.writeBoolean(isDeltaTable).writeVarint(fullTimestamp).writeVarint(rowCount);
             writer.writeVarint(storedRowCount).writeList(parts, Part::writeTo).writeVarint(liveBytes);
+            writer.writeNullable(runs, RunSet::writeTo);
         }
 
         /** The shared parts of the oldest version count as garbage, so they are written again if they are large. */
@@ -104,7 +128,9 @@ public record CheckpointManifest(
             long storedRowCount = reader.readVarint();
             List<Part> parts = reader.readList(Part::readFrom);
             long liveBytes = version == OLDEST_FORMAT_VERSION ? Part.sumBytes(parts) : reader.readVarint();
-            return new Table(name, layout, isDeltaTable, fullTimestamp, rowCount, storedRowCount, parts, liveBytes);
+            RunSet runs = version < RUN_FORMAT_VERSION ? null : reader.readNullable(RunSet::readFrom);
+            return new Table(
+                    name, layout, isDeltaTable, fullTimestamp, rowCount, storedRowCount, parts, liveBytes, runs);
         }
     }
 
@@ -117,34 +143,70 @@ public record CheckpointManifest(
                     .writeList(runs, ChunkRun::writeTo);
         }
 
-        private static Log readFrom(ByteReader reader) {
+        private static Log readFrom(ByteReader reader, int version) {
             return new Log(
-                    reader.readString(), reader.readVarint(), reader.readVarint(), reader.readList(ChunkRun::readFrom));
+                    reader.readString(),
+                    reader.readVarint(),
+                    reader.readVarint(),
+                    reader.readList(_ -> ChunkRun.readFrom(reader, version)));
         }
     }
 
     /**
-     * The part that holds the chunks from {@code fromSequence} up to but excluding {@code toSequence}, and their least
-     * sort key.
+     * The part that holds the chunks from {@code fromSequence} up to but excluding {@code toSequence}.
+     *
+     * @param minSortKey the least sort key of those chunks
+     * @param rowCount 0 in a run of an older format, which has no bounds either
      */
-    public record ChunkRun(long fromSequence, long toSequence, long minSortKey, Part part) {
-        private void writeTo(ByteWriter writer) {
-            part.writeTo(
-                    writer.writeVarint(fromSequence).writeVarint(toSequence).writeSignedVarint(minSortKey));
+    public record ChunkRun(
+            long fromSequence, long toSequence, long minSortKey, long rowCount, ColumnBounds bounds, Part part) {
+        public boolean hasSummary() {
+            return rowCount > 0;
         }
 
-        private static ChunkRun readFrom(ByteReader reader) {
+        private void writeTo(ByteWriter writer) {
+            writer.writeVarint(fromSequence).writeVarint(toSequence).writeSignedVarint(minSortKey);
+            bounds.writeTo(writer.writeVarint(rowCount));
+            part.writeTo(writer);
+        }
+
+        private static ChunkRun readFrom(ByteReader reader, int version) {
             return new ChunkRun(
-                    reader.readVarint(), reader.readVarint(), reader.readSignedVarint(), Part.readFrom(reader));
+                    reader.readVarint(),
+                    reader.readVarint(),
+                    reader.readSignedVarint(),
+                    version < RUN_FORMAT_VERSION ? 0 : reader.readVarint(),
+                    version < RUN_FORMAT_VERSION ? ColumnBounds.NONE : ColumnBounds.readFrom(reader),
+                    Part.readFrom(reader));
         }
     }
 
-    /** Returns every part that a restore needs, and that must therefore be kept. */
+    /** Returns every part that the checkpoint refers to, and that must therefore be kept. */
     public List<Part> getParts() {
-        List<Part> parts = new ArrayList<>(rowParts);
-        tables.forEach(table -> parts.addAll(table.parts()));
-        logs.forEach(log -> log.runs().forEach(run -> parts.add(run.part())));
-        return parts;
+        return Stream.of(listChainParts(), listRunParts(), listChunkParts())
+                .flatMap(List::stream)
+                .toList();
+    }
+
+    /** Returns the parts of the tables that a restore loads. */
+    public List<Part> listChainParts() {
+        return Stream.concat(rowParts.stream(), tables.stream().flatMap(table -> table.parts().stream()))
+                .toList();
+    }
+
+    /** Returns the parts of the offloaded delta tables, from which lookups read single blocks. */
+    public List<Part> listRunParts() {
+        return tables.stream()
+                .flatMap(table -> Objects.requireNonNullElse(table.runs(), RunSet.EMPTY).listParts().stream())
+                .toList();
+    }
+
+    /** Returns the parts of the chunk logs. */
+    public List<Part> listChunkParts() {
+        return logs.stream()
+                .flatMap(log -> log.runs().stream())
+                .map(ChunkRun::part)
+                .toList();
     }
 
     /** Returns a manifest that restores only the tables and logs in {@code names}. */
@@ -187,7 +249,7 @@ public record CheckpointManifest(
                 new ShardRange(reader.readVarintAsInt(), reader.readVarintAsInt()),
                 reader.readList(_ -> Table.readFrom(reader, version)),
                 reader.readList(Part::readFrom),
-                reader.readList(Log::readFrom),
+                reader.readList(_ -> Log.readFrom(reader, version)),
                 reader.readBytes());
     }
 }

@@ -2,16 +2,22 @@ package dev.lockstep.state.checkpoint;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Lists;
 import dev.lockstep.core.ByteReader;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
 import dev.lockstep.state.StateStore;
 import dev.lockstep.state.checkpoint.CheckpointManifest.ChunkRun;
 import dev.lockstep.state.checkpoint.CheckpointManifest.Part;
-import dev.lockstep.state.chunk.Chunk;
 import dev.lockstep.state.chunk.ChunkLog;
-import dev.lockstep.state.chunk.MissingChunks;
+import dev.lockstep.state.chunk.ChunkPart;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Queue;
+import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 
@@ -19,17 +25,15 @@ import java.util.function.Predicate;
  * Fills an empty store with one shard's share of a checkpoint that was written by any number of shards. Each shard
  * restores on its own thread: fetch {@link #getParts} and pass their bytes to {@link #acceptPart} in that order.
  *
- * <p>Steps rarely read old chunks, so large chunk logs are left for {@link #getDeferredParts}, which load while steps
- * run. The time to the first step then depends on the keyed state alone. A rescaled checkpoint defers nothing.
+ * <p>Offloaded chunk logs and delta tables are restored by reference, so the time does not depend on their history.
  */
 public final class CheckpointRestorer {
-    private static final long MIN_DEFERRED_LOG_BYTES = 4 << 20;
 
     private final StateStore store;
     private final ShardRange range;
     private final List<CheckpointManifest> sources;
-    private final PartQueue requiredParts = new PartQueue();
-    private final PartQueue deferredParts = new PartQueue();
+    private final List<Part> requiredParts = new ArrayList<>();
+    private final Queue<Consumer<ByteReader>> loaders = new ArrayDeque<>();
 
     /**
      * Creates the checkpoint's tables and logs in {@code store}.
@@ -60,23 +64,23 @@ public final class CheckpointRestorer {
 
     /** A part that also has other shards' rows is listed twice. */
     public List<Part> getParts() {
-        return requiredParts.getParts();
+        return List.copyOf(requiredParts);
     }
 
     /** Returns whether steps can run. */
     public boolean isComplete() {
-        return requiredParts.isComplete();
+        return loaders.isEmpty();
     }
 
-    /** See {@link PartQueue#acceptPart}. */
+    /** Loads the next part. If the bytes are not that part's, it throws DATA_CORRUPTED and changes nothing. */
     public void acceptPart(byte[] bytes) {
-        requiredParts.acceptPart(bytes);
+        int index = requiredParts.size() - loaders.size();
+        if (!requiredParts.get(index).matches(bytes)) {
+            throw LockstepException.format(
+                    ErrorCode.DATA_CORRUPTED, "checkpoint part index=%d has a wrong size or checksum", index);
+        }
+        loaders.remove().accept(new ByteReader(bytes));
         finishIfComplete();
-    }
-
-    /** Returns the parts of the {@link MissingChunks}, which may be loaded at any time. */
-    public PartQueue getDeferredParts() {
-        return deferredParts;
     }
 
     private void checkSources() {
@@ -104,9 +108,9 @@ public final class CheckpointRestorer {
         planRowPass(source, rowLoader::isLoaded, rowLoader::loadPart, rowLoader::finishLoad);
         for (CheckpointManifest.Log log : source.logs()) {
             if (isRescaled()) {
-                planRescaledLog(log, source.range());
+                planRescaledLog(log, source.range(), source.timestamp());
             } else {
-                planLog(log);
+                planLog(log, source.timestamp());
             }
         }
     }
@@ -122,7 +126,7 @@ public final class CheckpointRestorer {
         for (int index = 0; index < parts.size(); index++) {
             Part part = parts.get(index);
             boolean isLast = index == parts.size() - 1;
-            requiredParts.add(part, reader -> {
+            addPart(part, reader -> {
                 partConsumer.accept(reader, part.timestamp());
                 if (isLast) {
                     completionListener.run();
@@ -131,48 +135,38 @@ public final class CheckpointRestorer {
         }
     }
 
-    private void planLog(CheckpointManifest.Log source) {
+    private void planLog(CheckpointManifest.Log source, long timestamp) {
         ChunkLog log = store.openLog(source.name());
-        List<ChunkRun> runs = source.runs();
-        long sizeBytes = runs.stream().mapToLong(run -> run.part().sizeBytes()).sum();
-        long limit = source.sequenceLimit();
-        MissingChunks[] missingByRun = new MissingChunks[runs.size() + 1];
-        missingByRun[runs.size()] = new MissingChunks(limit, limit, Long.MAX_VALUE);
-        for (int index = runs.size() - 1; index >= 0; index--) {
-            long minSortKey = Math.min(runs.get(index).minSortKey(), missingByRun[index + 1].minSortKey());
-            missingByRun[index] = new MissingChunks(runs.get(index).fromSequence(), limit, minSortKey);
-        }
-        log.beginRestore(missingByRun[0], source.rowCount());
-        for (int index = 0; index < runs.size(); index++) {
-            MissingChunks remaining = missingByRun[index + 1];
-            (sizeBytes < MIN_DEFERRED_LOG_BYTES ? requiredParts : deferredParts)
-                    .add(runs.get(index).part(), reader -> {
-                        readChunks(reader, (chunk, sequence) -> log.restoreChunk(sequence, chunk));
-                        log.setMissingChunks(remaining);
-                    });
+        log.restoreRuns(source, timestamp);
+        if (!log.isOffloaded()) {
+            source.runs().forEach(run -> addPart(run.part(), reader -> log.loadRun(run, new ChunkPart(reader))));
         }
     }
 
-    /** Chunks have no key, so they are dealt over the shards that overlap their source. */
-    private void planRescaledLog(CheckpointManifest.Log source, ShardRange sourceRange) {
+    /**
+     * Chunks have no key, so they are distributed over the shards that overlap their source: by runs if there are several. Neither
+     * the distribution nor the new sequence numbers may depend on a shard's settings.
+     */
+    private void planRescaledLog(CheckpointManifest.Log source, ShardRange sourceRange, long timestamp) {
         ChunkLog log = store.openLog(source.name());
+        boolean isByReference = Part.sumBytes(Lists.transform(source.runs(), ChunkRun::part))
+                >= store.getPartSource().getMinOffloadBytes();
         for (ChunkRun run : source.runs()) {
-            requiredParts.add(
-                    run.part(),
-                    reader -> readChunks(reader, (chunk, sequence) -> {
-                        if (range.contains(sourceRange.scatter(sequence))) {
-                            log.append(chunk);
-                        }
-                    }));
+            LongPredicate isOwnChunk = offset -> range.contains(sourceRange.scatter(run.fromSequence() + offset));
+            if (source.runs().size() == 1) {
+                addPart(run.part(), reader -> log.appendChunks(new ChunkPart(reader), isOwnChunk));
+            } else if (isOwnChunk.test(0)) {
+                ChunkRun appended = log.appendRun(run, isByReference, timestamp);
+                if (!isByReference || !run.hasSummary()) {
+                    addPart(run.part(), reader -> log.completeAppendedRun(appended, new ChunkPart(reader)));
+                }
+            }
         }
     }
 
-    private static void readChunks(ByteReader reader, ObjLongConsumer<Chunk> consumer) {
-        while (reader.hasRemaining()) {
-            long sequence = reader.readVarint();
-            consumer.accept(
-                    new Chunk(reader.readVarintAsInt(), reader.readSignedVarint(), reader.readBytes()), sequence);
-        }
+    private void addPart(Part part, Consumer<ByteReader> loader) {
+        requiredParts.add(part);
+        loaders.add(loader);
     }
 
     private void finishIfComplete() {
@@ -183,7 +177,7 @@ public final class CheckpointRestorer {
         store.resetHistory(source.timestamp());
         if (!isRescaled()) {
             store.markCheckpoint();
-            store.confirmCheckpoint(source.timestamp());
+            store.confirmCheckpoint(source);
         }
     }
 }

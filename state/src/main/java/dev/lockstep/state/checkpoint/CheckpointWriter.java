@@ -3,16 +3,23 @@ package dev.lockstep.state.checkpoint;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
+import dev.lockstep.state.DeltaCapture;
+import dev.lockstep.state.RowCapture;
 import dev.lockstep.state.StateCapture;
 import dev.lockstep.state.StateCapture.LogCapture;
 import dev.lockstep.state.StateStore;
 import dev.lockstep.state.checkpoint.CheckpointManifest.ChunkRun;
 import dev.lockstep.state.checkpoint.CheckpointManifest.Part;
+import dev.lockstep.state.run.RunSetWriter;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * {@link #close} to abandon the checkpoint. Either must precede the store's next checkpoint or mark.
  *
  * <p>The content is logical, so the base may have been written by the other replica. The small tables come first, in
- * parts that they share, then the large ones and then the chunk logs.
+ * parts that they share, then the large ones, the offloaded ones and the chunk logs.
  */
 public final class CheckpointWriter implements AutoCloseable {
     private static final int SLICE_BYTES = 64 << 10;
@@ -39,27 +46,35 @@ public final class CheckpointWriter implements AutoCloseable {
     private final PartBuffer buffer;
     private final ChainPolicy policy;
     private final List<TableWriter> tableWriters = new ArrayList<>();
+    private final List<RunSetWriter> runWriters = new ArrayList<>();
     private final List<LogWriter> logWriters = new ArrayList<>();
+
+    /** What follows the tables' chains. Each call writes a slice. */
+    private final Queue<Supplier<SliceResult>> laterWriters = new ArrayDeque<>();
+
     private int tableIndex;
-    private int logIndex;
+    private boolean isWaiting;
     private int sharedPartCount;
     private boolean isClosed;
 
     /**
      * Starts a checkpoint between steps.
      *
-     * @param base this shard's last complete checkpoint; everything is written again if it is null, or if the store
-     *     has not tracked the changes since
+     * @param base this shard's last complete checkpoint; all but the runs is written again if it is null, or if the store
+     *     has not tracked the changes since. The caller must ensure that the runs of the store's last confirmed checkpoint are still retained.
      */
     public CheckpointWriter(StateStore store, ShardRange range, @Nullable CheckpointManifest base, byte[] metadata) {
         this.store = store;
         this.range = range;
         this.metadata = metadata;
-        Map<String, List<ChunkRun>> baseRuns = new HashMap<>();
-        boolean isIncremental = base != null && base.range().equals(range) && store.confirmCheckpoint(base.timestamp());
-        if (base != null && isIncremental) {
-            base.logs().forEach(log -> baseRuns.put(log.name(), log.runs()));
-            isIncremental = base.timestamp() < store.getTimestamp();
+        boolean isBaseConfirmed = base != null && base.range().equals(range) && store.confirmCheckpoint(base);
+        boolean isIncremental = base != null && isBaseConfirmed && base.timestamp() < store.getTimestamp();
+
+        Set<String> offloadedNames = new HashSet<>(store.listTablesToOffload());
+        if (base != null) {
+            base.tables().stream()
+                    .filter(table -> table.runs() != null)
+                    .forEach(table -> offloadedNames.add(table.name()));
         }
         long rewriteLimitBytes =
                 base == null ? Long.MAX_VALUE : store.getRewriteBackoff().takeLimitBytes(base.timestamp());
@@ -68,24 +83,37 @@ public final class CheckpointWriter implements AutoCloseable {
         boolean isRetry = base != null && !store.isMarkedAt(base.timestamp());
         policy = new ChainPolicy(
                 isIncremental ? base : null, store.listTableSummaries(), isRetry ? 0 : rewriteLimitBytes);
-        capture = store.beginCapture(policy::needsFullCapture);
+        capture = store.beginCapture(table -> offloadedNames.contains(table.name()) || policy.needsFullCapture(table));
         store.getRewriteBackoff().recordAttempt(capture.timestamp(), policy.getRewrittenBytes());
         buffer = new PartBuffer(capture.timestamp());
-        capture.tables().forEach(table -> tableWriters.add(new TableWriter(table, policy, buffer)));
+        for (RowCapture table : capture.tables()) {
+            if (table instanceof DeltaCapture delta
+                    && offloadedNames.contains(table.getSummary().name())) {
+                runWriters.add(new RunSetWriter(store, delta, !isRetry, buffer));
+                laterWriters.add(runWriters.getLast()::writeSlice);
+            } else {
+                tableWriters.add(new TableWriter(table, policy, buffer));
+            }
+        }
         tableWriters.sort(Comparator.comparing(TableWriter::hasOwnChain));
         for (LogCapture log : capture.logs()) {
-            List<ChunkRun> runs = baseRuns.getOrDefault(log.log().getName(), List.of());
+            // A log in memory holds no lease, so the parts of a checkpoint before the base may be gone.
+            List<ChunkRun> runs = isBaseConfirmed || log.log().isOffloaded() ? log.runs() : List.of();
             logWriters.add(new LogWriter(log, runs, capture.timestamp(), buffer));
+            laterWriters.add(logWriters.getLast()::writeSlice);
+        }
+        if (isComplete()) {
+            capture.close();
         }
     }
 
-    /** Returns whether {@link #writeSlice} must wait for the deferred parts of a restore, because the base does not cover them. */
-    public boolean needsDeferredParts() {
-        return logWriters.stream().anyMatch(LogWriter::needsMissingChunks);
+    /** Returns whether the last slice found a read still in progress, so that the next should follow after a delay. */
+    public boolean isWaiting() {
+        return isWaiting;
     }
 
     public boolean isComplete() {
-        return tableIndex == tableWriters.size() && logIndex == logWriters.size();
+        return tableIndex == tableWriters.size() && laterWriters.isEmpty();
     }
 
     /** Does about half a millisecond of work, and returns the parts, of about 1 MB each, that it completed. */
@@ -96,8 +124,12 @@ public final class CheckpointWriter implements AutoCloseable {
                 capture.timestamp());
         if (tableIndex < tableWriters.size()) {
             writeRowBlocks();
-        } else if (logIndex < logWriters.size() && logWriters.get(logIndex).writeSlice()) {
-            logIndex++;
+        } else if (!laterWriters.isEmpty()) {
+            SliceResult result = laterWriters.element().get();
+            isWaiting = result == SliceResult.WAITING;
+            if (result == SliceResult.COMPLETE) {
+                laterWriters.remove();
+            }
         }
         if (isComplete()) {
             close();
@@ -118,8 +150,9 @@ public final class CheckpointWriter implements AutoCloseable {
         return new CheckpointManifest(
                 capture.timestamp(),
                 range,
-                tableWriters.stream()
-                        .map(writer -> writer.describe(capture.timestamp(), locators))
+                Stream.concat(
+                                tableWriters.stream().map(writer -> writer.describe(capture.timestamp(), locators)),
+                                runWriters.stream().map(writer -> writer.describeTable(capture.timestamp(), locators)))
                         .toList(),
                 rowParts,
                 logWriters.stream().map(writer -> writer.describe(locators)).toList(),
@@ -130,6 +163,7 @@ public final class CheckpointWriter implements AutoCloseable {
     @Override
     public void close() {
         isClosed = true;
+        runWriters.forEach(RunSetWriter::close);
         capture.close();
     }
 

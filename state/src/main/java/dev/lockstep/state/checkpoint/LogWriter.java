@@ -1,81 +1,110 @@
 package dev.lockstep.state.checkpoint;
 
+import com.google.common.base.Suppliers;
 import dev.lockstep.state.StateCapture.LogCapture;
 import dev.lockstep.state.checkpoint.CheckpointManifest.ChunkRun;
 import dev.lockstep.state.chunk.Chunk;
-import dev.lockstep.state.chunk.MissingChunks;
+import dev.lockstep.state.chunk.ChunkEncoder;
+import dev.lockstep.state.chunk.ChunkPart;
+import dev.lockstep.state.chunk.ColumnBounds;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * Writes the chunks of one log that the base checkpoint does not already hold. A stored run is kept until one of its
- * chunks changes, so history is written once however many checkpoints follow. A part is a sequence of
- *
- * <pre>
- * | sequence number | row count | sort key | bytes |
- * </pre>
+ * chunks changes, so history is written once however many checkpoints follow.
  */
 final class LogWriter {
-    private static final int MAX_CHUNKS_PER_SLICE = 1024;
+    private static final int SLICE_BYTES = 128 << 10;
+    private static final int CHUNK_COST_BYTES = 128;
+
+    /** The most runs of an older format that one checkpoint reads, to give them a row count and bounds. */
+    private static final int MAX_SUMMARIZED_RUN_COUNT = 64;
 
     private final LogCapture capture;
     private final long timestamp;
     private final PartBuffer buffer;
+    private final Supplier<ChunkEncoder> encoder;
     private final List<ChunkRun> keptRuns = new ArrayList<>();
     private final Deque<ChunkRun> upcomingKeptRuns;
     private final List<NewRun> newRuns = new ArrayList<>();
     private long runStart;
     private long runMinSortKey;
+    private long runRowCount;
     private long sequence;
+    private int summarizedRunCount;
+    private int summaryIndex;
 
-    private record NewRun(long fromSequence, long toSequence, long minSortKey, int partIndex) {}
+    private record NewRun(
+            long fromSequence, long toSequence, long minSortKey, long rowCount, ColumnBounds bounds, int partIndex) {}
 
+    /** @param baseRuns the stored runs that the checkpoint may refer to */
     LogWriter(LogCapture capture, List<ChunkRun> baseRuns, long timestamp, PartBuffer buffer) {
         this.capture = capture;
         this.timestamp = timestamp;
         this.buffer = buffer;
+        this.encoder = Suppliers.memoize(capture.log()::createEncoder);
         baseRuns.stream().filter(this::isUnchanged).forEach(keptRuns::add);
-        if (!keptRuns.isEmpty() && isShortTail(keptRuns.getLast(), baseRuns)) {
+        if (!keptRuns.isEmpty() && isShortTail(keptRuns.getLast())) {
             keptRuns.removeLast();
         }
         upcomingKeptRuns = new ArrayDeque<>(keptRuns);
         sequence = capture.log().getFirstSequence();
     }
 
-    /** Returns whether a chunk that a restore has yet to load is in no kept run, so that it would have to be read. */
-    boolean needsMissingChunks() {
-        MissingChunks missing = capture.log().getMissingChunks();
-        long keptLimit = missing.fromSequence();
-        for (ChunkRun run : keptRuns) {
-            if (run.fromSequence() <= keptLimit) {
-                keptLimit = Math.max(keptLimit, run.toSequence());
-            }
-        }
-        return keptLimit < missing.toSequence();
-    }
-
-    /** Writes up to one part, and returns whether the log is complete. */
-    boolean writeSlice() {
-        for (int count = 0; count < MAX_CHUNKS_PER_SLICE && sequence < capture.sequenceLimit(); count++) {
+    /** Writes up to one part. */
+    SliceResult writeSlice() {
+        for (int costBytes = 0;
+                costBytes < SLICE_BYTES && sequence < capture.sequenceLimit();
+                costBytes += CHUNK_COST_BYTES) {
             if (!upcomingKeptRuns.isEmpty() && upcomingKeptRuns.getFirst().fromSequence() <= sequence) {
                 endRun();
                 sequence = upcomingKeptRuns.removeFirst().toSequence();
+            } else if (!capture.log().prefetchChunk(sequence, timestamp)) {
+                return SliceResult.WAITING;
             } else {
-                writeChunk();
+                costBytes += writeChunk();
                 if (buffer.isFull()) {
                     endRun();
-                    return false;
+                    return SliceResult.INCOMPLETE;
                 }
             }
         }
         if (sequence < capture.sequenceLimit()) {
-            return false;
+            return SliceResult.INCOMPLETE;
         }
         endRun();
-        return true;
+        return summarizeNextRun();
+    }
+
+    private SliceResult summarizeNextRun() {
+        while (summaryIndex < keptRuns.size() && keptRuns.get(summaryIndex).hasSummary()) {
+            summaryIndex++;
+        }
+        if (summaryIndex == keptRuns.size() || summarizedRunCount == MAX_SUMMARIZED_RUN_COUNT) {
+            return SliceResult.COMPLETE;
+        }
+        ChunkRun run = keptRuns.get(summaryIndex);
+        if (!capture.log().prefetchRun(run)) {
+            return SliceResult.WAITING;
+        }
+        ChunkPart part = capture.log().readRun(run);
+        part.getChunks().values().forEach(chunk -> encoder.get().encodeChunk(chunk.bytes()));
+        keptRuns.set(
+                summaryIndex,
+                new ChunkRun(
+                        run.fromSequence(),
+                        run.toSequence(),
+                        run.minSortKey(),
+                        part.countRows(),
+                        encoder.get().takeBounds(),
+                        run.part()));
+        summarizedRunCount++;
+        return SliceResult.INCOMPLETE;
     }
 
     CheckpointManifest.Log describe(List<byte[]> locators) {
@@ -85,29 +114,40 @@ final class LogWriter {
                     run.fromSequence(),
                     run.toSequence(),
                     run.minSortKey(),
+                    run.rowCount(),
+                    run.bounds(),
                     buffer.describePart(run.partIndex(), locators)));
         }
         runs.sort(Comparator.comparingLong(ChunkRun::fromSequence));
         return new CheckpointManifest.Log(capture.log().getName(), capture.sequenceLimit(), capture.rowCount(), runs);
     }
 
-    private void writeChunk() {
+    /** Writes the next chunk unless it is empty, and returns its size. */
+    private int writeChunk() {
         Chunk chunk = capture.log().read(sequence, timestamp);
         if (!chunk.isEmpty()) {
             runStart = buffer.isEmpty() ? sequence : runStart;
             runMinSortKey = buffer.isEmpty() ? chunk.sortKey() : Math.min(runMinSortKey, chunk.sortKey());
-            buffer.getWriter()
-                    .writeVarint(sequence)
-                    .writeVarint(chunk.rowCount())
-                    .writeSignedVarint(chunk.sortKey())
-                    .writeBytes(chunk.bytes());
+            runRowCount += chunk.rowCount();
+            ChunkPart.writeChunk(
+                    sequence,
+                    new Chunk(chunk.rowCount(), chunk.sortKey(), encoder.get().encodeChunk(chunk.bytes())),
+                    buffer.getWriter());
         }
         sequence++;
+        return chunk.bytes().length;
     }
 
     private void endRun() {
         if (!buffer.isEmpty()) {
-            newRuns.add(new NewRun(runStart, sequence, runMinSortKey, buffer.getPartCount()));
+            newRuns.add(new NewRun(
+                    runStart,
+                    sequence,
+                    runMinSortKey,
+                    runRowCount,
+                    encoder.get().takeBounds(),
+                    buffer.getPartCount()));
+            runRowCount = 0;
             buffer.seal();
         }
     }
@@ -119,10 +159,8 @@ final class LogWriter {
     }
 
     /** A short last run is rewritten with the chunks that follow it, so that a slow table has few parts. */
-    private boolean isShortTail(ChunkRun run, List<ChunkRun> baseRuns) {
-        MissingChunks missing = capture.log().getMissingChunks();
-        return run.equals(baseRuns.getLast())
-                && (missing.isEmpty() || run.fromSequence() >= missing.toSequence())
+    private boolean isShortTail(ChunkRun run) {
+        return run.equals(capture.runs().getLast())
                 && run.part().sizeBytes() < PartBuffer.TARGET_PART_BYTES
                 && run.toSequence() < capture.sequenceLimit();
     }

@@ -8,20 +8,21 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /** Cuts one checkpoint's bytes into numbered parts, and remembers their sizes and checksums for the manifest. */
-final class PartBuffer {
+public final class PartBuffer {
     /** A part ends with the first block or chunk that reaches this size. */
-    static final int TARGET_PART_BYTES = 1 << 20;
+    public static final int TARGET_PART_BYTES = 1 << 20;
 
     private final long timestamp;
     private final ByteWriter writer = new ByteWriter();
     private final List<Part> parts = new ArrayList<>();
     private List<byte[]> sealedParts = new ArrayList<>();
+    private long sealedBytes;
 
     PartBuffer(long timestamp) {
         this.timestamp = timestamp;
     }
 
-    ByteWriter getWriter() {
+    public ByteWriter getWriter() {
         return writer;
     }
 
@@ -29,22 +30,33 @@ final class PartBuffer {
         return writer.getSize() == 0;
     }
 
-    boolean isFull() {
+    public boolean isFull() {
         return writer.getSize() >= TARGET_PART_BYTES;
     }
 
-    int getPartCount() {
+    public int getPartCount() {
         return parts.size();
     }
 
+    /** Returns the bytes written so far, in all parts. */
+    public long getTotalBytes() {
+        return sealedBytes + writer.getSize();
+    }
+
     /** Ends the current part, unless it is empty. */
-    void seal() {
+    public void seal() {
         if (!isEmpty()) {
-            byte[] bytes = writer.toByteArray();
-            writer.clear();
-            sealedParts.add(bytes);
-            parts.add(new Part(new byte[0], timestamp, bytes.length, Hashing.computeChecksum(bytes, 0, bytes.length)));
+            sealPart(writer);
         }
+    }
+
+    /** Moves the bytes of {@code content} to a part with the next index. */
+    public void sealPart(ByteWriter content) {
+        byte[] bytes = content.toByteArray();
+        content.clear();
+        sealedParts.add(bytes);
+        sealedBytes += bytes.length;
+        parts.add(new Part(new byte[0], timestamp, bytes.length, Hashing.computeChecksum(bytes, 0, bytes.length)));
     }
 
     /** Returns the parts that were sealed since the last call. */
@@ -60,7 +72,12 @@ final class PartBuffer {
                 .toList();
     }
 
-    Part describePart(int partIndex, List<byte[]> locators) {
+    /** Returns a sealed part, which has no locator yet. */
+    public Part getPart(int partIndex) {
+        return parts.get(partIndex);
+    }
+
+    public Part describePart(int partIndex, List<byte[]> locators) {
         Part part = parts.get(partIndex);
         return new Part(locators.get(partIndex), timestamp, part.sizeBytes(), part.checksum());
     }

@@ -2,10 +2,10 @@ package dev.lockstep.state.checkpoint;
 
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.ByteReader;
-import dev.lockstep.core.ColumnCodec;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.ValuePool;
+import dev.lockstep.state.BlockCodec;
 import dev.lockstep.state.DeltaTable;
 import dev.lockstep.state.Partitioning;
 import dev.lockstep.state.RowBlock;
@@ -14,6 +14,8 @@ import dev.lockstep.state.SharedValues;
 import dev.lockstep.state.StateStore;
 import dev.lockstep.state.TableLayout;
 import dev.lockstep.state.checkpoint.CheckpointManifest.Table;
+import dev.lockstep.state.run.Run;
+import dev.lockstep.state.run.RunSet;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.EnumMap;
@@ -35,7 +37,7 @@ final class RowLoader {
     private final boolean isRescaled;
     private final boolean containsSource;
     private final ShardRowFilter filter;
-    private final ColumnCodec codec = new ColumnCodec();
+    private final BlockCodec codec = new BlockCodec();
     private final Map<String, Table> loadedTables = new HashMap<>();
     private final Map<Integer, Batch> batchByWidth = new HashMap<>();
     private final Set<String> reservedTables = new HashSet<>();
@@ -66,7 +68,10 @@ final class RowLoader {
                 case REPLICATED -> isFirstSource;
                 case LOCAL -> range.contains(source.range().scatter(0));
             };
-            if (isLoaded) {
+            RunSet runs = entry.runs();
+            if (isLoaded && runs != null) {
+                restoreRuns(entry, runs, source.range());
+            } else if (isLoaded) {
                 loadedTables.put(entry.name(), entry);
             }
         }
@@ -74,6 +79,19 @@ final class RowLoader {
             reserveTables(source.tables().stream()
                     .filter(entry -> !entry.isDeltaTable())
                     .toList());
+        }
+    }
+
+    private void restoreRuns(Table entry, RunSet runs, ShardRange sourceRange) {
+        DeltaTable table = store.openDeltaTable(entry.name(), entry.layout());
+        if (!containsSource && entry.layout().partitioning().kind() == Partitioning.Kind.HASHED) {
+            List<Run> ownRuns = runs.listRuns().stream()
+                    .map(run -> run.selectHashes(entry.layout(), sourceRange.getHashes(), range.getHashes()))
+                    .filter(run -> !run.parts().isEmpty())
+                    .toList();
+            table.restoreRuns(new RunSet(ownRuns, List.of()));
+        } else {
+            table.restoreRuns(runs);
         }
     }
 
@@ -95,7 +113,9 @@ final class RowLoader {
 
     /** Returns whether a table also has other shards' rows, so that its parts must be scanned before any part is loaded. */
     boolean hasForeignRows(Table entry) {
-        return !containsSource && entry.layout().partitioning().kind() == Partitioning.Kind.HASHED;
+        return !containsSource
+                && isLoaded(entry)
+                && entry.layout().partitioning().kind() == Partitioning.Kind.HASHED;
     }
 
     /** Call it in the order in which the parts are loaded. */
@@ -215,7 +235,7 @@ final class RowLoader {
         Batch batch = batchByWidth.computeIfAbsent(width, Batch::new);
         batch.ensureCapacity(block.rowCount());
         for (long[] words : batch.getColumns()) {
-            codec.decode(reader, words, 0, block.rowCount(), targetPool);
+            codec.decodeColumn(reader, words, 0, block.rowCount(), targetPool);
         }
         batch.setRowCount(block.rowCount());
         return batch;

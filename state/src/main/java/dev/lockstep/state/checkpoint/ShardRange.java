@@ -1,6 +1,7 @@
 package dev.lockstep.state.checkpoint;
 
 import dev.lockstep.core.Hashing;
+import dev.lockstep.state.run.HashRange;
 
 /** The hashes that {@link Hashing#getRangeIndex} maps to shard {@code index} of {@code count}. */
 public record ShardRange(int index, int count) {
@@ -11,6 +12,10 @@ public record ShardRange(int index, int count) {
     public boolean overlaps(ShardRange other) {
         return getFirstPrefix(index) < other.getFirstPrefix(other.index + 1)
                 && other.getFirstPrefix(other.index) < getFirstPrefix(index + 1);
+    }
+
+    public HashRange getHashes() {
+        return new HashRange(getFirstPrefix(index), getFirstPrefix(index + 1));
     }
 
     /** Maps any number to a hash in this range, uniformly. */

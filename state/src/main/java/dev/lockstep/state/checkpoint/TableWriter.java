@@ -78,6 +78,7 @@ final class TableWriter {
                 table.rowCount(),
                 writtenRowCount + (base == null ? 0 : base.storedRowCount()),
                 parts,
-                writtenBytes + (base == null ? 0 : base.estimateLiveBytes(table.rowCount())));
+                writtenBytes + (base == null ? 0 : base.estimateLiveBytes(table.rowCount())),
+                null);
     }
 }

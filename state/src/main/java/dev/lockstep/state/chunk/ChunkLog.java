@@ -1,84 +1,113 @@
 package dev.lockstep.state.chunk;
 
-import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.SortedMultiset;
+import com.google.common.collect.TreeMultiset;
 import dev.lockstep.core.WordArray;
+import dev.lockstep.state.checkpoint.CheckpointManifest;
+import dev.lockstep.state.checkpoint.CheckpointManifest.ChunkRun;
 import dev.lockstep.state.memory.Allocator;
-import dev.lockstep.state.memory.Memory;
-import dev.lockstep.state.memory.MemoryUse;
-import dev.lockstep.state.memory.RangeAllocator;
-import dev.lockstep.state.memory.RegionSet;
-import dev.lockstep.state.memory.Residency;
 import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A mostly append-only sequence of {@link Chunk}s outside the heap. Replicas number the chunks alike. A chunk is
- * replaced as a whole, and its earlier versions stay readable for as long as their timestamps do. A version is stored as
+ * A mostly append-only sequence of {@link Chunk}s. Replicas number the chunks alike. A chunk is replaced as a whole, and its
+ * earlier versions stay readable for as long as their timestamps do.
  *
- * <pre>
- * | first timestamp | address of the previous version, or 0 | sort key | row count | byte count | bytes |
- * </pre>
+ * <p>A large log is offloaded: it keeps in memory only the chunks that have changed since its last complete checkpoint, or that
+ * have earlier versions. A chunk that is neither in memory nor replaced since that checkpoint is read from its runs.
  */
 public final class ChunkLog {
-    private static final int TIMESTAMP_WORD = 0;
-    private static final int PREVIOUS_WORD = 1;
-    private static final int SORT_KEY_WORD = 2;
-    private static final int COUNTS_WORD = 3;
-    private static final long HEADER_BYTES = 4 * Long.BYTES;
+    /** The leased timestamp of state that reads no checkpoint. */
+    public static final long NO_LEASE = Long.MAX_VALUE;
+
+    private static final int MIN_EVICTED_CHUNK_COUNT = 256;
+
+    /** A step evicts at least one in this many of the remaining chunks that the runs hold. */
+    private static final int EVICTION_DIVISOR = 16;
+
+    /** Replaced chunks are copied from their runs while the log's memory is below this multiple of the offload threshold. */
+    private static final int MAX_COPIED_SIZE_FACTOR = 32;
 
     private final String name;
-    private final RegionSet regions;
-    private final RangeAllocator ranges;
-    private final long[] wordBuffer = new long[1];
-
-    /** The newest version of each chunk from {@link #firstSequence} on, or 0 if it has always been empty. */
-    private final WordArray addresses;
-
+    private final ChunkAddresses addresses;
+    private final ChunkVersions versions;
+    private final ChunkPartCache parts;
+    private final ChunkRuns runs;
     private final Queue<Replacement> replacements = new ArrayDeque<>();
+
+    /** The sequence numbers of {@link #replacements}. */
+    private final SortedMultiset<Long> versionedSequences = TreeMultiset.create();
+
+    /** By sequence number and oldest first, the first versions that were left in the runs of an earlier checkpoint. */
+    private final SequencedMap<Long, StoredVersion> storedVersions = new LinkedHashMap<>();
 
     /** The sequence limit at the start of each readable step that appended a chunk. */
     private final NavigableMap<Long, Long> sequenceLimitByTimestamp = new TreeMap<>();
 
     private final NavigableSet<Long> replacedSinceMark = new TreeSet<>();
     private final NavigableSet<Long> replacedBeforeMark = new TreeSet<>();
-    private MissingChunks missingChunks = MissingChunks.NONE;
     private long firstSequence;
-    private int chunkCount;
-    private int emptyPrefixLength;
     private long rowCount;
-    private long sizeBytes;
     private long stepTimestamp;
-    private boolean isMarked;
+
+    /** The timestamp and the sequence limit of the checkpoint that {@link #runs} belong to. */
+    private long runTimestamp;
+
+    private long runSequenceLimit;
+    private boolean tracksReplacements;
+    private boolean isOffloaded;
+    private Supplier<ChunkEncoder> encoderFactory = () -> bytes -> bytes;
 
     private record Replacement(long timestamp, long sequence, long newAddress) {}
 
-    public ChunkLog(Allocator allocator, WordArray addresses, String name, long timestamp) {
-        this.addresses = addresses;
+    private record StoredVersion(ChunkRun run, long checkpointTimestamp) {}
+
+    public ChunkLog(Allocator allocator, WordArray addressWords, ChunkPartCache parts, String name, long timestamp) {
         this.stepTimestamp = timestamp;
         this.name = name;
-        this.regions = allocator.createRegionSet(Residency.COLD);
-        this.ranges = new RangeAllocator(allocator, regions, MemoryUse.CHUNKS, Long.BYTES);
+        this.addresses = new ChunkAddresses(addressWords);
+        this.versions = new ChunkVersions(allocator);
+        this.parts = parts;
+        this.runs = new ChunkRuns(parts);
     }
 
     public String getName() {
         return name;
     }
 
+    public void setEncoderFactory(Supplier<ChunkEncoder> factory) {
+        encoderFactory = factory;
+    }
+
+    public ChunkEncoder createEncoder() {
+        return encoderFactory.get();
+    }
+
     /** Returns a sequence number below which all chunks are empty at every readable timestamp. */
     public long getFirstSequence() {
-        return firstSequence + emptyPrefixLength;
+        return firstSequence;
     }
 
     /** Returns the sequence number of the next appended chunk. */
     public long getSequenceLimit() {
-        return firstSequence + chunkCount;
+        return addresses.getSequenceLimit();
     }
 
     public long getRowCount() {
@@ -87,8 +116,14 @@ public final class ChunkLog {
 
     /** Returns the row count of the chunk's newest version. */
     public int getRowCount(long sequence) {
-        long address = getAddress(sequence);
-        return address == 0 ? 0 : readRowCount(address);
+        long address = addresses.getAddress(sequence);
+        return address == 0 ? read(sequence, stepTimestamp).rowCount() : versions.getRowCount(address);
+    }
+
+    /** Returns the sort key of the chunk's newest version. */
+    public long getSortKey(long sequence) {
+        long address = addresses.getAddress(sequence);
+        return address == 0 ? read(sequence, stepTimestamp).sortKey() : versions.getSortKey(address);
     }
 
     /** Returns a sequence number from which on all chunks were empty at a readable timestamp. */
@@ -97,116 +132,221 @@ public final class ChunkLog {
         return entry == null ? getSequenceLimit() : entry.getValue();
     }
 
+    /** Returns the bytes in memory and the offloaded ones. */
     public long getSizeBytes() {
-        return sizeBytes;
+        return getMemoryBytes() + (isOffloaded ? runs.getSizeBytes() : 0);
+    }
+
+    public boolean isOffloaded() {
+        return isOffloaded;
+    }
+
+    public long getMemoryBytes() {
+        return versions.getSizeBytes();
+    }
+
+    /** Returns the oldest checkpoint whose parts the log may read, or {@link #NO_LEASE}. */
+    public long getLeasedTimestamp() {
+        if (!storedVersions.isEmpty()) {
+            return storedVersions.firstEntry().getValue().checkpointTimestamp();
+        }
+        return isOffloaded ? runTimestamp : NO_LEASE;
+    }
+
+    /** Returns the runs of the last complete checkpoint. */
+    public List<ChunkRun> listRuns() {
+        return List.copyOf(runs.getRuns());
+    }
+
+    /** Visits the sequence numbers in memory and the offloaded runs, which may overlap and cover all rows. It reads no part. */
+    public void visitContent(LongConsumer chunkVisitor, Consumer<ChunkRun> runVisitor) {
+        addresses.forEachSequence(chunkVisitor);
+        if (isOffloaded) {
+            runs.getRuns().forEach(runVisitor);
+        }
+    }
+
+    /** Returns an upper bound of the calls that {@link #visitContent} makes. */
+    public long getContentCount() {
+        return addresses.getEntryCount() + runs.getRuns().size();
     }
 
     /** Appends a chunk and returns its sequence number. */
     public long append(Chunk chunk) {
-        sequenceLimitByTimestamp.putIfAbsent(stepTimestamp, getSequenceLimit());
+        long sequence = getSequenceLimit();
+        sequenceLimitByTimestamp.putIfAbsent(stepTimestamp, sequence);
         rowCount += chunk.rowCount();
-        addresses.ensureCapacity(chunkCount + 1L);
-        addresses.setWord(chunkCount++, storeVersion(chunk, 0));
-        return getSequenceLimit() - 1;
-    }
-
-    /** Returns the chunks that a restore has yet to load, which must not be read. */
-    public MissingChunks getMissingChunks() {
-        return missingChunks;
-    }
-
-    /** Starts restoring an empty log with the numbering that it had. All its chunks are missing at first. */
-    public void beginRestore(MissingChunks chunks, long restoredRowCount) {
-        rowCount = restoredRowCount;
-        firstSequence = chunks.fromSequence();
-        chunkCount = Math.toIntExact(chunks.toSequence() - firstSequence);
-        addresses.ensureCapacity(chunkCount);
-        setMissingChunks(chunks);
-    }
-
-    /** Stores a missing chunk, which is then readable at all timestamps once it is no longer listed as missing. */
-    public void restoreChunk(long sequence, Chunk chunk) {
-        long address = storeVersion(chunk, 0);
-        writeHeaderWord(address, TIMESTAMP_WORD, 0);
-        addresses.setWord(getIndex(sequence), address);
-    }
-
-    public void setMissingChunks(MissingChunks chunks) {
-        missingChunks = chunks.isEmpty() ? MissingChunks.NONE : chunks;
+        addresses.appendAddress(versions.storeVersion(chunk, stepTimestamp, 0));
+        return sequence;
     }
 
     /** Replaces a chunk that is not empty; {@link Chunk#EMPTY} removes it. */
     public void replace(long sequence, Chunk chunk) {
-        long oldAddress = getAddress(sequence);
-        rowCount += chunk.rowCount() - readRowCount(oldAddress);
-        long newAddress = storeVersion(chunk, oldAddress);
-        addresses.setWord(getIndex(sequence), newAddress);
+        rowCount += chunk.rowCount() - getRowCount(sequence);
+        long oldAddress = addresses.getAddress(sequence);
+        // Reads of the past need the old version. A copy lets the next checkpoint release its part, but a mass delete
+        // would not fit.
+        if (oldAddress == 0 && getMemoryBytes() / MAX_COPIED_SIZE_FACTOR < parts.getMinOffloadBytes()) {
+            oldAddress = versions.storeVersion(read(sequence, stepTimestamp), 0, 0);
+        } else if (oldAddress == 0) {
+            storedVersions.put(sequence, new StoredVersion(requireNonNull(findCurrentRun(sequence)), runTimestamp));
+        }
+        long newAddress = versions.storeVersion(chunk, stepTimestamp, oldAddress);
+        addresses.setAddress(sequence, newAddress);
         replacements.add(new Replacement(stepTimestamp, sequence, newAddress));
-        if (isMarked) {
+        versionedSequences.add(sequence);
+        if (tracksReplacements) {
             replacedSinceMark.add(sequence);
         }
     }
 
-    /** Returns a copy of the chunk as of a readable or pinned timestamp. */
+    /** Returns the chunk as of a readable or pinned timestamp, and blocks while it is read. The caller must not modify its bytes. */
     public Chunk read(long sequence, long timestamp) {
-        checkState(!missingChunks.contains(sequence), "sequence=%s of log=%s is not loaded", sequence, name);
-        long address = getAddress(sequence);
-        while (address != 0 && readHeaderWord(address, TIMESTAMP_WORD) > timestamp) {
-            address = readHeaderWord(address, PREVIOUS_WORD);
-        }
-        if (address == 0) {
+        if (sequence >= getSequenceLimitAt(timestamp)) {
             return Chunk.EMPTY;
         }
-        regions.startRead(address, HEADER_BYTES + getByteCount(address));
-        byte[] bytes = Memory.getBytes(address + HEADER_BYTES, getByteCount(address));
-        return new Chunk(readRowCount(address), readHeaderWord(address, SORT_KEY_WORD), bytes);
+        long address = versions.findVersion(addresses.getAddress(sequence), timestamp);
+        if (address != 0) {
+            return versions.readChunk(address);
+        }
+        ChunkRun run = findOldestRun(sequence);
+        return run == null
+                ? Chunk.EMPTY
+                : readRun(run).getChunks().getOrDefault(sequence - run.fromSequence(), Chunk.EMPTY);
     }
 
-    /** Returns the sort key of the chunk's newest version. */
-    public long getSortKey(long sequence) {
-        long address = getAddress(sequence);
-        return address == 0 ? Chunk.EMPTY.sortKey() : readHeaderWord(address, SORT_KEY_WORD);
+    /** Starts reading a chunk if it is offloaded, and returns whether {@link #read} would not block. */
+    public boolean prefetchChunk(long sequence, long timestamp) {
+        if (!isOffloaded || versions.findVersion(addresses.getAddress(sequence), timestamp) != 0) {
+            return true;
+        }
+        ChunkRun run = findOldestRun(sequence);
+        return run == null || prefetchRun(run);
+    }
+
+    /** Returns the chunks of one of the log's runs, and blocks while they are read. */
+    public ChunkPart readRun(ChunkRun run) {
+        return parts.getChunks(run.part());
+    }
+
+    /** Starts reading a run, and returns whether {@link #readRun} would not block. */
+    public boolean prefetchRun(ChunkRun run) {
+        return parts.prefetchPart(run.part());
+    }
+
+    /**
+     * Advances a scan: returns the first sequence number from {@code sequence} on whose chunk, at any readable timestamp, may have rows
+     * outside all runs that fail {@code mayMatch}. It reads ahead from there. Replicas may skip different chunks.
+     */
+    public long seekChunk(long sequence, Predicate<ColumnBounds> mayMatch) {
+        if (sequence >= runSequenceLimit) {
+            return sequence;
+        }
+        long limit = runSequenceLimit;
+        for (NavigableSet<Long> changed :
+                List.of(versionedSequences.elementSet(), replacedBeforeMark, replacedSinceMark)) {
+            limit = Math.min(limit, Objects.requireNonNullElse(changed.ceiling(sequence), limit));
+        }
+        long next = runs.skipRuns(sequence, limit, mayMatch);
+        readAhead(next, mayMatch);
+        return next;
+    }
+
+    /** Starts reading the offloaded runs from that of {@code sequence} on, for as long as they satisfy {@code mayMatch}. */
+    public void readAhead(long sequence, Predicate<ColumnBounds> mayMatch) {
+        if (isOffloaded && sequence < addresses.getTailStart()) {
+            runs.readAhead(sequence, mayMatch);
+        }
+    }
+
+    /** Restores an empty log with the numbering that it had. Unless it is offloaded then, {@link #loadRun} must follow for each run. */
+    public void restoreRuns(CheckpointManifest.Log source, long checkpointTimestamp) {
+        rowCount = source.rowCount();
+        firstSequence = source.runs().isEmpty()
+                ? source.sequenceLimit()
+                : source.runs().getFirst().fromSequence();
+        addresses.skipTo(source.sequenceLimit());
+        confirmMark(source, checkpointTimestamp);
+    }
+
+    public void loadRun(ChunkRun run, ChunkPart part) {
+        part.getChunks()
+                .forEach((offset, chunk) ->
+                        addresses.setAddress(run.fromSequence() + offset, versions.storeVersion(chunk, 0, 0)));
+    }
+
+    /**
+     * Appends a run of another log before any chunk, and returns it with its new sequence numbers. {@link #completeAppendedRun} must
+     * follow after the last such call, unless the run {@code isByReference} and has a summary.
+     */
+    public ChunkRun appendRun(ChunkRun run, boolean isByReference, long checkpointTimestamp) {
+        runSequenceLimit += run.toSequence() - run.fromSequence();
+        ChunkRun appended = new ChunkRun(
+                getSequenceLimit(), runSequenceLimit, run.minSortKey(), run.rowCount(), run.bounds(), run.part());
+        addresses.skipTo(runSequenceLimit);
+        runs.addRun(appended);
+        rowCount += appended.rowCount();
+        runTimestamp = checkpointTimestamp;
+        tracksReplacements = true;
+        isOffloaded |= isByReference;
+        return appended;
+    }
+
+    public void completeAppendedRun(ChunkRun run, ChunkPart part) {
+        rowCount += part.countRows() - run.rowCount();
+        if (!isOffloaded) {
+            loadRun(run, part);
+        }
+    }
+
+    /** Appends the chunks of {@code part} whose distance from its first satisfies {@code isSelected}. */
+    public void appendChunks(ChunkPart part, LongPredicate isSelected) {
+        part.getChunks().forEach((offset, chunk) -> {
+            if (isSelected.test(offset)) {
+                append(chunk);
+            }
+        });
     }
 
     /** Sets a checkpoint mark, and returns the sequence numbers that were replaced since the confirmed one. */
     public NavigableSet<Long> mark() {
         replacedBeforeMark.addAll(replacedSinceMark);
         replacedSinceMark.clear();
-        isMarked = true;
+        tracksReplacements = true;
         return new TreeSet<>(replacedBeforeMark);
     }
 
-    /** Notes that the checkpoint of the last mark is complete. */
-    public void confirmMark() {
+    /** Notes that the checkpoint of the last mark is complete, and holds the log as {@code entry}. */
+    public void confirmMark(CheckpointManifest.Log entry, long checkpointTimestamp) {
         replacedBeforeMark.clear();
+        runs.setRuns(entry.runs());
+        runTimestamp = checkpointTimestamp;
+        runSequenceLimit = entry.sequenceLimit();
+        isOffloaded |= runs.isLarge();
+        if (isOffloaded) {
+            addresses.listSparseSequences().forEach((long sequence) -> evictChunk(sequence));
+        }
     }
 
-    /** Starts a step, and frees the versions that no read at {@code horizon} or later needs. */
+    /** Starts a step, and frees the versions that no read at {@code horizon} or later needs, or that the runs hold. */
     public void beginStep(long timestamp, long horizon) {
         stepTimestamp = timestamp;
         sequenceLimitByTimestamp.headMap(horizon, true).clear();
         while (!replacements.isEmpty() && replacements.element().timestamp() <= horizon) {
-            Replacement replacement = replacements.remove();
-            long address = replacement.newAddress();
-            freeVersion(readHeaderWord(address, PREVIOUS_WORD));
-            writeHeaderWord(address, PREVIOUS_WORD, 0);
-            if (readRowCount(address) == 0) {
-                freeVersion(address);
-                addresses.setWord(getIndex(replacement.sequence()), 0);
-            }
+            freeReplacedVersion(replacements.remove());
         }
-        while (getFirstSequence() < Math.min(getSequenceLimit(), missingChunks.fromSequence())
-                && addresses.getWord(emptyPrefixLength) == 0) {
-            emptyPrefixLength++;
+        while (firstSequence < getSequenceLimit()
+                && addresses.getAddress(firstSequence) == 0
+                && findCurrentRun(firstSequence) == null) {
+            firstSequence++;
         }
-        if (emptyPrefixLength > chunkCount / 2) {
-            chunkCount -= emptyPrefixLength;
-            for (int index = 0; index < chunkCount; index++) {
-                addresses.setWord(index, addresses.getWord(emptyPrefixLength + index));
-            }
-            firstSequence += emptyPrefixLength;
-            emptyPrefixLength = 0;
+        long storedCount = isOffloaded ? Math.max(0, runSequenceLimit - addresses.getTailStart()) : 0;
+        long evictionEnd = addresses.getTailStart()
+                + Math.min(storedCount, MIN_EVICTED_CHUNK_COUNT + storedCount / EVICTION_DIVISOR);
+        for (long sequence = addresses.getTailStart(); sequence < evictionEnd; sequence++) {
+            evictChunk(sequence);
         }
+        addresses.shortenTail(Math.max(evictionEnd, firstSequence));
     }
 
     public void free() {
@@ -216,52 +356,46 @@ public final class ChunkLog {
 
     /** Frees the chunks without accessing any memory, for an owner that frees that of the addresses itself. */
     public void freeChunks() {
-        chunkCount = 0;
-        ranges.freeAll();
+        versions.freeAll();
     }
 
-    private long getAddress(long sequence) {
-        return sequence < firstSequence ? 0 : addresses.getWord(getIndex(sequence));
+    private void freeReplacedVersion(Replacement replacement) {
+        long sequence = replacement.sequence();
+        versionedSequences.remove(sequence);
+        if (storedVersions.remove(sequence) == null) {
+            versions.freePrevious(replacement.newAddress());
+        }
+        if (versions.getRowCount(replacement.newAddress()) == 0) {
+            freeChunk(sequence);
+        } else {
+            evictChunk(sequence);
+        }
     }
 
-    private long getIndex(long sequence) {
-        return Objects.checkIndex(sequence - firstSequence, chunkCount);
+    /** Frees a chunk if a run has its only readable version. */
+    private void evictChunk(long sequence) {
+        if (addresses.getAddress(sequence) != 0
+                && findCurrentRun(sequence) != null
+                && !versionedSequences.contains(sequence)) {
+            freeChunk(sequence);
+        }
     }
 
-    private long storeVersion(Chunk chunk, long previousAddress) {
-        byte[] bytes = chunk.bytes();
-        long address = ranges.allocate(HEADER_BYTES + bytes.length);
-        sizeBytes += HEADER_BYTES + bytes.length;
-        long[] header = {
-            stepTimestamp, previousAddress, chunk.sortKey(), (long) chunk.rowCount() << Integer.SIZE | bytes.length
-        };
-        Memory.putWords(address, header, 0, header.length);
-        Memory.putBytes(address + HEADER_BYTES, bytes);
-        return address;
+    private void freeChunk(long sequence) {
+        versions.freeVersion(addresses.getAddress(sequence));
+        addresses.setAddress(sequence, 0);
     }
 
-    private void freeVersion(long address) {
-        long versionBytes = HEADER_BYTES + getByteCount(address);
-        sizeBytes -= versionBytes;
-        ranges.free(address, versionBytes);
+    /** Returns the run with the chunk's newest version, if the log is offloaded. */
+    private @Nullable ChunkRun findCurrentRun(long sequence) {
+        return !isOffloaded || replacedSinceMark.contains(sequence) || replacedBeforeMark.contains(sequence)
+                ? null
+                : runs.findRun(sequence);
     }
 
-    /** Reads a word by copying it, as cold memory requires. */
-    private long readHeaderWord(long address, int index) {
-        Memory.getWords(address + (long) index * Long.BYTES, wordBuffer, 0, 1);
-        return wordBuffer[0];
-    }
-
-    private void writeHeaderWord(long address, int index, long value) {
-        wordBuffer[0] = value;
-        Memory.putWords(address + (long) index * Long.BYTES, wordBuffer, 0, 1);
-    }
-
-    private int readRowCount(long address) {
-        return (int) (readHeaderWord(address, COUNTS_WORD) >>> Integer.SIZE);
-    }
-
-    private int getByteCount(long address) {
-        return (int) readHeaderWord(address, COUNTS_WORD);
+    /** Returns the run with the version of a chunk that precedes those in memory. */
+    private @Nullable ChunkRun findOldestRun(long sequence) {
+        StoredVersion stored = storedVersions.get(sequence);
+        return stored == null ? findCurrentRun(sequence) : stored.run();
     }
 }

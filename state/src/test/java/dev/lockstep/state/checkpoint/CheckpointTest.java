@@ -15,7 +15,6 @@ import dev.lockstep.state.TableLayout;
 import dev.lockstep.state.TableModel;
 import dev.lockstep.state.chunk.Chunk;
 import dev.lockstep.state.chunk.ChunkLog;
-import dev.lockstep.state.memory.MemoryBudget;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -65,7 +64,7 @@ class CheckpointTest {
             }
             base = partStore.writeCheckpoint(writer, () -> runStep(replicas, random, 100));
             if (random.nextBoolean()) {
-                replicas.get(random.nextInt(2)).confirmCheckpoint(base.timestamp());
+                replicas.get(random.nextInt(2)).confirmCheckpoint(base);
             }
             StateStore restored = restore(WHOLE, List.of(base));
 
@@ -105,7 +104,7 @@ class CheckpointTest {
         StateStore store = createStore();
         RowTable table = createLargeTable(store, "large");
         CheckpointManifest base = writeCheckpoint(store, WHOLE, null);
-        store.confirmCheckpoint(base.timestamp());
+        store.confirmCheckpoint(base);
         for (int interval = 0; interval < 3; interval++) {
             store.markCheckpoint();
             store.beginStep(store.getTimestamp() + 1);
@@ -254,17 +253,17 @@ class CheckpointTest {
                 partStore.writeCheckpoint(new CheckpointWriter(original, range, null, new byte[0]), () -> {});
         StateStore loading = createStore();
         CheckpointRestorer restorer = new CheckpointRestorer(loading, range, List.of(base));
-        restorer.getParts().forEach(part -> restorer.acceptPart(partStore.readPart(part)));
-        PartQueue deferred = restorer.getDeferredParts();
-        deferred.acceptPart(partStore.readPart(deferred.getParts().getFirst()));
+
+        assertThat(restorer.isComplete()).isTrue();
+        assertThat(partStore.getReadCount()).isZero();
         loading.beginStep(2);
         loading.openLog("log").replace(0, new Chunk(2, 0, new byte[10]));
         loading.openLog("log").append(new Chunk(1, 21, new byte[10]));
 
         CheckpointWriter increment = new CheckpointWriter(loading, range, base, new byte[0]);
-        assertThat(increment.needsDeferredParts()).isFalse();
-        ChunkLog restored = restore(range, List.of(partStore.writeCheckpoint(increment, () -> {})))
-                .openLog("log");
+        CheckpointManifest next = partStore.writeCheckpoint(increment, () -> {});
+        assertThat(next.getParts()).filteredOn(part -> part.timestamp() == 2).hasSize(2);
+        ChunkLog restored = restore(range, List.of(next)).openLog("log");
 
         assertThat(restored.getRowCount()).isEqualTo(23);
         for (int sequence = 0; sequence < 22; sequence++) {
@@ -272,9 +271,61 @@ class CheckpointTest {
             assertThat(restored.getRowCount(sequence)).isEqualTo(sequence == 0 ? 2 : 1);
         }
         loading.beginStep(3);
-        try (CheckpointWriter full = new CheckpointWriter(loading, range, null, new byte[0])) {
-            assertThat(full.needsDeferredParts()).isTrue();
+        CheckpointManifest full = writeCheckpoint(loading, range, null);
+        partStore.retainParts(List.of(full));
+        assertThat(readChunks(restore(range, List.of(full)))).hasSize(22);
+    }
+
+    @Test
+    void freesCheckpointedChunksAndStillReadsTheirPastAfterTheirPartsAreReleased() {
+        StateStore store = createStore();
+        ChunkLog log = store.openLog("log");
+        for (int timestamp = 1; timestamp <= 20; timestamp++) {
+            store.beginStep(timestamp);
+            log.append(new Chunk(1, timestamp, new byte[300_000]));
         }
+        CheckpointManifest first = writeCheckpoint(store, WHOLE, null);
+        store.confirmCheckpoint(first);
+        store.beginStep(21);
+        assertThat(log.getMemoryBytes()).isZero();
+        log.replace(5, Chunk.EMPTY);
+        CheckpointManifest second = writeCheckpoint(store, WHOLE, first);
+        store.confirmCheckpoint(second);
+        store.beginStep(22);
+        store.dropLog("log");
+        CheckpointManifest third = writeCheckpoint(store, WHOLE, second);
+        partStore.retainParts(List.of(second, third));
+
+        assertThat(store.getLeasedTimestamp()).isEqualTo(second.timestamp());
+        assertThat(LongStream.of(5, 6, 20, 21)
+                        .mapToObj(timestamp -> log.read(5, timestamp).rowCount()))
+                .containsExactly(0, 1, 1, 0);
+        assertThat(LongStream.of(19, 20, 21)
+                        .mapToObj(timestamp -> log.read(19, timestamp).rowCount()))
+                .containsExactly(0, 1, 1);
+        store.beginStep(100_000);
+        store.beginStep(200_000);
+
+        assertThat(writeCheckpoint(store, WHOLE, third).getParts()).isEmpty();
+    }
+
+    @Test
+    void rescalesALargeLogWithoutReadingOrWritingItsParts() {
+        StateStore store = createStore();
+        store.beginStep(1);
+        IntStream.range(0, 40).forEach(index -> store.openLog("log").append(new Chunk(1, index, new byte[1 << 18])));
+        CheckpointManifest first = writeCheckpoint(store, WHOLE, null);
+        List<CheckpointManifest> manifests = new ArrayList<>();
+        for (int index = 0; index < 2; index++) {
+            StateStore shard = restore(new ShardRange(index, 2), List.of(first));
+            shard.beginStep(2);
+            manifests.add(writeCheckpoint(shard, new ShardRange(index, 2), first));
+        }
+
+        assertThat(blobs).hasSameSizeAs(first.getParts());
+        assertThat(partStore.getReadCount()).isZero();
+        assertThat(restore(WHOLE, manifests).openLog("log").getRowCount()).isEqualTo(40);
+        assertThat(readChunks(restore(WHOLE, manifests))).containsExactlyInAnyOrderElementsOf(readChunks(store));
     }
 
     @Test
@@ -322,7 +373,7 @@ class CheckpointTest {
     }
 
     private StateStore createStore() {
-        stores.add(new StateStore(new ValuePool(), MemoryBudget.createUnlimited()));
+        stores.add(partStore.createStore(WHOLE, 4 << 20));
         return stores.getLast();
     }
 
@@ -375,8 +426,7 @@ class CheckpointTest {
         CheckpointRestorer restorer = new CheckpointRestorer(store, range, manifests);
         restorer.getParts().forEach(part -> restorer.acceptPart(partStore.readPart(part)));
         assertThat(restorer.isComplete()).isTrue();
-        PartQueue deferred = restorer.getDeferredParts();
-        deferred.getParts().forEach(part -> deferred.acceptPart(partStore.readPart(part)));
+
         store.getPool().sweep();
         return store;
     }

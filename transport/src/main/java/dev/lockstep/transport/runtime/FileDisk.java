@@ -2,10 +2,12 @@ package dev.lockstep.transport.runtime;
 
 import com.google.common.math.LongMath;
 import dev.lockstep.transport.Disk;
+import dev.lockstep.transport.Disk.FileStatus;
 import dev.lockstep.transport.Lane;
 import dev.lockstep.transport.Scheduler;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -109,6 +111,17 @@ final class FileDisk implements Disk, Closeable {
     public CompletableFuture<byte[]> read(String name, long offset, int length, Lane lane) {
         Path path = directory.getPath(name);
         return submitQuery(getQueues(lane).readThreads, () -> directory.readBytes(path, offset, length));
+    }
+
+    @Override
+    public byte[] readBuffered(String name, long offset, int length) throws IOException {
+        try (RandomAccessFile input =
+                new RandomAccessFile(directory.getPath(name).toFile(), "r")) {
+            byte[] bytes = new byte[length];
+            input.seek(offset);
+            input.readFully(bytes);
+            return bytes;
+        }
     }
 
     @Override

@@ -74,6 +74,7 @@ public final class NodeEnvironment implements Environment, AutoCloseable {
     private final EventLoopScheduler scheduler;
     private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
     private final Queue<ExecutorService> computeExecutors = new ConcurrentLinkedQueue<>();
+    private final CompletableFuture<Void> closure = new CompletableFuture<>();
     private @Nullable FileDisk disk;
     private @Nullable SocketNetwork network;
 
@@ -163,6 +164,13 @@ public final class NodeEnvironment implements Environment, AutoCloseable {
     }
 
     @Override
+    public void waitUntilDone(CompletableFuture<?> future) {
+        CompletableFuture.anyOf(future, closure)
+                .exceptionally(failure -> failure)
+                .join();
+    }
+
+    @Override
     public void halt(Throwable cause) {
         try {
             LOGGER.error("The node halts", cause);
@@ -175,6 +183,7 @@ public final class NodeEnvironment implements Environment, AutoCloseable {
     @Override
     public void close() throws IOException {
         loop.shutdownGracefully(0, 5, TimeUnit.SECONDS).syncUninterruptibly();
+        closure.complete(null);
         computeExecutors.forEach(ExecutorService::close);
         if (disk != null) {
             disk.close();

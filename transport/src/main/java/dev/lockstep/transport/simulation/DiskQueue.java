@@ -1,6 +1,7 @@
 package dev.lockstep.transport.simulation;
 
 import dev.lockstep.transport.Disk;
+import dev.lockstep.transport.Disk.FileStatus;
 import dev.lockstep.transport.Lane;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -53,6 +54,11 @@ final class DiskQueue implements Disk {
     @Override
     public CompletableFuture<byte[]> read(String name, long offset, int length, Lane lane) {
         return submitQuery(null, () -> disk.getReadableFile(name).read(offset, length));
+    }
+
+    @Override
+    public byte[] readBuffered(String name, long offset, int length) throws IOException {
+        return disk.getFile(name).read(offset, length);
     }
 
     @Override

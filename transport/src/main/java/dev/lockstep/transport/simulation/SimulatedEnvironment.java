@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -81,15 +82,29 @@ public final class SimulatedEnvironment implements Environment {
     @Override
     public Executor createComputeExecutor(String threadName) {
         return new Executor() {
+            // The running task, and those that have become due while it is blocked.
+            private final ArrayDeque<Runnable> dueTasks = new ArrayDeque<>();
+
             private long idleAtNanos;
 
             @Override
             public void execute(Runnable task) {
                 long durationNanos = random.nextLong(2 * node.getComputeDelay().toNanos() + 1);
                 idleAtNanos = Math.max(idleAtNanos, simulation.getNanos()) + durationNanos;
-                runAt(idleAtNanos, task);
+                runAt(idleAtNanos, () -> {
+                    dueTasks.add(task);
+                    for (boolean runs = dueTasks.size() == 1; runs; runs = !dueTasks.isEmpty()) {
+                        dueTasks.element().run();
+                        dueTasks.remove();
+                    }
+                });
             }
         };
+    }
+
+    @Override
+    public void waitUntilDone(CompletableFuture<?> future) {
+        simulation.getThreads().waitUntilDone(future, scheduler);
     }
 
     @Override

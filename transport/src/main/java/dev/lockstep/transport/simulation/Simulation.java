@@ -1,5 +1,7 @@
 package dev.lockstep.transport.simulation;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.lockstep.transport.Address;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -7,9 +9,11 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A discrete-event simulation of a cluster on the calling thread. The seed determines every delay and fault, so a run
@@ -32,6 +36,7 @@ public final class Simulation {
     private final PriorityQueue<Event> events = new PriorityQueue<>();
     private final List<SimulatedNode> nodes = new ArrayList<>();
     private final SimulatedNetwork network;
+    private @Nullable EventThreads threads;
     private long nowNanos;
     private long nextSequence;
 
@@ -68,6 +73,15 @@ public final class Simulation {
         return nowNanos;
     }
 
+    /** Lets compute tasks call {@code Environment.waitUntilDone}, for which the events move to other threads. */
+    public void allowBlockingTasks() {
+        threads = new EventThreads();
+    }
+
+    EventThreads getThreads() {
+        return requireNonNull(threads, "a compute task may block only after allowBlockingTasks");
+    }
+
     /** Returns the time that a correct wall clock shows. */
     public long getWallMillis() {
         return INITIAL_WALL_MILLIS + nowNanos / 1_000_000;
@@ -100,7 +114,7 @@ public final class Simulation {
         events.add(new Event(Math.max(timeNanos, nowNanos), nextSequence++, action));
     }
 
-    /** Fails the run from outside any node's call stack, where no future can absorb the error. */
+    /** Fails the run from outside any node's call stack, where no future can catch the error. */
     void reportFailure(Address address, Throwable cause) {
         String message =
                 "seed=%d: node=%s halted at millis=%d: %s".formatted(seed, address, nowNanos / 1_000_000, cause);
@@ -111,16 +125,29 @@ public final class Simulation {
 
     private boolean runEvents(BooleanSupplier condition, Duration duration) {
         long deadlineNanos = nowNanos + duration.toNanos();
-        while (hasPendingFailure() || !condition.getAsBoolean()) {
-            Event event = events.peek();
-            if (event == null || event.timeNanos > deadlineNanos) {
-                nowNanos = deadlineNanos;
-                return false;
-            }
-            events.remove();
-            nowNanos = event.timeNanos;
-            event.action.run();
+        AtomicBoolean isSatisfied = new AtomicBoolean();
+        BooleanSupplier eventRunner = () -> {
+            isSatisfied.setPlain(!hasPendingFailure() && condition.getAsBoolean());
+            return !isSatisfied.getPlain() && runNextEvent(deadlineNanos);
+        };
+        if (threads == null) {
+            EventThreads.repeatWhileTrue(eventRunner);
+        } else {
+            threads.runEvents(eventRunner);
         }
+        return isSatisfied.getPlain();
+    }
+
+    /** Runs one event, or returns false if there is none until {@code deadlineNanos}. */
+    private boolean runNextEvent(long deadlineNanos) {
+        Event event = events.peek();
+        if (event == null || event.timeNanos > deadlineNanos) {
+            nowNanos = deadlineNanos;
+            return false;
+        }
+        events.remove();
+        nowNanos = event.timeNanos;
+        event.action.run();
         return true;
     }
 

@@ -16,9 +16,6 @@ import java.util.function.Consumer;
 public final class CheckpointLoader {
     private static final int READ_AHEAD_PART_COUNT = 8;
 
-    /** Deferred parts queue on the shard's thread with the stages of live steps. */
-    private static final int DEFERRED_READ_AHEAD_PART_COUNT = 2;
-
     /**
      * What a replica starts from.
      *
@@ -29,6 +26,7 @@ public final class CheckpointLoader {
             List<CheckpointManifest> shardManifests, List<HistoryManifest> histories, Catalog catalog) {}
 
     private final ObjectClient blobs;
+    private final PartAccess partAccess;
     private final Checkpoint checkpoint;
     private final ShardRange groupRange;
     private final List<ShardThread> threads;
@@ -41,11 +39,13 @@ public final class CheckpointLoader {
     /** {@code groupRange} is the group's index among the groups of its own layout. */
     public CheckpointLoader(
             ObjectClient blobs,
+            PartAccess partAccess,
             Checkpoint checkpoint,
             ShardRange groupRange,
             List<ShardThread> threads,
             Consumer<RestoredState> receiver) {
         this.blobs = blobs;
+        this.partAccess = partAccess;
         this.checkpoint = checkpoint;
         this.groupRange = groupRange;
         this.threads = threads;
@@ -72,41 +72,35 @@ public final class CheckpointLoader {
     private void restoreShards(Map<Integer, GroupManifest> manifests) {
         manifestsByGroup = manifests;
         shardManifests = GroupManifest.decodeShardManifests(manifests.values());
+        partAccess.cacheCheckpoint(listOverlappingManifests());
         for (ShardThread thread : threads) {
-            thread.beginRestore(
-                    shardManifests,
-                    parts -> loadParts(thread, parts, READ_AHEAD_PART_COUNT, () -> finishShard(thread)));
+            thread.beginRestore(shardManifests, parts -> loadParts(thread, parts));
         }
     }
 
-    private void loadParts(
-            ShardThread thread, List<CheckpointManifest.Part> parts, int readAheadCount, Runnable listener) {
+    private List<CheckpointManifest> listOverlappingManifests() {
+        return shardManifests.stream()
+                .filter(manifest -> manifest.range().overlaps(groupRange))
+                .toList();
+    }
+
+    private void loadParts(ShardThread thread, List<CheckpointManifest.Part> parts) {
         PartPipeline.loadParts(
-                blobs,
+                partAccess,
                 parts,
-                readAheadCount,
+                READ_AHEAD_PART_COUNT,
                 (bytes, partListener) -> thread.restorePart(bytes, () -> {
                     loadedPartCount++;
                     partListener.run();
                 }),
-                listener);
-    }
-
-    private void finishShard(ShardThread thread) {
-        thread.finishRestore((catalog, deferredParts) -> {
-            loadParts(
-                    thread,
-                    deferredParts,
-                    DEFERRED_READ_AHEAD_PART_COUNT,
-                    () -> thread.getLoadCompletion().complete(null));
-            handleRestoredShard(catalog);
-        });
+                () -> thread.finishRestore(this::handleRestoredShard));
     }
 
     private void handleRestoredShard(Catalog catalog) {
         if (++restoredShardCount < threads.size()) {
             return;
         }
+        partAccess.prefetchRuns(listOverlappingManifests(), () -> {});
         List<HistoryManifest> histories = Maps.filterKeys(manifestsByGroup, this::inheritsHistory).values().stream()
                 .map(GroupManifest::history)
                 .toList();

@@ -6,6 +6,7 @@ import dev.lockstep.log.BlobId;
 import dev.lockstep.state.checkpoint.CheckpointManifest;
 import dev.lockstep.storage.ObjectClient;
 import dev.lockstep.transport.Environment;
+import dev.lockstep.worker.checkpoint.CheckpointLoader.RestoredState;
 import dev.lockstep.worker.coordinator.BlobUsage;
 import dev.lockstep.worker.coordinator.CheckpointReport;
 import dev.lockstep.worker.coordinator.CheckpointVote;
@@ -38,11 +39,14 @@ public final class Checkpointer implements AutoCloseable {
     /** After an abandoned attempt the increment is larger, and a replica is probably waiting for it. */
     private static final int RETRY_RATE_FACTOR = 3;
 
-    /** What a checkpointer works with: the replica's generation and group, its shards and its history. */
-    public record Source(long generation, int groupIndex, List<ShardThread> threads, FeedHistory history) {}
+    /** What a checkpointer works with: the replica's generation and group, its shards, its history and the action that stops it. */
+    public record Source(
+            long generation, int groupIndex, List<ShardThread> threads, FeedHistory history, Runnable stopper) {}
 
     private final Environment environment;
     private final ObjectClient blobs;
+    private final PartAccess partAccess;
+    private final CheckpointConfirmer confirmer;
     private final CoordinatorClient coordinator;
     private final Source source;
     private final Supplier<UploadSchedule> schedule;
@@ -50,6 +54,7 @@ public final class Checkpointer implements AutoCloseable {
     private long baseTimestamp;
     private List<CheckpointManifest> baseManifests = List.of();
     private long requestedBaseTimestamp;
+    private long requestedAheadTimestamp;
     private @Nullable Attempt attempt;
 
     private final class Attempt implements ObjectClient.WriteObserver {
@@ -96,6 +101,7 @@ public final class Checkpointer implements AutoCloseable {
                 uploads.add(new ShardUpload(
                         environment,
                         access,
+                        partAccess,
                         source.threads.get(index),
                         upload.withRate(upload.bytesPerSecond() / threadCount),
                         manifest -> {
@@ -159,6 +165,7 @@ public final class Checkpointer implements AutoCloseable {
     public Checkpointer(
             Environment environment,
             ObjectClient blobs,
+            PartAccess partAccess,
             CoordinatorClient coordinator,
             Source source,
             Supplier<UploadSchedule> schedule) {
@@ -166,12 +173,19 @@ public final class Checkpointer implements AutoCloseable {
         this.blobs = blobs;
         this.coordinator = coordinator;
         this.source = source;
+        this.partAccess = partAccess;
+        this.confirmer = new CheckpointConfirmer(partAccess, source.threads);
         this.schedule = schedule;
     }
 
     /** Returns the timestamp of the newest complete checkpoint that this replica has restored or adopted. */
     public long getBaseTimestamp() {
         return baseTimestamp;
+    }
+
+    /** See {@link CheckpointConfirmer#getLeasedTimestamp}. */
+    public long getLeasedTimestamp() {
+        return confirmer.getLeasedTimestamp();
     }
 
     public boolean isWriting() {
@@ -189,33 +203,41 @@ public final class Checkpointer implements AutoCloseable {
         return new BlobUsage(neededBlobs, expiredBlobs);
     }
 
-    /** Bases the next checkpoint, and the history, on the complete checkpoint at {@code timestamp}. */
-    public void setBase(long timestamp, List<CheckpointManifest> shardManifests, List<HistoryManifest> histories) {
+    /** Bases the next checkpoint, and the history, on the restored one at {@code timestamp}. */
+    public void finishRestore(long timestamp, RestoredState state) {
+        confirmer.finishRestore(timestamp);
+        setBase(timestamp, state.shardManifests(), state.histories());
+    }
+
+    private void setBase(long timestamp, List<CheckpointManifest> shardManifests, List<HistoryManifest> histories) {
         baseTimestamp = timestamp;
         requestedBaseTimestamp = Math.max(requestedBaseTimestamp, timestamp);
         baseManifests = shardManifests;
         source.history.adoptCheckpoint(timestamp, histories);
-        source.threads.forEach(thread -> thread.runBeforeNextStep(shard -> shard.confirmCheckpoint(timestamp)));
     }
 
-    /** Adopts {@code checkpoint} if it is new, of this generation, and not ahead of {@code completedTimestamp}. */
+    /** Adopts {@code checkpoint} if it is new and of this generation. One after {@code completedTimestamp} is only confirmed when it is reached. */
     public void adoptCheckpoint(Checkpoint checkpoint, long completedTimestamp) {
         long timestamp = checkpoint.timestamp();
-        if (checkpoint.generation() != source.generation
-                || timestamp <= requestedBaseTimestamp
-                || timestamp > completedTimestamp) {
+        if (checkpoint.generation() != source.generation || timestamp <= requestedBaseTimestamp) {
             return;
         }
-        requestedBaseTimestamp = timestamp;
+        boolean isReached = timestamp <= completedTimestamp;
+        if (isReached) {
+            requestedBaseTimestamp = timestamp;
+        } else if (requestedAheadTimestamp <= completedTimestamp && confirmer.needsCheckpoint(timestamp)) {
+            requestedAheadTimestamp = timestamp;
+        } else {
+            return;
+        }
         environment.whenComplete(
                 GroupManifest.readManifest(blobs, checkpoint.manifests().get(source.groupIndex)),
                 manifest -> {
-                    if (timestamp > baseTimestamp) {
-                        setBase(
-                                timestamp,
-                                GroupManifest.decodeShardManifests(List.of(manifest)),
-                                List.of(manifest.history()));
+                    List<CheckpointManifest> shardManifests = GroupManifest.decodeShardManifests(List.of(manifest));
+                    if (isReached && timestamp > baseTimestamp) {
+                        setBase(timestamp, shardManifests, List.of(manifest.history()));
                     }
+                    confirmer.addCheckpoint(shardManifests);
                 },
                 _ -> requestedBaseTimestamp = baseTimestamp);
     }
@@ -229,13 +251,23 @@ public final class Checkpointer implements AutoCloseable {
         UploadSchedule upload = schedule.get();
         blobs.deferWrites(upload.startDelay());
         source.history.sealChunk();
-        if (isWriter) {
-            attempt = new Attempt(timestamp, checksum, loggedFailureId);
-            attempt.start(upload.withRate(
-                    upload.bytesPerSecond() * (markedTimestamp > baseTimestamp ? RETRY_RATE_FACTOR : 1)));
-        } else {
-            source.threads.forEach(thread -> thread.runBeforeNextStep(Shard::markCheckpoint));
-        }
+        confirmer.markCheckpoint(timestamp, () -> {
+            if (isWriter && !confirmer.canExtendCheckpoint(baseTimestamp)) {
+                // The coordinator checks only that the base is still retained, so a checkpoint must reuse no older
+                // runs.
+                LOGGER.warn(
+                        "Stopping group={}, which has missed the runs of checkpoint timestamp={}",
+                        source.groupIndex,
+                        baseTimestamp);
+                source.stopper.run();
+            } else if (isWriter) {
+                attempt = new Attempt(timestamp, checksum, loggedFailureId);
+                attempt.start(upload.withRate(
+                        upload.bytesPerSecond() * (markedTimestamp > baseTimestamp ? RETRY_RATE_FACTOR : 1)));
+            } else {
+                source.threads.forEach(thread -> thread.runBeforeNextStep(Shard::markCheckpoint));
+            }
+        });
         coordinator.sendCheckpointVote(new CheckpointVote(source.generation, source.groupIndex, timestamp, checksum));
         markedTimestamp = timestamp;
     }

@@ -1,8 +1,6 @@
 package dev.lockstep.worker.checkpoint;
 
 import dev.lockstep.state.checkpoint.CheckpointManifest;
-import dev.lockstep.storage.ObjectClient;
-import dev.lockstep.storage.ObjectLocator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,7 +8,7 @@ import java.util.function.BiConsumer;
 
 /** Reads a shard's checkpoint parts ahead, and passes them to a loader in order. */
 public final class PartPipeline {
-    private final ObjectClient blobs;
+    private final PartAccess access;
     private final List<CheckpointManifest.Part> parts;
     private final int readAheadCount;
     private final BiConsumer<byte[], Runnable> loader;
@@ -22,12 +20,12 @@ public final class PartPipeline {
     private int loadedCount;
 
     private PartPipeline(
-            ObjectClient blobs,
+            PartAccess access,
             List<CheckpointManifest.Part> parts,
             int readAheadCount,
             BiConsumer<byte[], Runnable> loader,
             Runnable listener) {
-        this.blobs = blobs;
+        this.access = access;
         this.parts = parts;
         this.readAheadCount = readAheadCount;
         this.loader = loader;
@@ -40,12 +38,12 @@ public final class PartPipeline {
      * @param loader takes a part's bytes, and a callback to run on the event loop once it has loaded them
      */
     public static void loadParts(
-            ObjectClient blobs,
+            PartAccess access,
             List<CheckpointManifest.Part> parts,
             int readAheadCount,
             BiConsumer<byte[], Runnable> loader,
             Runnable listener) {
-        new PartPipeline(blobs, parts, readAheadCount, loader, listener).fetchParts();
+        new PartPipeline(access, parts, readAheadCount, loader, listener).fetchParts();
     }
 
     private void fetchParts() {
@@ -54,8 +52,7 @@ public final class PartPipeline {
         }
         while (requestedCount < Math.min(parts.size(), loadedCount + readAheadCount)) {
             int index = requestedCount++;
-            ObjectLocator object = ObjectLocator.decode(parts.get(index).locator());
-            blobs.readUntilDone(() -> blobs.readObject(object), bytes -> submitParts(index, bytes));
+            access.readPart(parts.get(index), bytes -> submitParts(index, bytes));
         }
     }
 

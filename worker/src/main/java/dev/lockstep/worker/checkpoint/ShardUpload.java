@@ -17,11 +17,13 @@ import org.jspecify.annotations.Nullable;
 /** Writes one shard's checkpoint in slices while its thread would be idle, and uploads the parts at a limited rate. */
 final class ShardUpload {
     private static final int MAX_UPLOADS_IN_FLIGHT = 4;
+    private static final long READ_POLL_NANOS = 1_000_000;
 
     private record Slices(List<byte[]> parts, @Nullable CheckpointWriter completeWriter) {}
 
     private final Environment environment;
     private final ObjectClient blobs;
+    private final PartAccess partAccess;
     private final ShardThread thread;
     private final UploadSchedule schedule;
     private final Consumer<CheckpointManifest> receiver;
@@ -39,11 +41,13 @@ final class ShardUpload {
     ShardUpload(
             Environment environment,
             ObjectClient blobs,
+            PartAccess partAccess,
             ShardThread thread,
             UploadSchedule schedule,
             Consumer<CheckpointManifest> receiver) {
         this.environment = environment;
         this.blobs = blobs;
+        this.partAccess = partAccess;
         this.thread = thread;
         this.schedule = schedule;
         this.receiver = receiver;
@@ -53,13 +57,7 @@ final class ShardUpload {
     void start(@Nullable CheckpointManifest base) {
         thread.runBeforeNextStep(shard -> writer = shard.beginCheckpoint(base));
         nextTaskNanos = blobs.getWriteStartNanos();
-        thread.runSlices(() -> Optional.of(writer != null && writer.needsDeferredParts()), mustWait -> {
-            if (mustWait) {
-                thread.getLoadCompletion().thenRun(this::scheduleTask);
-            } else {
-                scheduleTask();
-            }
-        });
+        scheduleTask();
     }
 
     long getWrittenBytes() {
@@ -100,7 +98,7 @@ final class ShardUpload {
         thread.runSlices(this::writeSlice, this::uploadParts);
     }
 
-    /** Returns nothing until a slice has completed a part or the checkpoint. */
+    /** Returns nothing until a slice has completed a part or the checkpoint, or waits for a read. */
     private Optional<Slices> writeSlice() {
         if (writer == null) {
             return Optional.of(new Slices(List.of(), null));
@@ -109,12 +107,15 @@ final class ShardUpload {
         if (writer.isComplete()) {
             return Optional.of(new Slices(parts, writer));
         }
-        return parts.isEmpty() ? Optional.empty() : Optional.of(new Slices(parts, null));
+        return parts.isEmpty() && !writer.isWaiting() ? Optional.empty() : Optional.of(new Slices(parts, null));
     }
 
     private void uploadParts(Slices slices) {
         isTaskPending = false;
         completeWriter = slices.completeWriter;
+        if (slices.parts.isEmpty()) {
+            nextTaskNanos = Math.max(nextTaskNanos, environment.getClock().getNanos() + READ_POLL_NANOS);
+        }
         for (byte[] part : slices.parts) {
             int index = partCount++;
             writtenBytes += part.length;
@@ -123,6 +124,7 @@ final class ShardUpload {
                     / schedule.getBytesPerSecond(environment.getClock().getNanos() - blobs.getWriteStartNanos());
             nextTaskNanos = Math.max(nextTaskNanos, environment.getClock().getNanos() - durationNanos) + durationNanos;
             blobs.writeObject(part, BlobKind.CHECKPOINT, object -> {
+                partAccess.offerPart(object, part);
                 locators.put(index, object.encode());
                 scheduleTask();
             });

@@ -33,8 +33,9 @@ record ReplicaLeases(RangeSet<Long> checkpointTimestamps, long inputTimestamp) {
                     && replica.phase() != Phase.STALE
                     && !(health.isStraggler(worker) && replica.lagMillis() > MAX_STRAGGLER_LAG_MILLIS)) {
                 inputTimestamp = Math.min(inputTimestamp, replica.completedTimestamp());
-                if (replica.loadingTimestamp() > 0) {
-                    checkpointTimestamps.add(Range.singleton(replica.loadingTimestamp()));
+                if (replica.leasedTimestamp() > 0) {
+                    // A replica that lags moves on to a checkpoint that is no longer the newest.
+                    checkpointTimestamps.add(Range.atLeast(replica.leasedTimestamp()));
                 }
             }
         }

@@ -215,10 +215,9 @@ final class WorkerHealth {
         return replica != null && replica.phase() == Phase.RUNNING;
     }
 
-    /** Returns whether {@code worker} could replace its peer, also for reads of old rows. */
+    /** Returns whether {@code worker} could replace its peer. */
     boolean isCaughtUp(Layout layout, Address worker) {
-        ReplicaStatus replica = findReplica(layout, worker);
-        return replica != null && replica.loadingTimestamp() == 0 && isWithinLag(layout, worker, CAUGHT_UP_LAG_MILLIS);
+        return isWithinLag(layout, worker, CAUGHT_UP_LAG_MILLIS);
     }
 
     boolean isKeepingUp(Layout layout, Address worker) {

@@ -10,6 +10,7 @@ import dev.lockstep.state.memory.MemoryBudget;
 import dev.lockstep.storage.ObjectClient;
 import dev.lockstep.transport.Environment;
 import dev.lockstep.transport.rpc.Messenger;
+import dev.lockstep.worker.checkpoint.PartAccess;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -19,6 +20,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiPredicate;
+import java.util.function.Supplier;
 
 /**
  * Serves reads of tables at timestamps before the checkpoint that the replicas restored. The first read starts a
@@ -42,6 +44,7 @@ public final class ReplayService {
     private final SequencerClient sequencers;
     private final OutcomeReader outcomes;
     private final SharedInput input;
+    private final Supplier<PartAccess> partAccessFactory;
     private final MemoryBudget memoryBudget;
     private final int threadCount;
     private final List<Executor> executors = new ArrayList<>();
@@ -52,12 +55,14 @@ public final class ReplayService {
             Messenger messenger,
             SequencerClient sequencers,
             OutcomeReader outcomes,
+            Supplier<PartAccess> partAccessFactory,
             MemoryBudget memoryBudget,
             int threadCount) {
         this.environment = messenger.getEnvironment();
         this.sequencers = sequencers;
         this.outcomes = outcomes;
         this.input = new SharedInput(new ObjectClient(environment, sequencers.getLogClient()));
+        this.partAccessFactory = partAccessFactory;
         this.memoryBudget = memoryBudget;
         this.threadCount = threadCount;
         messenger.register(ReplayRead.TYPE, (_, read) -> readPage(read));
@@ -81,6 +86,7 @@ public final class ReplayService {
                                 sequencers,
                                 outcomes,
                                 input,
+                                partAccessFactory.get(),
                                 getExecutor(key.shardIndex),
                                 ShardConfiguration.of(key.shardIndex, key.shardCount, memoryBudget),
                                 key.table.tableId,

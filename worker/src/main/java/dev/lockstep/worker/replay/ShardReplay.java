@@ -24,6 +24,7 @@ import dev.lockstep.state.memory.CorruptStateException;
 import dev.lockstep.storage.ObjectClient;
 import dev.lockstep.transport.Environment;
 import dev.lockstep.worker.checkpoint.GroupManifest;
+import dev.lockstep.worker.checkpoint.PartAccess;
 import dev.lockstep.worker.checkpoint.PartPipeline;
 import dev.lockstep.worker.history.HistoryPage;
 import dev.lockstep.worker.rpc.Futures;
@@ -58,6 +59,7 @@ final class ShardReplay {
     private final OutcomeReader outcomes;
     private final SharedInput input;
     private final Executor executor;
+    private final PartAccess partAccess;
     private final ObjectClient blobs;
 
     private long appliedTimestamp;
@@ -82,6 +84,7 @@ final class ShardReplay {
             SequencerClient sequencers,
             OutcomeReader outcomes,
             SharedInput input,
+            PartAccess partAccess,
             Executor executor,
             ShardConfiguration configuration,
             int tableId,
@@ -90,6 +93,7 @@ final class ShardReplay {
         this.sequencers = sequencers;
         this.outcomes = outcomes;
         this.input = input;
+        this.partAccess = partAccess;
         this.executor = executor;
         this.blobs = new ObjectClient(environment, sequencers.getLogClient());
         this.appliedTimestamp = base.timestamp();
@@ -140,6 +144,7 @@ final class ShardReplay {
     void close() {
         isClosed = true;
         blobs.close();
+        partAccess.close();
         executor.execute(this::freeState);
     }
 
@@ -152,10 +157,10 @@ final class ShardReplay {
 
     private void restoreTable(ShardConfiguration configuration, int tableId, List<CheckpointManifest> manifests) {
         submitTask(() -> {
-            table = new TableReplay(configuration, tableId, manifests);
+            table = new TableReplay(configuration.withPartSource(partAccess), tableId, manifests);
             List<CheckpointManifest.Part> parts = table.getParts();
-            return () ->
-                    PartPipeline.loadParts(blobs, parts, READ_AHEAD_PART_COUNT, this::loadPart, this::finishRestore);
+            return () -> PartPipeline.loadParts(
+                    partAccess, parts, READ_AHEAD_PART_COUNT, this::loadPart, this::finishRestore);
         });
     }
 

@@ -16,17 +16,15 @@ import dev.lockstep.dataflow.control.SemanticsVersion;
 import dev.lockstep.dataflow.output.StepOutput;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.state.checkpoint.CheckpointManifest;
-import dev.lockstep.state.checkpoint.PartQueue;
+import dev.lockstep.state.chunk.ChunkLog;
 import dev.lockstep.state.memory.CorruptStateException;
 import dev.lockstep.transport.Environment;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -41,16 +39,13 @@ import org.slf4j.LoggerFactory;
  * <p>Steps have priority. Reads run between steps: without limit while no step waits, and otherwise for a fraction of the
  * last step's duration, so that they never starve. Checkpoint slices also use the waits between the stages of a step.
  *
- * <p>After a restore, deferred parts load between the steps, like reads. A stage that needs them is blocked while they load. The
- * result of a stage is likewise blocked while a failure that the shard has proposed is undecided.
+ * <p>A stage that needs offloaded rows blocks the thread while they are read. The result of a stage is
+ * held back while a failure that the shard has proposed is undecided.
  */
 public final class ShardThread {
     private static final Logger LOGGER = LoggerFactory.getLogger(ShardThread.class);
     private static final int READ_SHARE_DIVISOR = 5;
     private static final long MIN_READ_NANOS = 500_000;
-
-    /** While the replica is behind, a deferred part loads only this often, as it takes the network and the disk from the replay. */
-    private static final long BACKLOG_LOAD_INTERVAL_NANOS = 500_000_000;
 
     private final Environment environment;
     private final Executor executor;
@@ -60,24 +55,23 @@ public final class ShardThread {
     private volatile boolean isStepWaiting;
     private volatile boolean isStageWaiting;
     private volatile boolean isClosed;
-    private volatile boolean hasBacklog = true;
+    private volatile long shardLeasedTimestamp = ChunkLog.NO_LEASE;
 
-    /** Confined to the event loop. */
-    private CompletableFuture<Void> loadCompletion = CompletableFuture.completedFuture(null);
+    /** The timestamps of the confirmations that the shard has yet to handle. Confined to the event loop. */
+    private final Deque<Long> queuedConfirmations = new ArrayDeque<>();
 
     // Confined to the shard's thread.
     private final Deque<Runnable> urgentReads = new ArrayDeque<>();
     private final Deque<Runnable> otherReads = new ArrayDeque<>();
-    private final Deque<Runnable> deferredLoads = new ArrayDeque<>();
+
     private @Nullable ShardRestorer restorer;
     private @Nullable Shard shard;
-    private PartQueue deferredParts = new PartQueue();
+
     private @Nullable Runnable blockedStage;
     private boolean isInStep;
 
     private long stepStartNanos;
     private long readDeadlineNanos;
-    private long lastLoadNanos;
 
     /** What a shard hands back after a stage: payloads by destination shard, and the output once the step has ended. */
     public record StageResult(byte[][] outbox, @Nullable FinishedStep finishedStep) {}
@@ -102,7 +96,6 @@ public final class ShardThread {
         this.environment = environment;
         this.executor = executor;
         this.configuration = configuration;
-        this.lastLoadNanos = environment.getClock().getNanos();
     }
 
     /** Starts loading a checkpoint, or an empty state if there is no manifest, and returns the parts to load. */
@@ -115,41 +108,46 @@ public final class ShardThread {
                 receiver);
     }
 
-    /** Loads the next part: of those that {@link #beginRestore} returned, and later of the deferred ones. */
+    /** Loads the next of the parts that {@link #beginRestore} returned. */
     public void restorePart(byte[] bytes, Runnable listener) {
         execute(() -> {
-            if (restorer == null) {
-                deferredLoads.add(() -> loadDeferredPart(bytes, listener));
-                runQueuedTasks();
-            } else if (!isClosed) {
-                restorer.acceptPart(bytes);
+            if (!isClosed) {
+                requireNonNull(restorer).acceptPart(bytes);
                 runOnEventLoop(listener);
             }
         });
     }
 
-    /** Creates the shard after the last required part, and returns its active catalog and its deferred parts. */
-    public void finishRestore(BiConsumer<Catalog, List<CheckpointManifest.Part>> receiver) {
-        loadCompletion = new CompletableFuture<>();
+    /** Creates the shard after the last part, and returns its active catalog. */
+    public void finishRestore(Consumer<Catalog> receiver) {
         submitTask(
                 () -> {
                     shard = restorer == null ? new Shard(configuration) : restorer.finish();
-                    deferredParts = restorer == null ? deferredParts : restorer.getDeferredParts();
                     shard.getControl().setSupervisor(supervisor);
+                    shardLeasedTimestamp = shard.getLeasedTimestamp();
                     restorer = null;
-                    return Map.entry(shard.getActiveCatalog(), deferredParts.getParts());
+                    return shard.getActiveCatalog();
                 },
-                restored -> receiver.accept(restored.getKey(), restored.getValue()));
+                receiver);
     }
 
-    /** Sets whether the replica has timestamps to catch up on, which then take priority over the deferred parts. */
-    public void setBacklog(boolean isBehind) {
-        hasBacklog = isBehind;
+    /** See {@link Shard#confirmCheckpoint}. A step may be in progress. */
+    public void confirmCheckpoint(CheckpointManifest manifest) {
+        queuedConfirmations.add(manifest.timestamp());
+        submitTask(
+                () -> {
+                    getShard().confirmCheckpoint(manifest);
+                    shardLeasedTimestamp = getShard().getLeasedTimestamp();
+                    return manifest;
+                },
+                _ -> queuedConfirmations.remove());
     }
 
-    /** Returns the future that the loader completes after the last deferred part. */
-    public CompletableFuture<Void> getLoadCompletion() {
-        return loadCompletion;
+    /** Returns the oldest checkpoint whose parts the shard reads or is about to, or {@link ChunkLog#NO_LEASE}. */
+    public long getLeasedTimestamp() {
+        return Math.min(
+                shardLeasedTimestamp,
+                queuedConfirmations.isEmpty() ? ChunkLog.NO_LEASE : queuedConfirmations.element());
     }
 
     /** Begins a step and runs its stage 0. {@code input} is evaluated on the shard's thread. */
@@ -159,9 +157,7 @@ public final class ShardThread {
                 () -> {
                     isStepWaiting = false;
                     StepInput stepInput = input.get();
-                    if (getShard().needsDeferredParts(stepInput)) {
-                        return null;
-                    }
+
                     isInStep = true;
                     stepStartNanos = environment.getClock().getNanos();
                     getShard().beginStep(stepInput);
@@ -172,14 +168,7 @@ public final class ShardThread {
 
     /** Runs a stage after the first, and finishes the step if that stage is the last. */
     public void runStage(int stage, List<byte[]> inbox, Consumer<StageResult> receiver) {
-        submitStage(
-                () -> {
-                    if (getShard().needsDeferredParts(stage, inbox)) {
-                        return null;
-                    }
-                    return getShard().runStage(stage, inbox);
-                },
-                receiver);
+        submitStage(() -> getShard().runStage(stage, inbox), receiver);
     }
 
     /** Lets a stage that waits for a decision check again. */
@@ -242,7 +231,7 @@ public final class ShardThread {
 
         urgentReads.clear();
         otherReads.clear();
-        deferredLoads.clear();
+
         if (restorer != null) {
             restorer.close();
             restorer = null;
@@ -258,6 +247,7 @@ public final class ShardThread {
         long nowNanos = environment.getClock().getNanos();
         readDeadlineNanos = nowNanos + Math.max(MIN_READ_NANOS, (nowNanos - stepStartNanos) / READ_SHARE_DIVISOR);
         isInStep = false;
+        shardLeasedTimestamp = getShard().getLeasedTimestamp();
         ShardControl control = getShard().getControl();
         return new FinishedStep(
                 output,
@@ -268,13 +258,6 @@ public final class ShardThread {
                 control.proposeControl());
     }
 
-    private void loadDeferredPart(byte[] bytes, Runnable listener) {
-        deferredParts.acceptPart(bytes);
-        lastLoadNanos = environment.getClock().getNanos();
-        runOnEventLoop(listener);
-        retryBlockedStage();
-    }
-
     private void retryBlockedStage() {
         Runnable retry = blockedStage;
         blockedStage = null;
@@ -283,13 +266,12 @@ public final class ShardThread {
         }
     }
 
-    /** {@code attempt} returns null if it is blocked, and is then repeated after each deferred part. */
-    private void submitStage(Supplier<byte @Nullable [][]> attempt, Consumer<StageResult> receiver) {
+    private void submitStage(Supplier<byte[][]> attempt, Consumer<StageResult> receiver) {
         isStageWaiting = true;
         execute(() -> attemptStage(attempt, receiver));
     }
 
-    private void attemptStage(Supplier<byte @Nullable [][]> attempt, Consumer<StageResult> receiver) {
+    private void attemptStage(Supplier<byte[][]> attempt, Consumer<StageResult> receiver) {
         if (isClosed) {
             return;
         }
@@ -297,9 +279,7 @@ public final class ShardThread {
         try {
             byte[][] outbox = attempt.get();
             boolean isLast = !getShard().hasNextStage();
-            if (outbox == null) {
-                blockedStage = () -> attemptStage(attempt, receiver);
-            } else if (!getShard().getControl().completeStage(outbox, isLast)) {
+            if (!getShard().getControl().completeStage(outbox, isLast)) {
                 blockedStage = () -> attemptStage(() -> outbox, receiver);
             } else {
                 receiver.accept(new StageResult(outbox, isLast ? finishStep() : null));
@@ -339,6 +319,10 @@ public final class ShardThread {
             try {
                 task.run();
             } catch (CorruptStateException corruption) {
+                if (isClosed) {
+                    // Closing has abandoned a read that the task waited for.
+                    return;
+                }
                 LOGGER.error(
                         "Discarding the corrupt state of shard={}: {}",
                         configuration.shardIndex(),
@@ -364,22 +348,11 @@ public final class ShardThread {
         });
     }
 
-    /** Reads go first, but cannot keep a gap between steps from loading one deferred part. */
     private void runQueuedTasks() {
-        boolean mayLoad = isLoadDue();
+
         while (!(urgentReads.isEmpty() && otherReads.isEmpty()) && isInGap()) {
             (urgentReads.isEmpty() ? otherReads : urgentReads).remove().run();
         }
-        while (!deferredLoads.isEmpty() && !isClosed && (mayLoad || blockedStage != null)) {
-            deferredLoads.remove().run();
-            mayLoad = isLoadDue();
-        }
-    }
-
-    private boolean isLoadDue() {
-        return !deferredLoads.isEmpty()
-                && isInGap()
-                && (!hasBacklog || environment.getClock().getNanos() - lastLoadNanos >= BACKLOG_LOAD_INTERVAL_NANOS);
     }
 
     /** Returns whether the shard is between steps, and the next one may still be delayed. */

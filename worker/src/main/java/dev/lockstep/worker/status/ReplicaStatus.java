@@ -12,8 +12,8 @@ import java.util.Map;
  * @param readableWindowMillis how far back its undo logs reach; older reads are reconstructed, which is slower
  * @param activeMicros the recent mean time for a timestamp, less the time spent waiting for other groups
  * @param checkpointTimestamp the newest complete checkpoint on which the replica can base the next
- * @param loadingTimestamp the checkpoint whose parts the replica still reads and holds a lease on, or 0
- * @param loadedPartCount the parts of that checkpoint that it has loaded
+ * @param leasedTimestamp the oldest checkpoint whose parts the replica reads, or 0; it holds a lease on that one and all later ones
+ * @param loadedPartCount the parts that its restore has loaded
  * @param hasOtherSemantics whether {@code semantics}, the worker's version, differs from the log's
  * @param views the suspended views, and those that have recently taken the most time
  * @param checksums by timestamp: at the last checkpoint, and in a pending layout also at the seal
@@ -26,7 +26,7 @@ public record ReplicaStatus(
         long readableWindowMillis,
         long activeMicros,
         long checkpointTimestamp,
-        long loadingTimestamp,
+        long leasedTimestamp,
         int loadedPartCount,
         boolean isWritingCheckpoint,
         SemanticsVersion semantics,

@@ -1,7 +1,6 @@
 package dev.lockstep.dataflow.table;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.primitives.Ints;
 import dev.lockstep.change.ChangeSegmentBuilder;
@@ -15,6 +14,7 @@ import dev.lockstep.dataflow.Shard;
 import dev.lockstep.dataflow.ShardConfiguration;
 import dev.lockstep.dataflow.ShardRestorer;
 import dev.lockstep.dataflow.StepInput;
+import dev.lockstep.dataflow.TestPartSource;
 import dev.lockstep.dataflow.read.ReadPage;
 import dev.lockstep.dataflow.read.ReadRequest;
 import dev.lockstep.expression.Expressions;
@@ -23,7 +23,6 @@ import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.plan.catalog.TableRetention;
 import dev.lockstep.state.checkpoint.CheckpointManifest;
 import dev.lockstep.state.checkpoint.CheckpointWriter;
-import dev.lockstep.state.checkpoint.PartQueue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,8 +31,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** A restored shard runs steps before its keyless rows are loaded, and waits for exactly those that a step needs. */
-class DeferredPartsTest {
+/** A restored shard loads no rows of a large keyless table, and reads only the parts that a step or a scan needs. */
+class OffloadedTableTest {
     private static final int ROW_COUNT = 10;
     private static final long RETENTION_MILLIS = 1000;
     private static final TableDefinition TABLE = new TableDefinition(
@@ -47,11 +46,10 @@ class DeferredPartsTest {
                     CatalogTable.of(TABLE).withRetention(new TableRetention(0, Duration.ofMillis(RETENTION_MILLIS))))
             .build();
 
-    private final ShardConfiguration configuration = ShardConfiguration.of(0, 1);
     private final ChangeSegmentBuilder builder = new ChangeSegmentBuilder();
     private final List<byte[]> blobs = new ArrayList<>();
-    private PartQueue deferredParts;
-    private int loadedPartCount;
+    private final TestPartSource source = new TestPartSource(blobs, 4 << 20);
+    private final ShardConfiguration configuration = ShardConfiguration.of(0, 1).withPartSource(source);
 
     @AutoClose
     private Shard shard = new Shard(configuration);
@@ -71,30 +69,26 @@ class DeferredPartsTest {
                 IntStream.range(0, blobs.size()).mapToObj(Ints::toByteArray).toList());
         shard.close();
         ShardRestorer restorer = new ShardRestorer(configuration, List.of(manifest));
-        restorer.getParts().forEach(part -> restorer.acceptPart(fetchPart(part)));
+
         shard = restorer.finish();
-        deferredParts = restorer.getDeferredParts();
     }
 
     @Test
-    void appendsAndExpiresRowsWhileLaterPartsAreMissing() {
+    void appendsAndExpiresRowsWithoutReadingLaterParts() {
         insertRow(500, "new");
         runStep(500, null);
-        assertThat(loadedPartCount).isZero();
-        assertThatThrownBy(this::countRows).hasMessageContaining("still being restored");
+        assertThat(source.getAwaitedReadCount()).isZero();
 
         runStep(RETENTION_MILLIS + 3, null);
-        assertThat(loadedPartCount).isEqualTo(3);
+        assertThat(source.getAwaitedReadCount()).isEqualTo(3);
 
-        while (!deferredParts.isComplete()) {
-            loadPart();
-        }
+        assertThat(countRows()).isEqualTo(ROW_COUNT + 1 - 3);
         runStep(RETENTION_MILLIS + 5, null);
         assertThat(countRows()).isEqualTo(ROW_COUNT + 1 - 5);
     }
 
     @Test
-    void loadsAllPartsForADelete() {
+    void readsAllPartsForADelete() {
         builder.addChange(ChangeShape.forDeleteWhere(TABLE, Expressions.TRUE));
         runStep(500, null);
 
@@ -102,8 +96,9 @@ class DeferredPartsTest {
     }
 
     @Test
-    void loadsAllPartsForACatalogChange() {
+    void readsNoPartForACatalogChange() {
         runStep(500, CATALOG.buildNextVersion().build());
+        assertThat(source.getAwaitedReadCount()).isZero();
 
         assertThat(countRows()).isEqualTo(ROW_COUNT);
     }
@@ -115,31 +110,23 @@ class DeferredPartsTest {
 
     private void runStep(long timestamp, Catalog catalog) {
         StepInput input = new StepInput(timestamp, List.of(new InputSegment(0, builder.buildChunk(), 0)), catalog);
-        while (shard.needsDeferredParts(input)) {
-            loadPart();
-        }
+
         int stageCount = shard.beginStep(input);
         for (int stage = 0; stage < stageCount; stage++) {
-            while (shard.needsDeferredParts(stage, List.of())) {
-                loadPart();
-            }
+
             shard.runStage(stage, List.of());
         }
         shard.finishStep();
     }
 
-    private void loadPart() {
-        deferredParts.acceptPart(fetchPart(deferredParts.getParts().get(loadedPartCount++)));
-    }
-
-    private byte[] fetchPart(CheckpointManifest.Part part) {
-        return blobs.get(Ints.fromByteArray(part.locator()));
-    }
-
     private int countRows() {
-        ReadPage page = shard.read(
-                new ReadRequest(TABLE.id(), shard.getTimestamp(), Expressions.TRUE, List.of(0), ReadRequest.START));
-        assertThat(page.isLast()).isTrue();
-        return page.rowCount();
+        int rowCount = 0;
+        for (long position = ReadRequest.START; position != ReadPage.END; ) {
+            ReadPage page = shard.read(
+                    new ReadRequest(TABLE.id(), shard.getTimestamp(), Expressions.TRUE, List.of(0), position));
+            rowCount += page.rowCount();
+            position = page.nextPosition();
+        }
+        return rowCount;
     }
 }

@@ -8,27 +8,33 @@ import dev.lockstep.core.TextWords;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.ScalarFunction;
 import dev.lockstep.expression.binding.Calls;
+import dev.lockstep.transport.Environment;
 import dev.lockstep.transport.simulation.SimulatedNode;
+import dev.lockstep.worker.coordinator.WorkerClusterStatus;
 import dev.lockstep.worker.status.ReplicaStatus.Phase;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
-/** After a restart, a large keyless table loads behind the first steps; the steps that need its rows must wait. */
-class DeferredRestoreTest {
+/** A keyless table and the join that keeps its rows stay in the checkpoint, and are read from the cache or from the log nodes. */
+class OffloadedStateTest {
     private static final long NOTE_COUNT = 40;
     private static final long DELETED_COUNT = 4;
     private static final String PADDING = "x".repeat(300_000);
 
+    private static final WorkerConfiguration WORKER =
+            TestCluster.WORKER.withStorage(new StorageOptions(1, Long.MAX_VALUE));
+
     @AutoClose
-    private final TestCluster cluster = new TestCluster(1, 4);
+    private final TestCluster cluster = new TestCluster(1, 4, WORKER, TestCluster.COORDINATOR);
 
     @Test
-    void replaysDeletesOfRowsThatAreNotLoadedYet() {
-        insertNotes();
+    void replaysDeletesOfRowsThatAreNotLoaded() {
+        insertNotes(PADDING);
         // One delete per timestamp across a checkpoint, so that the first replayed step has one.
         for (long index = 0; index < 30 * DELETED_COUNT; index++) {
             deleteNotes(1, index / 30 * 2 + 1);
@@ -44,19 +50,79 @@ class DeferredRestoreTest {
     }
 
     @Test
-    void retainsDeferredPartsThatNewerCheckpointsReplace() {
+    void retainsPartsThatNewerCheckpointsReplace() {
         cluster.runForSeconds(6);
-        insertNotes();
+        insertNotes(PADDING);
         cluster.runForSeconds(6);
         SimulatedNode restarted = cluster.getReplicas(0).getLast();
         restarted.setComputeDelay(Duration.ofSeconds(10));
-        cluster.restartWorker(restarted, TestCluster.WORKER);
+        cluster.restartWorker(restarted, WORKER);
         cluster.runForSeconds(3);
         deleteNotes(0, 0);
         deleteNotes(0, 1);
 
         assertThat(cluster.observePhases(restarted, Duration.ofMinutes(2)))
                 .containsExactly(Phase.RESTORING, Phase.RUNNING);
+    }
+
+    @Test
+    void restartsFromTheCacheWithoutReadingPartsFromLogNodes() {
+        insertNotes("");
+        cluster.runForSeconds(14);
+        List<Environment> environments = new ArrayList<>();
+        cluster.setWorkerDecorator(environment -> {
+            environments.add(environment);
+            return environment;
+        });
+        restartWorkers();
+
+        verifyNotes();
+        assertThat(environments)
+                .hasSize(4)
+                .allMatch(environment -> environment
+                                .getMetrics()
+                                .get("lockstep.worker.cache.missed.bytes")
+                                .counter()
+                                .count()
+                        == 0);
+    }
+
+    @Test
+    void readsLogNodesInsteadOfCorruptCachedParts() {
+        insertNotes("");
+        cluster.runForSeconds(14);
+        for (int flipCount = 0; flipCount < 200; flipCount++) {
+            cluster.getWorkers()
+                    .forEach(node ->
+                            assertThat(node.getDisk().corruptRandomFile()).isTrue());
+        }
+        restartWorkers();
+
+        verifyNotes();
+    }
+
+    @Test
+    void servesAndRescalesWithoutACache() {
+        insertNotes("");
+        cluster.runForSeconds(7);
+        WorkerConfiguration uncached = WORKER.withStorage(new StorageOptions(1, 0));
+        cluster.getWorkers().forEach(node -> cluster.restartWorker(node, uncached));
+        SimulatedNode added = cluster.addWorker(uncached);
+        cluster.addWorker(uncached);
+        cluster.waitForState(added, WorkerClusterStatus.State.SERVING);
+        cluster.runForSeconds(12);
+
+        verifyNotes();
+    }
+
+    private void verifyNotes() {
+        cluster.getClient()
+                .submitChanges((catalog, builder) -> builder.addChange(
+                        ChangeShape.forInsert(catalog.getTable("labels").definition()), 7, 70));
+        cluster.runForSeconds(1);
+        assertThat(scanPairs("labeled")).isEqualTo(Map.of(List.of(7L, 70L), 1L));
+        assertThat(scanPairs("notes")).hasSize((int) NOTE_COUNT);
+        cluster.verifyResults();
     }
 
     private void deleteNotes(int column, long value) {
@@ -69,10 +135,12 @@ class DeferredRestoreTest {
                         ChangeShape.forDeleteWhere(catalog.getTable("notes").definition(), predicate)));
     }
 
-    private void insertNotes() {
+    private void insertNotes(String padding) {
         cluster.changeCatalog("""
                 CREATE TABLE notes (parity bigint, id bigint, body text);
                 CREATE MATERIALIZED VIEW counts AS SELECT parity, count(*) AS n FROM notes GROUP BY parity;
+                CREATE TABLE labels (id bigint PRIMARY KEY, label bigint);
+                CREATE MATERIALIZED VIEW labeled AS SELECT n.id, l.label FROM notes n JOIN labels l ON l.id = n.id;
                 """);
         for (long index = 0; index < NOTE_COUNT; index++) {
             long id = index;
@@ -81,7 +149,7 @@ class DeferredRestoreTest {
                             ChangeShape.forInsert(catalog.getTable("notes").definition()),
                             id % 2,
                             id,
-                            TextWords.fromString(id + PADDING, builder.getPool())));
+                            TextWords.fromString(id + padding, builder.getPool())));
             cluster.simulation.runFor(Duration.ofMillis(50));
         }
     }

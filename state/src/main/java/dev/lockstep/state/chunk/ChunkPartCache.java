@@ -1,0 +1,109 @@
+package dev.lockstep.state.chunk;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.lockstep.core.ByteReader;
+import dev.lockstep.state.checkpoint.CheckpointManifest.Part;
+import dev.lockstep.state.checkpoint.PartSource;
+import java.nio.ByteBuffer;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The parts that the scans of one store's chunk logs are reading, or are about to. A part that is read ahead displaces only
+ * those that have been used, so each of any number of scans makes progress.
+ */
+public final class ChunkPartCache {
+    private static final long MAX_SIZE_BYTES = 10 << 20;
+
+    /** A part that stays unused while this many requests are refused was read for a scan that has ended. */
+    private static final long MAX_REFUSAL_COUNT = 512;
+
+    private static final long EXPIRY_MILLIS = 30_000;
+
+    private final PartSource source;
+    private final LinkedHashMap<ByteBuffer, Entry> entries = new LinkedHashMap<>(16, 0.75f, true);
+    private long sizeBytes;
+    private long timestamp;
+    private long refusalCount;
+
+    private static final class Entry {
+        final int sizeBytes;
+        PartSource.@Nullable Read read;
+
+        @Nullable
+        ChunkPart chunks;
+
+        long accessTimestamp;
+        long refusalCountAtAccess;
+
+        Entry(int sizeBytes, PartSource.Read read) {
+            this.sizeBytes = sizeBytes;
+            this.read = read;
+        }
+    }
+
+    public ChunkPartCache(PartSource source) {
+        this.source = source;
+    }
+
+    /** Starts a step, and discards the parts that have expired. */
+    public void beginStep(long newTimestamp) {
+        timestamp = newTimestamp;
+        if (!entries.isEmpty()) {
+            evictParts(0, entry -> timestamp - entry.accessTimestamp > EXPIRY_MILLIS);
+        }
+    }
+
+    long getMinOffloadBytes() {
+        return source.getMinOffloadBytes();
+    }
+
+    /** Returns the chunks of {@code part}, and blocks until they have arrived. */
+    ChunkPart getChunks(Part part) {
+        Entry entry = requireNonNull(openEntry(part, _ -> true));
+        if (entry.chunks == null) {
+            entry.chunks =
+                    new ChunkPart(new ByteReader(requireNonNull(entry.read).getBytes()));
+            entry.read = null;
+        }
+        return entry.chunks;
+    }
+
+    /** Starts reading {@code part} if there is room, and returns whether it has arrived. */
+    boolean prefetchPart(Part part) {
+        Entry entry = openEntry(
+                part, other -> other.chunks != null || refusalCount - other.refusalCountAtAccess > MAX_REFUSAL_COUNT);
+        return entry != null && (entry.read == null || entry.read.isDone());
+    }
+
+    private @Nullable Entry openEntry(Part part, Predicate<Entry> isEvictable) {
+        Entry entry = entries.get(part.getKey());
+        if (entry == null) {
+            long maxOtherBytes = Math.max(0, MAX_SIZE_BYTES - part.sizeBytes());
+            evictParts(maxOtherBytes, isEvictable);
+            if (sizeBytes > maxOtherBytes) {
+                refusalCount++;
+                return null;
+            }
+            entry = new Entry(part.sizeBytes(), source.startRead(part, 0, part.sizeBytes(), part::matches));
+            entries.put(part.getKey(), entry);
+            sizeBytes += part.sizeBytes();
+        }
+        entry.accessTimestamp = timestamp;
+        entry.refusalCountAtAccess = refusalCount;
+        return entry;
+    }
+
+    private void evictParts(long maxSizeBytes, Predicate<Entry> isEvictable) {
+        for (Iterator<Entry> iterator = entries.values().iterator(); sizeBytes > maxSizeBytes && iterator.hasNext(); ) {
+            Entry entry = iterator.next();
+            if (isEvictable.test(entry)) {
+                iterator.remove();
+                sizeBytes -= entry.sizeBytes;
+            }
+        }
+    }
+}

@@ -1,0 +1,205 @@
+package dev.lockstep.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Iterables;
+import com.google.common.primitives.Longs;
+import dev.lockstep.state.checkpoint.CheckpointManifest;
+import dev.lockstep.state.checkpoint.CheckpointRestorer;
+import dev.lockstep.state.checkpoint.CheckpointWriter;
+import dev.lockstep.state.checkpoint.ShardRange;
+import dev.lockstep.state.chunk.Chunk;
+import dev.lockstep.state.chunk.ChunkEncoder;
+import dev.lockstep.state.chunk.ChunkLog;
+import dev.lockstep.state.chunk.ColumnBounds;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.NavigableMap;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A chunk holds one number, which is also its bounds, and 0 stands for an empty chunk. */
+final class ChunkLogTest {
+    private static final ShardRange WHOLE = new ShardRange(0, 1);
+    private static final long STEP_MILLIS = 7_000;
+
+    private final PartStore parts = new PartStore();
+    private final NavigableMap<Long, CheckpointManifest> checkpoints = new TreeMap<>();
+
+    private static final class NumberEncoder implements ChunkEncoder {
+        private LongSummaryStatistics numbers = new LongSummaryStatistics();
+
+        @Override
+        public byte[] encodeChunk(byte[] bytes) {
+            numbers.accept(Longs.fromByteArray(bytes));
+            return bytes;
+        }
+
+        @Override
+        public ColumnBounds takeBounds() {
+            ColumnBounds.Builder builder = new ColumnBounds.Builder();
+            builder.addColumn(0, numbers.getMin(), numbers.getMax(), false);
+            numbers = new LongSummaryStatistics();
+            return builder.buildBounds();
+        }
+    }
+
+    /** The thresholds select earlier versions by reference, by copy, and a log that stays in memory. */
+    @ParameterizedTest
+    @CsvSource({"1,1", "2,1", "3,100000", "4,3000000", "5,1000000000"})
+    void readsEveryReadableTimestampFromLeasedPartsOnly(long seed, long minOffloadBytes) {
+        Random random = new Random(seed);
+        List<StateStore> replicas =
+                Arrays.asList(parts.createStore(WHOLE, minOffloadBytes), parts.createStore(WHOLE, minOffloadBytes));
+        NavigableMap<Long, List<Long>> history = new TreeMap<>();
+        List<Long> numbers = new ArrayList<>();
+        for (long timestamp = STEP_MILLIS; timestamp <= 200 * STEP_MILLIS; timestamp += STEP_MILLIS) {
+            applyRandomStep(replicas, timestamp, numbers, random);
+            history.put(timestamp, List.copyOf(numbers));
+            Collections.shuffle(replicas, random);
+            if (random.nextInt(3) == 0) {
+                runRandomCheckpoint(replicas, minOffloadBytes, random);
+            }
+            StateStore reader = replicas.getLast();
+            long readTimestamp = history.ceilingKey(random.nextLong(reader.getHorizon(), timestamp + 1));
+            long minimum = random.nextBoolean() ? 1 : random.nextLong(1, timestamp);
+            assertThat(scanNumbers(openLog(reader), readTimestamp, minimum))
+                    .isEqualTo(history.get(readTimestamp).stream()
+                            .filter(number -> number >= minimum)
+                            .toList());
+            assertThat(openLog(reader).getRowCount())
+                    .isEqualTo(numbers.stream().filter(number -> number > 0).count());
+        }
+        replicas.forEach(StateStore::close);
+    }
+
+    @Test
+    void keepsItsMemoryFlatAndRestoresWithoutReading() {
+        try (StateStore store = parts.createStore(WHOLE, 1 << 20)) {
+            ChunkLog log = openLog(store);
+            for (long timestamp = 1; timestamp <= 50; timestamp++) {
+                store.beginStep(timestamp);
+                log.append(createChunk(timestamp, 1 << 20));
+                assertThat(log.getMemoryBytes()).isLessThan(2 << 20);
+                store.confirmCheckpoint(writeCheckpoint(store));
+            }
+        }
+        try (StateStore restored = parts.createStore(WHOLE, 1 << 20)) {
+            assertThat(new CheckpointRestorer(
+                                    restored,
+                                    WHOLE,
+                                    List.of(checkpoints.lastEntry().getValue()))
+                            .isComplete())
+                    .isTrue();
+            assertThat(scanNumbers(openLog(restored), 50, 49)).containsExactly(49L, 50L);
+            assertThat(parts.getReadCount()).isEqualTo(2);
+        }
+    }
+
+    @Test
+    void leasesTheRunsOfAMassDeleteAndOfADropUntilTheyAreUnreadable() {
+        try (StateStore store = parts.createStore(WHOLE, 1 << 16)) {
+            store.beginStep(1);
+            ChunkLog log = openLog(store);
+            LongStream.rangeClosed(1, 40).forEach(number -> log.append(createChunk(number, 1 << 20)));
+            store.confirmCheckpoint(writeCheckpoint(store));
+            store.beginStep(2);
+            LongStream.range(1, 40).forEach(sequence -> log.replace(sequence, Chunk.EMPTY));
+            store.confirmCheckpoint(writeCheckpoint(store));
+
+            assertThat(log.getMemoryBytes()).isLessThan(4 << 20);
+            assertThat(scanNumbers(log, 1, 1)).hasSize(40);
+            assertThat(store.getLeasedTimestamp()).isEqualTo(1);
+
+            passHistoryWindow(store);
+            store.dropLog(log.getName());
+            store.confirmCheckpoint(writeCheckpoint(store));
+            assertThat(store.getLeasedTimestamp()).isEqualTo(2);
+
+            passHistoryWindow(store);
+            assertThat(store.getLeasedTimestamp()).isEqualTo(ChunkLog.NO_LEASE);
+        }
+    }
+
+    private static void passHistoryWindow(StateStore store) {
+        for (int step = 0; step < 11; step++) {
+            store.beginStep(store.getTimestamp() + STEP_MILLIS);
+        }
+    }
+
+    private static void applyRandomStep(List<StateStore> replicas, long timestamp, List<Long> numbers, Random random) {
+        replicas.forEach(store -> store.beginStep(timestamp));
+        for (int count = random.nextInt(4); count > 0; count--) {
+            int sequence = numbers.isEmpty() || random.nextInt(3) > 0 ? numbers.size() : random.nextInt(numbers.size());
+            long number = sequence < numbers.size() && random.nextBoolean() ? 0 : timestamp + count;
+            Chunk chunk = number == 0 ? Chunk.EMPTY : createChunk(number, random.nextInt(8, 300_000));
+            if (sequence == numbers.size()) {
+                numbers.add(number);
+                replicas.forEach(store -> openLog(store).append(chunk));
+            } else if (numbers.get(sequence) != 0) {
+                numbers.set(sequence, number);
+                replicas.forEach(store -> openLog(store).replace(sequence, chunk));
+            }
+        }
+    }
+
+    /** The first replica writes or abandons a checkpoint, and the second confirms it, misses it or restarts from it. */
+    private void runRandomCheckpoint(List<StateStore> replicas, long minOffloadBytes, Random random) {
+        replicas.getLast().markCheckpoint();
+        if (random.nextInt(5) == 0) {
+            replicas.getFirst().markCheckpoint();
+            return;
+        }
+        CheckpointManifest manifest = writeCheckpoint(replicas.getFirst());
+        int choice = random.nextInt(10);
+        if (choice == 0) {
+            replicas.getLast().close();
+            replicas.set(
+                    1, parts.restoreCheckpoint(parts.createStore(WHOLE, minOffloadBytes), WHOLE, List.of(manifest)));
+        } else if (choice > 2) {
+            replicas.getLast().confirmCheckpoint(manifest);
+        }
+        long leasedTimestamp =
+                replicas.stream().mapToLong(StateStore::getLeasedTimestamp).reduce(manifest.timestamp(), Math::min);
+        parts.retainParts(checkpoints.tailMap(leasedTimestamp).values());
+    }
+
+    private CheckpointManifest writeCheckpoint(StateStore store) {
+        CheckpointManifest base = Iterables.getLast(checkpoints.values(), null);
+        CheckpointManifest manifest =
+                parts.writeCheckpoint(new CheckpointWriter(store, WHOLE, base, new byte[0]), () -> {});
+        checkpoints.put(manifest.timestamp(), manifest);
+        return manifest;
+    }
+
+    private static List<Long> scanNumbers(ChunkLog log, long timestamp, long minimum) {
+        Predicate<ColumnBounds> mayMatch = bounds -> !bounds.hasColumn(0) || bounds.getMaximum(0) >= minimum;
+        return LongStream.iterate(
+                        log.seekChunk(log.getFirstSequence(), mayMatch),
+                        sequence -> sequence < log.getSequenceLimitAt(timestamp),
+                        sequence -> log.seekChunk(sequence + 1, mayMatch))
+                .mapToObj(sequence -> log.read(sequence, timestamp))
+                .filter(chunk -> !chunk.isEmpty())
+                .map(chunk -> Longs.fromByteArray(chunk.bytes()))
+                .filter(number -> number >= minimum)
+                .toList();
+    }
+
+    private static ChunkLog openLog(StateStore store) {
+        ChunkLog log = store.openLog("log");
+        log.setEncoderFactory(NumberEncoder::new);
+        return log;
+    }
+
+    private static Chunk createChunk(long number, int sizeBytes) {
+        return new Chunk(1, number, Arrays.copyOf(Longs.toByteArray(number), sizeBytes));
+    }
+}

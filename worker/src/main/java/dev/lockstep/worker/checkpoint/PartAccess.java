@@ -1,0 +1,221 @@
+package dev.lockstep.worker.checkpoint;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.state.checkpoint.CheckpointManifest;
+import dev.lockstep.state.checkpoint.CheckpointManifest.Part;
+import dev.lockstep.state.checkpoint.PartSource;
+import dev.lockstep.state.memory.CorruptStateException;
+import dev.lockstep.storage.ObjectClient;
+import dev.lockstep.storage.ObjectLocator;
+import dev.lockstep.storage.cache.CacheFiller;
+import dev.lockstep.storage.cache.CacheFiller.Candidate;
+import dev.lockstep.storage.cache.ObjectCache;
+import dev.lockstep.storage.cache.ObjectRange;
+import dev.lockstep.transport.Environment;
+import dev.lockstep.transport.Lane;
+import dev.lockstep.worker.WorkerConfiguration;
+import io.micrometer.core.instrument.Counter;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica's or replay's access to checkpoint parts: from the worker's disk, or else from the log nodes. Call it on the event loop,
+ * except as a {@link PartSource}.
+ */
+public final class PartAccess implements PartSource, AutoCloseable {
+    /** A step waits for a smaller read, so that takes the live lane. */
+    private static final int MIN_BULK_READ_BYTES = 32 << 10;
+
+    private static final long POLLED_RETRY_DELAY_NANOS = 100_000_000;
+
+    private final Environment environment;
+    private final ObjectClient objects;
+    private final ObjectCache cache;
+    private final CacheFiller filler;
+    private final long minOffloadBytes;
+    private final Counter missedBytes;
+    private final CompletableFuture<Void> closure = new CompletableFuture<>();
+    private boolean isCaching;
+
+    /** A read on a shard's thread. A failed one is repeated only while that polls or waits, because it may have been abandoned. */
+    private final class RangeRead implements Read {
+        final ObjectRange range;
+        CompletableFuture<byte[]> result;
+        long retryNanos = environment.getClock().getNanos();
+
+        RangeRead(ObjectRange range, @Nullable CompletableFuture<byte[]> bufferedRead) {
+            this.range = range;
+            this.result = bufferedRead != null ? bufferedRead : submitRead(false);
+        }
+
+        @Override
+        public boolean isDone() {
+            if (result.isCompletedExceptionally() && environment.getClock().getNanos() >= retryNanos) {
+                retryNanos = environment.getClock().getNanos() + POLLED_RETRY_DELAY_NANOS;
+                result = submitRead(false);
+            }
+            return result.state() == Future.State.SUCCESS;
+        }
+
+        @Override
+        public byte[] getBytes() {
+            if (!waitForResult()) {
+                result = submitRead(true);
+                if (!waitForResult()) {
+                    throw new CorruptStateException("cannot read offloaded rows at " + range);
+                }
+            }
+            return result.resultNow();
+        }
+
+        private boolean waitForResult() {
+            if (!result.isDone()) {
+                environment.waitUntilDone(CompletableFuture.anyOf(result, closure));
+            }
+            return result.state() == Future.State.SUCCESS;
+        }
+
+        private CompletableFuture<byte[]> submitRead(boolean retries) {
+            CompletableFuture<byte[]> future = new CompletableFuture<>();
+            environment
+                    .getScheduler()
+                    .execute(() -> environment.whenComplete(
+                            readRange(range, retries), future::complete, future::completeExceptionally));
+            return future;
+        }
+    }
+
+    /** @param objects is closed with this access */
+    public PartAccess(
+            Environment environment, ObjectClient objects, ObjectCache cache, WorkerConfiguration configuration) {
+        this.environment = environment;
+        this.objects = objects;
+        this.cache = cache;
+        this.filler = new CacheFiller(environment, cache, objects, configuration.checkpointBytesPerSecond());
+        this.minOffloadBytes = configuration.storage().minOffloadBytes();
+        this.missedBytes = environment.getMetrics().counter("lockstep.worker.cache.missed.bytes");
+    }
+
+    @Override
+    public long getMinOffloadBytes() {
+        return minOffloadBytes;
+    }
+
+    @Override
+    public Read startRead(Part part, int offset, int length, Predicate<byte[]> isValid) {
+        ObjectRange range = new ObjectRange(ObjectLocator.decode(part.locator()), offset, length, isValid);
+        // Whole parts are read by scans, which would displace the blocks of lookups from the page cache.
+        return new RangeRead(range, length < part.sizeBytes() ? cache.tryReadBuffered(range) : null);
+    }
+
+    /** Returns whether a read that something waits for has failed for several seconds, as it does if its part has been deleted. */
+    public boolean hasFailingRead() {
+        return objects.hasFailingRead();
+    }
+
+    /** Sets whether the replica has timestamps to catch up on, which then take priority over filling the cache. */
+    public void setBacklog(boolean isBehind) {
+        filler.setPaused(isBehind);
+    }
+
+    /** Abandons the reads. A shard that waits for one discards its state. */
+    @Override
+    public void close() {
+        objects.close();
+        filler.close();
+        closure.complete(null);
+    }
+
+    /**
+     * Caches the parts of {@code manifests} from now on, and no others. A small checkpoint is restored quickly without that. A disk that is
+     * too small gets the parts that a restore loads, then those that lookups read, and within each kind the newest, because small runs are
+     * read as often as large ones.
+     */
+    void cacheCheckpoint(List<CheckpointManifest> manifests) {
+        List<Candidate> runParts = listNewestFirst(manifests, CheckpointManifest::listRunParts);
+        List<Candidate> parts = ImmutableList.copyOf(Iterables.concat(
+                listNewestFirst(manifests, CheckpointManifest::listChainParts),
+                runParts,
+                listNewestFirst(manifests, CheckpointManifest::listChunkParts)));
+        isCaching = !runParts.isEmpty()
+                || parts.stream().mapToLong(Candidate::sizeBytes).sum() >= minOffloadBytes;
+        if (!closure.isDone()) {
+            filler.selectObjects(isCaching ? parts : List.of());
+        }
+    }
+
+    /** Downloads the parts that lookups read, even during a backlog, which remote lookups would prolong. Then runs {@code listener}. */
+    void prefetchRuns(List<CheckpointManifest> manifests, Runnable listener) {
+        if (!closure.isDone()) {
+            filler.prefetchObjects(listNewestFirst(manifests, CheckpointManifest::listRunParts), listener);
+        }
+    }
+
+    /** Offers the cache a part that the replica has uploaded or downloaded. */
+    void offerPart(ObjectLocator object, byte[] bytes) {
+        if (isCaching) {
+            environment.whenComplete(cache.storeObject(object, bytes), _ -> {}, environment::halt);
+        }
+    }
+
+    /** Passes a whole part to {@code receiver}, unless the access is closed first. */
+    void readPart(Part part, Consumer<byte[]> receiver) {
+        ObjectLocator object = ObjectLocator.decode(part.locator());
+        environment.whenComplete(
+                readRange(new ObjectRange(object, 0, part.sizeBytes(), part::matches), true),
+                bytes -> {
+                    if (!closure.isDone()) {
+                        offerPart(object, bytes);
+                        receiver.accept(bytes);
+                    }
+                },
+                environment::halt);
+    }
+
+    private CompletableFuture<byte[]> readRange(ObjectRange range, boolean retries) {
+        Lane lane = range.length() < MIN_BULK_READ_BYTES ? Lane.LIVE : Lane.BULK;
+        return cache.readRange(range, lane)
+                .thenCompose(cached -> cached.map(CompletableFuture::completedFuture)
+                        .orElseGet(() ->
+                                downloadRange(range, lane, retries).thenApply(bytes -> verifyBytes(range, bytes))));
+    }
+
+    private CompletableFuture<byte[]> downloadRange(ObjectRange range, Lane lane, boolean retries) {
+        missedBytes.increment(range.length());
+        Supplier<CompletableFuture<byte[]>> attempt =
+                () -> objects.readRange(range.object(), range.offset(), range.length(), lane);
+        if (!retries) {
+            return attempt.get();
+        }
+        CompletableFuture<byte[]> result = new CompletableFuture<>();
+        objects.readUntilDone(attempt, result::complete);
+        return result;
+    }
+
+    private static byte[] verifyBytes(ObjectRange range, byte[] bytes) {
+        if (!range.validator().test(bytes)) {
+            throw LockstepException.format(
+                    ErrorCode.DATA_CORRUPTED, "a checkpoint part has a wrong size or checksum at %s", range);
+        }
+        return bytes;
+    }
+
+    private static List<Candidate> listNewestFirst(
+            List<CheckpointManifest> manifests, Function<CheckpointManifest, List<Part>> lister) {
+        return manifests.stream()
+                .flatMap(manifest -> lister.apply(manifest).stream())
+                .sorted(Comparator.comparingLong(Part::timestamp).reversed())
+                .map(part -> new Candidate(ObjectLocator.decode(part.locator()), part.sizeBytes()))
+                .toList();
+    }
+}
