@@ -53,3 +53,5 @@ and workers are lost together.
 The Java client presents it by itself. An event's id is documented to be the timestamp, so HTTP and SQL show it
 only on request, and a bare number still has the first gap. [Sealing each timestamp](bugs/W24-foreign-cursors.md) later closed the second. A wrong cluster passes once in 4 million coincident timestamps, and a wrong
 output once in 67 million. Checksums that leave out different suspended views are not compared.
+
+[Cursors that name their epoch](cursor-lineage.md) later replaced both fingerprints and bare cursors.

@@ -22,7 +22,9 @@ loaded machine. They run on the event loop at each checkpoint, so one forgotten 
 **Tests.** `LongFeedTest.countsTheRetentionOfWithheldChangesFromTheEndOfTheirError` and `keepsACursorWithinAShortErrorForTheWholeRetention`; `FeedIsolationTest.resumesInAnErrorThatIsOlderThanTheRetentionOfTheOtherViews` and
 `continuesUntilTheEndOfAnErrorWhoseFirstChangesHaveExpired`.
 
-## Another client's snapshot: not fixed for a bare cursor
+## Another client's snapshot
+
+Fixed by [refusing bare cursors](../cursor-lineage.md): a cursor now says whether it is resumable. The options below assumed a bare one.
 
 A subscriber whose snapshot fell into the error lacks the view's rows. It receives the same timestamps as one that holds them, so two equal requests need different first good events. A cursor with its
 fingerprint now counts as resumable, like one with `resumable=true`.
@@ -35,4 +37,4 @@ fingerprint now counts as resumable, like one with `resumable=true`.
 | Record when the second client disconnects | Helps only if no such client stays, and costs a replicated write for each disconnect. |
 | Begin the first good event with a new snapshot, which is right for both | A resumed feed is promised deltas only, so a client would add the rows to those that it holds. |
 
-`FeedIsolationTest.resumesABareCursorAfterAnotherClientsSnapshotInTheSameError` is the expected failure.
+`FeedIsolationTest.resumesAfterAnotherClientsSnapshotInTheSameError` is the test.

@@ -6,10 +6,13 @@ resumed the first one's feed from it, over HTTP and SQL.
 **Cause.** A cursor is a bare timestamp. The same gap exists after a restore with clocks that are set back, for the steps across a long outage, and for
 output after the last seal when all gateways and workers are lost.
 
-**Fix, in part.** Each resumable event has a fingerprint of the cluster's id and output checksum, and a cursor that comes with it is compared with the
+**Fix.** Every cursor names the epoch that issued its timestamp, and a bare timestamp is refused; see [cursor-lineage.md](../cursor-lineage.md), which also
+lists today's tests. The rest of this section records the earlier attempts, which took for granted that a cursor must stay a number.
+
+**The first fix, in part.** Each resumable event has a fingerprint of the cluster's id and output checksum, and a cursor that comes with it is compared with the
 history; see [history-epochs.md](../history-epochs.md). The Java client always presents it. HTTP and SQL show it with `fingerprints`, because an event's id is promised to be its timestamp.
 
-**Not fixed: a bare cursor.** For two running clusters, no fix exists while timestamps are milliseconds and clusters do not know of each other.
+**Why it left bare cursors.** For two running clusters, no fix exists while timestamps are milliseconds and clusters do not know of each other.
 A healthy cluster issues at least 4 of each second's 1,000 numbers, and up to 500 for clients that wait for their commits. So no more than 250 idle
 clusters, or 2 busy ones, can have disjoint timestamps. Where two share a number, the foreign request is byte for byte one that must be accepted.
 

@@ -26,7 +26,7 @@ public final class Transfers {
             Map<List<Object>, Long> totalRows = new HashMap<>();
             CompletableFuture<List<Object>> finalRow = new CompletableFuture<>();
             client.subscribe(SubscriptionRequest.of("leg_total"), event -> {
-                event.getChanges("leg_total").applyTo(totalRows);
+                event.applyTo("leg_total", totalRows);
                 totalRows.keySet().stream()
                         .filter(row -> row.get(0).equals(2 * TRANSFER_COUNT))
                         .forEach(finalRow::complete);

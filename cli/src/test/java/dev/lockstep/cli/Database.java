@@ -58,6 +58,21 @@ record Database(ConnectionFactory factory) {
         }
     }
 
+    /** Runs query and returns the cursor of its read. */
+    String queryCursor(String query) throws SQLException {
+        try (Connection connection = factory.connect()) {
+            connection.createStatement().execute(query);
+            ResultSet rows = connection.createStatement().executeQuery("SHOW last_read_cursor");
+            assertThat(rows.next()).isTrue();
+            return rows.getString(1);
+        }
+    }
+
+    /** Converts a bare timestamp of an earlier release to a cursor, as the upgrade steps describe. A whole cursor stays unchanged. */
+    String upgradeCursor(String storedCursor) throws SQLException {
+        return storedCursor.contains("-") ? storedCursor : queryCursor("SELECT now() AS OF " + storedCursor);
+    }
+
     long queryLong(String query) throws SQLException {
         return Long.parseLong(queryRows(query).getFirst());
     }

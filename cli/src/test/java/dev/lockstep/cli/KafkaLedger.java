@@ -1,5 +1,6 @@
 package dev.lockstep.cli;
 
+import dev.lockstep.core.Cursor;
 import static dev.lockstep.cli.Database.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -39,7 +40,7 @@ final class KafkaLedger implements AutoCloseable {
 
     private final KafkaBroker broker;
     private final Database lockstep;
-    private final long startTimestamp;
+    private final String startCursor;
     private final AtomicLong committedNumber = new AtomicLong();
     private final CompletableFuture<Void> traffic;
     private volatile boolean isClosed;
@@ -50,7 +51,7 @@ final class KafkaLedger implements AutoCloseable {
         this.lockstep = lockstep;
         broker.createTopic(TOPIC, PARTITION_COUNT);
         lockstep.execute(SCHEMA);
-        startTimestamp = readTimestamp();
+        startCursor = lockstep.queryCursor("TABLE summary");
         traffic = CompletableFuture.runAsync(
                 this::produceRecords, Thread.ofPlatform().daemon()::start);
     }
@@ -78,7 +79,7 @@ final class KafkaLedger implements AutoCloseable {
     /** Checks that at every timestamp each partition shows exactly a growing prefix of its records, and at last all. */
     void verifyHistory() throws Exception {
         lockstep.waitForRows("SELECT DISTINCT last_number FROM heads", List.of(committedNumber.toString()));
-        List<long[]> summaries = readInsertedSummaries(readTimestamp());
+        List<long[]> summaries = readInsertedSummaries(Cursor.parseText("cursor", lockstep.queryCursor("TABLE summary")).timestamp());
         for (int partition = 0; partition < PARTITION_COUNT; partition++) {
             List<long[]> expectedRows = computePrefixSummaries(partition);
             long previousCount = 0;
@@ -121,7 +122,9 @@ final class KafkaLedger implements AutoCloseable {
         List<long[]> summaries = new ArrayList<>();
         try (Connection connection = lockstep.factory().connect()) {
             connection.setAutoCommit(false);
-            connection.createStatement().execute("DECLARE feed CURSOR FOR SUBSCRIBE summary AFTER " + startTimestamp);
+            connection
+                    .createStatement()
+                    .execute("DECLARE feed CURSOR FOR SUBSCRIBE summary AFTER '" + startCursor + "'");
             while (true) {
                 ResultSet rows = connection.createStatement().executeQuery("FETCH 1000 FROM feed");
                 while (rows.next()) {
@@ -142,15 +145,6 @@ final class KafkaLedger implements AutoCloseable {
             values[index] = row.getLong(firstColumn + index);
         }
         return values;
-    }
-
-    private long readTimestamp() throws SQLException {
-        try (Connection connection = lockstep.factory().connect()) {
-            connection.createStatement().execute("SELECT * FROM summary");
-            ResultSet rows = connection.createStatement().executeQuery("SHOW last_read_timestamp");
-            assertThat(rows.next()).isTrue();
-            return rows.getLong(1);
-        }
     }
 
     private void produceRecords() {

@@ -129,7 +129,7 @@ final class ReleasedDataIT {
         lockstep.execute("INSERT INTO items (id, category) VALUES (500, 'last')");
         List<String> rows = new ArrayList<>(readExpected("snapshot"));
         HttpRequest request = createRequest("/v1/subscribe?views=category_totals&after="
-                        + readExpected("cursor").getFirst())
+                        + lockstep.upgradeCursor(readExpected("cursor").getFirst()))
                 .build();
         try (Stream<String> lines =
                 HTTP.send(request, HttpResponse.BodyHandlers.ofLines()).body()) {

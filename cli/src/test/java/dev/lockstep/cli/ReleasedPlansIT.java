@@ -71,8 +71,9 @@ final class ReleasedPlansIT {
 
     @Test
     void expiresTheCursorsOfOnlyTheRebuiltViews() throws Exception {
-        String cursor = Files.readString(directory.resolve("expected/cursor")).strip();
-        String script = "BEGIN; DECLARE feed CURSOR FOR SUBSCRIBE %s AFTER " + cursor + "; FETCH 1 FROM feed";
+        String cursor = lockstep.upgradeCursor(
+                Files.readString(directory.resolve("expected/cursor")).strip());
+        String script = "BEGIN; DECLARE feed CURSOR FOR SUBSCRIBE %s AFTER '" + cursor + "'; FETCH 1 FROM feed";
 
         waitUntil(() -> lockstep.execute(script.formatted("branch_totals")));
         for (String name : List.of("colliding", "colliding_count", "rank_bound", "calendar_frame", "zoned_capped")) {

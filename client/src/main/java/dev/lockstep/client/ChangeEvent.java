@@ -6,6 +6,7 @@ import dev.lockstep.core.LockstepException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The changes of all the views of a subscription at one timestamp. Rows are decoded only when they are read. */
 public final class ChangeEvent {
@@ -21,12 +22,15 @@ public final class ChangeEvent {
     }
 
     public long getTimestamp() {
-        return page.timestamp();
+        return page.cursor().timestamp();
     }
 
-    /** Returns a hash of the cluster's id and of its output up to this event, to store with the cursor; 0 unless that is resumable. */
-    public long getFingerprint() {
-        return page.fingerprint();
+    /**
+     * Returns the position to store for {@link SubscriptionRequest#withCursor}. It is null while a view has been in error ever since
+     * the snapshot, because only a new snapshot can supply that view's rows.
+     */
+    public @Nullable String getCursor() {
+        return page.cursor().isResumable() ? page.cursor().toString() : null;
     }
 
     /** Returns whether the changes are the views' whole contents. */
@@ -45,6 +49,15 @@ public final class ChangeEvent {
             throw new IllegalArgumentException("viewName=%s is not one of %s".formatted(viewName, viewNames));
         }
         return new Rows(schemas.get(viewIndex), viewIndex, page.parts());
+    }
+
+    /** Updates a copy of the view to this event: a snapshot replaces the multiset weightsByRow, and a delta is added to it. */
+    public void applyTo(String viewName, Map<List<@Nullable Object>, Long> weightsByRow) {
+        Rows changes = getChanges(viewName);
+        if (isSnapshot()) {
+            weightsByRow.clear();
+        }
+        changes.applyTo(weightsByRow);
     }
 
     /** Returns the views that are in error. Their changes are withheld until an event carries the net change. */

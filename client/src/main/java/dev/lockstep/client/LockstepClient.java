@@ -15,6 +15,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -97,7 +98,12 @@ public final class LockstepClient implements AutoCloseable {
         queries.forEach(query -> Utf8Text.checkEncodable("a query", query));
         CompletableFuture<RequestChannel.Reply> reply = requests.sendRead(
                 id -> new Message.Query(
-                        id, queries, options.asOfTimestamp(), options.maxStalenessMillis(), getHighestTimestamp()),
+                        id,
+                        queries,
+                        options.asOfTimestamp(),
+                        options.maxStalenessMillis(),
+                        getHighestTimestamp(),
+                        options.minCursor()),
                 requestTimeout);
         return RequestChannel.forwardCancellation(reply.thenApply(this::toQueryResult), reply);
     }
@@ -179,6 +185,7 @@ public final class LockstepClient implements AutoCloseable {
         connector.getHistory().recordReadTimestamp(end.timestamp());
         return new QueryResult(
                 end.timestamp(),
+                Objects.toString(end.cursor(), null),
                 IntStream.range(0, end.schemas().size())
                         .mapToObj(index -> new Rows(end.schemas().get(index), index, reply.pages()))
                         .toList(),

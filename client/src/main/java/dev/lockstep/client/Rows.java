@@ -9,10 +9,10 @@ import dev.lockstep.core.Hashing;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Values;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,9 +67,23 @@ public final class Rows {
         return row;
     }
 
-    /** Returns all rows without their weights. */
+    /**
+     * Returns each row as many times as its weight.
+     *
+     * @throws IllegalStateException if a row is retracted, which a list cannot express
+     */
     public List<List<@Nullable Object>> toList() {
-        return IntStream.range(0, getRowCount()).mapToObj(this::getRow).toList();
+        List<List<@Nullable Object>> rows = new ArrayList<>();
+        for (int rowIndex = 0, rowCount = getRowCount(); rowIndex < rowCount; rowIndex++) {
+            long weight = getWeight(rowIndex);
+            if (weight < 0) {
+                throw new IllegalStateException(
+                        "rowIndex=%d is a retraction with weight=%d; read a delta with applyTo, or with getRow and getWeight"
+                                .formatted(rowIndex, weight));
+            }
+            rows.addAll(Collections.nCopies(Math.toIntExact(weight), Collections.unmodifiableList(getRow(rowIndex))));
+        }
+        return Collections.unmodifiableList(rows);
     }
 
     /** Adds the rows' weights to a multiset, and removes the rows whose weight becomes zero. */

@@ -6,6 +6,7 @@ import dev.lockstep.client.protocol.Message;
 import dev.lockstep.client.session.FeedProtocol;
 import dev.lockstep.core.LockstepException;
 import io.netty.channel.EventLoop;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -43,11 +44,11 @@ public final class Subscription implements AutoCloseable {
     }
 
     /**
-     * Returns the timestamp of the last event that the listener handled. It is null before the snapshot, and while a
+     * Returns the cursor of the last event that the listener handled. It is null before the snapshot, and while a
      * view has been in error ever since the snapshot; a failover then delivers a new snapshot.
      */
-    public @Nullable Long getCursor() {
-        return protocol.getCursor();
+    public @Nullable String getCursor() {
+        return Objects.toString(protocol.getCursor(), null);
     }
 
     /**

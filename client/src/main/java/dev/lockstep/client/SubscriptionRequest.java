@@ -1,6 +1,7 @@
 package dev.lockstep.client;
 
 import dev.lockstep.change.Utf8Text;
+import dev.lockstep.core.Cursor;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -11,16 +12,14 @@ import org.jspecify.annotations.Nullable;
  * The views of a feed and where it starts.
  *
  * @param filters an SQL predicate for some of the views, by view name
- * @param afterTimestamp the exclusive cursor, or null to start with a snapshot
+ * @param cursor the exclusive start, or null to start with a snapshot
  * @param minInterval zero for every timestamp; otherwise whole timestamps are merged into events this far apart
- * @param afterFingerprint the fingerprint of the cursor's event, or 0
  */
 public record SubscriptionRequest(
         List<String> viewNames,
         Map<String, String> filters,
-        @Nullable Long afterTimestamp,
-        Duration minInterval,
-        long afterFingerprint) {
+        @Nullable Cursor cursor,
+        Duration minInterval) {
     public SubscriptionRequest {
         viewNames = List.copyOf(viewNames);
         filters = Map.copyOf(filters);
@@ -32,35 +31,27 @@ public record SubscriptionRequest(
         }
     }
 
-    public SubscriptionRequest(
-            List<String> viewNames, Map<String, String> filters, @Nullable Long afterTimestamp, Duration minInterval) {
-        this(viewNames, filters, afterTimestamp, minInterval, 0);
-    }
-
     public static SubscriptionRequest of(String... viewNames) {
         return of(List.of(viewNames));
     }
 
     public static SubscriptionRequest of(List<String> viewNames) {
-        return new SubscriptionRequest(viewNames, Map.of(), null, Duration.ZERO, 0);
+        return new SubscriptionRequest(viewNames, Map.of(), null, Duration.ZERO);
     }
 
     public SubscriptionRequest withFilter(String viewName, String predicate) {
         Map<String, String> extended = new HashMap<>(filters);
         extended.put(viewName, predicate);
-        return new SubscriptionRequest(viewNames, extended, afterTimestamp, minInterval, afterFingerprint);
+        return new SubscriptionRequest(viewNames, extended, cursor, minInterval);
     }
 
-    public SubscriptionRequest withCursor(long timestamp) {
-        return withCursor(timestamp, 0);
-    }
-
-    /** Resumes after an event, unless the cluster's history up to it lacks its {@link ChangeEvent#getFingerprint}. */
-    public SubscriptionRequest withCursor(long timestamp, long fingerprint) {
-        return new SubscriptionRequest(viewNames, filters, timestamp, minInterval, fingerprint);
+    /** Resumes after the cursor of a {@link ChangeEvent} or a {@link QueryResult}. With null, the feed starts with a snapshot. */
+    public SubscriptionRequest withCursor(@Nullable String cursorText) {
+        return new SubscriptionRequest(
+                viewNames, filters, cursorText == null ? null : Cursor.parseText("cursor", cursorText), minInterval);
     }
 
     public SubscriptionRequest withMinInterval(Duration interval) {
-        return new SubscriptionRequest(viewNames, filters, afterTimestamp, interval, afterFingerprint);
+        return new SubscriptionRequest(viewNames, filters, cursor, interval);
     }
 }

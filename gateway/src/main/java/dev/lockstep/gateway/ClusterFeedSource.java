@@ -1,6 +1,6 @@
 package dev.lockstep.gateway;
 
-import dev.lockstep.dataflow.output.OutputChecksum;
+import dev.lockstep.core.Cursor;
 import dev.lockstep.dataflow.read.ReadRequest;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expressions;
@@ -20,9 +20,7 @@ import dev.lockstep.worker.client.ScanPosition;
 import dev.lockstep.worker.client.WorkerClient;
 import dev.lockstep.worker.output.CompletedTimestamp;
 import dev.lockstep.worker.output.ViewSelection;
-import dev.lockstep.worker.topology.WithheldSnapshots;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -56,18 +54,13 @@ record ClusterFeedSource(
     }
 
     @Override
-    public CompletableFuture<Void> checkCursor(long cursor) {
+    public CompletableFuture<Void> checkCursor(Cursor cursor) {
         return EventLoopCalls.callOnEventLoop(environment, () -> cursors.checkCursor(cursor));
     }
 
     @Override
-    public CompletableFuture<OutputChecksum> fetchChecksum(long timestamp) {
-        return EventLoopCalls.callOnEventLoop(environment, () -> cursors.fetchChecksum(timestamp));
-    }
-
-    @Override
-    public long getClusterId() {
-        return history.get().clusterId();
+    public long getLineageId(long timestamp) {
+        return history.get().createCursor(timestamp).lineageId();
     }
 
     @Override
@@ -103,17 +96,6 @@ record ClusterFeedSource(
     @Override
     public void renewSnapshot(int viewId, long timestamp) {
         environment.getScheduler().execute(() -> workers.renewLease(viewId, timestamp));
-    }
-
-    @Override
-    public CompletableFuture<?> recordWithheldSnapshot(Set<Integer> viewIds, long timestamp) {
-        return EventLoopCalls.callOnEventLoop(
-                environment, () -> workers.getCoordinator().recordWithheldSnapshot(viewIds, timestamp));
-    }
-
-    @Override
-    public CompletableFuture<WithheldSnapshots> getWithheldSnapshots(long strictTimestamp) {
-        return EventLoopCalls.callOnEventLoop(environment, () -> viewStates.getWithheldSnapshots(strictTimestamp));
     }
 
     private CompletableFuture<RowPage> readPage(ReadRequest request, @Nullable ScanPosition position) {

@@ -1,6 +1,7 @@
 package dev.lockstep.gateway;
 
 import com.google.common.base.Suppliers;
+import dev.lockstep.core.Cursor;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.HeapBudget;
 import dev.lockstep.core.LockstepException;
@@ -98,9 +99,9 @@ public final class Gateway implements Backend {
         catalogs = new CatalogCache(environment, sequencer, this::applyCatalog);
         timeline = new Timeline(environment);
         viewStates = new ViewStates(catalogs, timeline, workers);
-        cursors = new CursorValidator(timeline, viewStates);
+        cursors = new CursorValidator(timeline, viewStates, sequencer::getHistory);
         scanRouter = new ScanRouter(workers, timeline);
-        snapshots = new SnapshotChooser(environment, sequencer, catalogs, timeline);
+        snapshots = new SnapshotChooser(environment, sequencer, catalogs, timeline, cursors);
         ingest = new IngestService(environment, sequencer, catalogs);
         ingest.getAdmission().pollCapacity(workers.getCoordinator()::getWriteCapacity);
         writeOutcomes = new WriteOutcomes(environment, workers);
@@ -320,6 +321,11 @@ public final class Gateway implements Backend {
             }
             return catalogs.acquireStrictSnapshot().thenCompose(_ -> snapshots.acquireSnapshot(options));
         });
+    }
+
+    @Override
+    public Cursor createCursor(long timestamp) {
+        return getHistory().createCursor(timestamp);
     }
 
     @Override

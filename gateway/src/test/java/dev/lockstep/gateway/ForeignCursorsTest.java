@@ -3,15 +3,14 @@ package dev.lockstep.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.lockstep.client.ChangeEvent;
+import dev.lockstep.client.QueryOptions;
 import dev.lockstep.client.SubscriptionRequest;
+import dev.lockstep.core.Cursor;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -24,9 +23,12 @@ class ForeignCursorsTest {
     private final TestHttpClient http = cluster.createHttpClient(1);
     private final String table = cluster.createAccounts();
     private final String path = "/v1/subscribe?views=%s_total&after=".formatted(table);
-    private final long timestamp = cluster.administrator
-            .execute("INSERT INTO %s VALUES (1, 1)".formatted(table))
-            .timestamp();
+    private final Cursor cursor = Cursor.parseText(
+            "cursor",
+            cluster.administrator
+                    .execute("INSERT INTO %s VALUES (1, 1)".formatted(table))
+                    .cursor());
+    private final long timestamp = cursor.timestamp();
 
     @Test
     void refusesACursorThatIsNotOneOfItsTimestamps() {
@@ -34,10 +36,15 @@ class ForeignCursorsTest {
         long skippedNumber = timestamp / 16 * 16 + 16;
         TestCluster.waitUntil(() -> cluster.gateways.get(1).getPublishedTimestamp() > skippedNumber);
 
-        for (long cursor : List.of(skippedNumber, EARLIER_TIMESTAMP, timestamp + 3_600_000)) {
-            assertThat(http.get(path + cursor).getError()).isEqualTo("410 cursor_expired");
+        for (Cursor foreign : List.of(
+                new Cursor(skippedNumber, cursor.lineageId()),
+                new Cursor(EARLIER_TIMESTAMP, cursor.lineageId()),
+                new Cursor(timestamp + 3_600_000, cursor.lineageId()),
+                new Cursor(timestamp, cursor.lineageId() ^ 1),
+                new Cursor(timestamp, Long.MAX_VALUE))) {
+            assertThat(http.get(path + foreign).getError()).isEqualTo("410 cursor_expired");
             assertThatThrownBy(() -> cluster.administrator
-                            .subscribe(SubscriptionRequest.of(table + "_total").withCursor(cursor), _ -> {})
+                            .subscribe(SubscriptionRequest.of(table + "_total").withCursor(foreign.toString()), _ -> {})
                             .getCompletion()
                             .join())
                     .matches(failure -> LockstepException.from(failure).getCode() == ErrorCode.CURSOR_EXPIRED);
@@ -45,15 +52,15 @@ class ForeignCursorsTest {
     }
 
     @Test
-    void refusesItsOwnTimestampWithAnotherClustersId() throws IOException {
-        TestHttpClient.Reply refusal = http.get(path + timestamp + "&cluster_id=0000000000000001");
-        assertThat(refusal.getError()).isEqualTo("410 cursor_expired");
-
-        String clusterId = refusal.headers().firstValue("lockstep-cluster-id").orElseThrow();
-        try (var feed =
-                http.subscribe("views=%s_total&after=%d&cluster_id=%s".formatted(table, timestamp, clusterId))) {
-            assertThat(feed.readEvent().getTimestamp()).isGreaterThan(timestamp);
-        }
+    void refusesABareTimestampAndMalformedText() {
+        assertThat(http.get(path + timestamp).getError()).isEqualTo("400 cursor_required");
+        assertThat(http.withHeader("last-event-id", Long.toString(timestamp))
+                        .get(path + cursor)
+                        .getError())
+                .isEqualTo("400 cursor_required");
+        assertThat(http.get(path + cursor + "x").getError()).isEqualTo("400 invalid_request");
+        assertThatThrownBy(() -> SubscriptionRequest.of(table).withCursor(Long.toString(timestamp)))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.CURSOR_REQUIRED);
     }
 
     @Test
@@ -69,44 +76,62 @@ class ForeignCursorsTest {
     }
 
     @Test
-    void refusesItsOwnTimestampWithTheFingerprintOfAnotherClusterOrOutput() throws IOException {
-        for (int eventIndex = 0; eventIndex < 2; eventIndex++) {
-            boolean isSnapshot = eventIndex == 0;
-            TestHttpClient.Event event;
-            try (var feed = cluster.createHttpClient(0).subscribe("fingerprints=true&views=" + table + "_total")) {
-                event = feed.readUntil(candidate -> candidate.data().has("snapshot") == isSnapshot);
-            }
-            cluster.administrator.execute("INSERT INTO %s VALUES (%d, 1)".formatted(table, 2 + eventIndex));
-            try (var feed = http.withHeader("last-event-id", event.id()).subscribe("views=" + table + "_total")) {
-                assertThat(feed.readEvent().id()).matches("[0-9]+-[0-9]+").isGreaterThan(event.id());
-            }
+    void refusesAMinTimestampThatIsACursorOfAnotherHistory() {
+        String query = "SELECT * FROM %s WHERE id = 1".formatted(table);
+        Cursor foreign = new Cursor(timestamp, cursor.lineageId() ^ 1);
+        cluster.gateways.forEach(gateway -> TestCluster.waitUntil(() -> gateway.getPublishedTimestamp() >= timestamp));
 
-            long cursor = event.getTimestamp();
-            long fingerprint = Long.parseLong(event.id().substring((cursor + "-").length()));
-            long otherOutput = fingerprint ^ 1;
-            long otherCluster = fingerprint ^ (1L << 50);
-            for (long other : List.of(otherOutput, otherCluster)) {
-                assertThat(http.get(path + cursor + "-" + other).getError()).isEqualTo("410 cursor_expired");
-                assertThatThrownBy(() -> cluster.administrator
-                                .subscribe(
-                                        SubscriptionRequest.of(table + "_total").withCursor(cursor, other), _ -> {})
-                                .getCompletion()
-                                .get(1, TimeUnit.MINUTES))
-                        .hasMessageContaining("fingerprint=" + other);
-            }
+        for (QueryOptions options : List.of(
+                QueryOptions.STRICT,
+                QueryOptions.asOf(timestamp),
+                QueryOptions.withMaxStaleness(Duration.ofMinutes(5)))) {
+            assertThat(cluster.administrator
+                            .query(List.of(query), options.withMinCursor(cursor.toString()))
+                            .timestamp())
+                    .isGreaterThanOrEqualTo(timestamp);
+            assertThatThrownBy(() ->
+                            cluster.administrator.query(List.of(query), options.withMinCursor(foreign.toString())))
+                    .hasFieldOrPropertyWithValue("code", ErrorCode.HISTORY_MISMATCH);
+        }
+        String request = "{'queries':['" + query + "'],'min_timestamp':'%s'}";
+        assertThat(http.post("/v1/query", request.formatted(cursor)).status()).isEqualTo(200);
+        for (Cursor refused : List.of(foreign, new Cursor(timestamp + 3_600_000, cursor.lineageId()))) {
+            assertThat(http.post("/v1/query", request.formatted(refused)).getError())
+                    .isEqualTo("410 history_mismatch");
+            assertThatThrownBy(() ->
+                            cluster.administrator.execute("SET min_timestamp = '%s'; %s".formatted(refused, query)))
+                    .hasFieldOrPropertyWithValue("code", ErrorCode.HISTORY_MISMATCH);
         }
     }
 
     @Test
-    void changesTheFingerprintWithTheOutput() throws InterruptedException {
-        BlockingQueue<ChangeEvent> events = new LinkedBlockingQueue<>();
-        try (var _ = cluster.administrator.subscribe(SubscriptionRequest.of(table + "_total"), events::add)) {
-            ChangeEvent snapshot = events.take();
-            long later = cluster.administrator
-                    .execute("INSERT INTO %s VALUES (2, 1)".formatted(table))
-                    .timestamp();
-            assertThat(http.get(path + later + "-" + snapshot.getFingerprint()).getError())
-                    .isEqualTo("410 cursor_expired");
+    void continuesAFeedFromTheCursorOfAReadAtAnyTime() throws IOException {
+        long skippedNumber = timestamp / 16 * 16 + 16;
+        TestCluster.waitUntil(() -> cluster.gateways.get(1).getPublishedTimestamp() > skippedNumber);
+        String later = cluster.administrator
+                .execute("INSERT INTO %s VALUES (2, 1)".formatted(table))
+                .cursor();
+        String query = "SELECT * FROM %s WHERE id = 1".formatted(table);
+
+        String readCursor = http.post("/v1/query", "{'queries':['%s'],'as_of':%d}".formatted(query, skippedNumber))
+                .getJson()
+                .get("cursor")
+                .asText();
+
+        assertThat(cluster.administrator
+                        .query(List.of(query), QueryOptions.asOf(skippedNumber))
+                        .cursor())
+                .isEqualTo(readCursor);
+        assertThat(cluster.administrator
+                        .execute("%s AS OF %d; SHOW last_read_cursor".formatted(query, skippedNumber))
+                        .results()
+                        .getLast()
+                        .getValue(0, 0))
+                .isEqualTo(readCursor);
+        try (var feed = http.subscribe("views=%s_total&after=%s".formatted(table, readCursor))) {
+            assertThat(feed.readUntil(event -> !event.data().get("changes").isEmpty())
+                            .id())
+                    .isEqualTo(later);
         }
     }
 }

@@ -89,7 +89,9 @@ class HttpReadsTest {
                 .withHeader("Last-Event-ID", snapshot.id())
                 .subscribe(parameters + "&after=1")) {
             Event update = stream.readUntil(event -> !getChanges(event).isEmpty());
-            assertThat(update.id()).isEqualTo(Long.toString(updateTimestamp));
+            assertThat(update.id())
+                    .startsWith(updateTimestamp + "-")
+                    .isEqualTo(update.data().get("cursor").asText());
             assertThat(getChanges(update))
                     .containsExactlyInAnyOrder(
                             parseQuoted("{'weight':-1,'row':[1,'10.00']}"),
@@ -123,7 +125,9 @@ class HttpReadsTest {
         execute("CREATE MATERIALIZED VIEW %2$s AS SELECT id, 12 / balance::int AS share FROM %1$s");
         execute("INSERT INTO %s VALUES (1, 1)");
         execute("INSERT INTO %s VALUES (2, 0), (3, 3)");
-        long cursor = execute("INSERT INTO %s VALUES (4, 4)");
+        String cursor = cluster.administrator
+                .execute("INSERT INTO %s VALUES (4, 4)".formatted(table))
+                .cursor();
 
         assertThat(http.post("/v1/query", "{'queries':['SELECT * FROM %s WHERE id = 1']}".formatted(view))
                         .getError())
@@ -146,17 +150,13 @@ class HttpReadsTest {
                         .isTrue();
             }
 
-            String timestamp = snapshot.data().get("timestamp").asText();
-            assertThat(http.get("/v1/subscribe?views=" + view + "&after=" + timestamp)
+            assertThat(http.get("/v1/subscribe?views=" + view + "&after=" + snapshot.id())
                             .getError())
                     .endsWith("cursor_expired");
-            try (EventStream restarted =
-                            http.withHeader("Last-Event-ID", timestamp).subscribe("views=" + view);
-                    EventStream vouched = http.subscribe("views=" + view + "&resumable=true&after=" + timestamp)) {
-                Event refusal = restarted.readEvent();
-                assertThat(refusal.data().at("/error/code").asText()).isEqualTo("cursor_expired");
-                assertThat(refusal.id()).isEqualTo(snapshot.id());
-                assertThat(vouched.readEvent().data().has("errors")).isTrue();
+            String laterCursor = resumed.readUntil(event -> event.getTimestamp() >= snapshot.getTimestamp())
+                    .id();
+            try (EventStream continued = http.subscribe("views=" + view + "&after=" + laterCursor)) {
+                assertThat(continued.readEvent().data().has("errors")).isTrue();
             }
 
             execute("DELETE FROM %s WHERE id = 2");
@@ -171,18 +171,21 @@ class HttpReadsTest {
 
     @Test
     void refusesOldCursorsAndEndsFeedsOfADroppedView() throws IOException {
-        long beforeCreation = execute("INSERT INTO %s VALUES (1, 1), (2, 2)");
+        String beforeCreation = cluster.administrator
+                .execute("INSERT INTO %s VALUES (1, 1), (2, 2)".formatted(table))
+                .cursor();
         execute("CREATE MATERIALIZED VIEW %2$s AS SELECT id FROM %1$s");
 
         assertThat(http.get("/v1/subscribe?views=" + view + "&after=" + beforeCreation)
                         .getError())
                 .isEqualTo("410 cursor_expired");
-        assertThat(http.get("/v1/subscribe?views=" + view + "&after=1").getError())
+        assertThat(http.get("/v1/subscribe?views=" + view + "&after=" + beforeCreation.replaceFirst("[0-9]+", "1"))
+                        .getError())
                 .isEqualTo("410 cursor_expired");
         try (EventStream limited = http.subscribe("views=" + view + "&max_snapshot_rows=1");
                 EventStream stream = http.subscribe("views=" + view)) {
             assertThat(limited.readEvent().data().at("/error/code").asText()).isEqualTo("limit_exceeded");
-            long cursor = stream.readEvent().getTimestamp();
+            String cursor = stream.readEvent().id();
 
             execute("DROP MATERIALIZED VIEW %2$s");
 

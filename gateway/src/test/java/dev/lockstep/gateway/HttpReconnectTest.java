@@ -51,18 +51,6 @@ class HttpReconnectTest {
     }
 
     @Test
-    void endsAFeedWhoseExpiredCursorHasAFingerprintAndWhoseViewIsRecreated() throws IOException {
-        TestHttpClient resuming = dropViewOfFeedWithoutCursor();
-        cluster.administrator.execute("CREATE MATERIALIZED VIEW %s AS SELECT id FROM %s".formatted(view, table));
-
-        // The error event for an expired cursor has that cursor as its id, after a leading zero.
-        assertThat(resuming.withHeader("last-event-id", resuming.headers().get("last-event-id") + "--42")
-                        .get("/v1/subscribe?max_snapshot_rows=0&views=" + view)
-                        .body())
-                .contains("view_dropped");
-    }
-
-    @Test
     void sendsASnapshotToAFeedWithoutACursorWhoseViewIsRebuilt() throws IOException {
         TestHttpClient resuming = openFeedWithoutCursor();
         Gateway gateway = cluster.gateways.getFirst();
@@ -73,8 +61,8 @@ class HttpReconnectTest {
 
         for (TestHttpClient client : List.of(
                 resuming,
-                http.withHeader("last-event-id", "01000"),
-                http.withHeader("last-event-id", "0" + Long.MAX_VALUE))) {
+                http.withHeader("last-event-id", "01000-1"),
+                http.withHeader("last-event-id", "0999999999999999999-1"))) {
             try (var feed = client.subscribe("views=" + view)) {
                 assertThat(feed.readEvent().data().has("snapshot")).isTrue();
             }

@@ -183,7 +183,7 @@ class JavaClientTest {
                 proxy.pause();
                 addIncrements(producer, commits);
                 long timestamp = commits.getLast().join().timestamp();
-                TestCluster.waitUntil(() -> subscription.getCursor() != null && subscription.getCursor() >= timestamp);
+                TestCluster.waitUntil(() -> TestCluster.getCursorTimestamp(subscription) >= timestamp);
                 assertThat(remote.query("SELECT balance FROM " + tableName).getValue(0, 0))
                         .isEqualTo(BigDecimal.valueOf(commits.size(), 2));
                 proxy.resume();
@@ -191,7 +191,7 @@ class JavaClientTest {
                 (proxy == first ? second : first).dropConnections();
             }
             long timestamp = commits.getLast().join().timestamp();
-            TestCluster.waitUntil(() -> subscription.getCursor() >= timestamp);
+            TestCluster.waitUntil(() -> TestCluster.getCursorTimestamp(subscription) >= timestamp);
         }
         assertThat(contents).isEqualTo(Map.of(List.of(1L, BigDecimal.valueOf(commits.size(), 2)), 1L));
         assertThat(checksum)
@@ -262,12 +262,12 @@ class JavaClientTest {
                 insertedCount += 1000;
             }
             long timestamp = insertRows(producer, insertedCount, 1, null).join().timestamp();
-            TestCluster.waitUntil(() -> prompt.getCursor() >= timestamp);
-            assertThat(slow.getCursor()).isLessThan(timestamp);
+            TestCluster.waitUntil(() -> TestCluster.getCursorTimestamp(prompt) >= timestamp);
+            assertThat(TestCluster.getCursorTimestamp(slow)).isLessThan(timestamp);
 
             slow.resume();
 
-            TestCluster.waitUntil(() -> slow.getCursor() >= timestamp);
+            TestCluster.waitUntil(() -> TestCluster.getCursorTimestamp(slow) >= timestamp);
             assertThat(rowCount).hasValue(insertedCount + 1);
         }
     }

@@ -52,7 +52,7 @@ class OutdatedGrantsTest {
             long timestamp = cluster.administrator
                     .execute("INSERT INTO %s VALUES (1, 5)".formatted(table))
                     .timestamp();
-            TestCluster.waitUntil(() -> subscription.getCursor() >= timestamp);
+            TestCluster.waitUntil(() -> TestCluster.getCursorTimestamp(subscription) >= timestamp);
             assertThat(snapshotCount).hasValue(1);
         }
     }

@@ -77,7 +77,7 @@ class PendingUpgradeTest {
             TestCluster.waitUntil(() -> !events.isEmpty());
         }
         SubscriptionRequest request =
-                SubscriptionRequest.of(view).withCursor(events.getFirst().getTimestamp());
+                SubscriptionRequest.of(view).withCursor(events.getFirst().getCursor());
         storeOldViews(List.of(view), "SELECT min(id) FROM " + table);
         upgradeViews();
         assertThat(runQuery("TABLE " + view).body()).contains("[111]");

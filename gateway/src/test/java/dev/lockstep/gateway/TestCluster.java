@@ -3,6 +3,8 @@ package dev.lockstep.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.client.LockstepClient;
+import dev.lockstep.client.Subscription;
+import dev.lockstep.core.Cursor;
 import dev.lockstep.gateway.server.GatewayOptions;
 import dev.lockstep.gateway.server.GatewayServer;
 import dev.lockstep.sequencer.LogService;
@@ -204,5 +206,11 @@ final class TestCluster {
         } catch (IOException failure) {
             throw new UncheckedIOException(failure);
         }
+    }
+
+    /** Returns the timestamp of the subscription's cursor, or 0 if it has none. */
+    static long getCursorTimestamp(Subscription subscription) {
+        String cursor = subscription.getCursor();
+        return cursor == null ? 0 : Cursor.parseText("cursor", cursor).timestamp();
     }
 }

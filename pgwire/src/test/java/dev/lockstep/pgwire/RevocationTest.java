@@ -67,7 +67,7 @@ class RevocationTest {
 
     @Test
     void refusesTheBufferedEventsOfAFeedThatHasAlreadyFailed() throws Exception {
-        statement.execute("DECLARE feed CURSOR FOR SUBSCRIBE all_notes AFTER 5");
+        statement.execute("DECLARE feed CURSOR FOR SUBSCRIBE all_notes AFTER '5-1'");
         ManualFeed feed = server.takeFeed();
         feed.publishRow(6, 0, 1, "d");
         feed.sink.handleFailure(new LockstepException(ErrorCode.CURSOR_EXPIRED, "the cursor has expired"));
@@ -81,7 +81,7 @@ class RevocationTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
     void refusesTheBufferedEventsOfASubscription(int fetchedCount) throws Exception {
-        statement.execute("DECLARE feed CURSOR FOR SUBSCRIBE all_notes AFTER 5");
+        statement.execute("DECLARE feed CURSOR FOR SUBSCRIBE all_notes AFTER '5-1'");
         ManualFeed feed = server.takeFeed();
         feed.publishRow(6, 0, 1, "d");
         feed.publishRow(7, 0, 1, "e");

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.lockstep.core.Cursor;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.query.feed.FeedEvent;
@@ -12,6 +13,7 @@ import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -46,16 +48,16 @@ class SubscribeTest {
     @Test
     void preparedFetchSurvivesTheSwitchToBinaryResults() throws Exception {
         connection.setAutoCommit(false);
-        connection.createStatement().execute("DECLARE feed CURSOR FOR SUBSCRIBE all_notes AFTER 5");
+        connection.createStatement().execute("DECLARE feed CURSOR FOR SUBSCRIBE all_notes AFTER '5-1'");
         ManualFeed feed = server.takeFeed();
-        assertThat(feed.request.afterTimestamp()).isEqualTo(5);
+        assertThat(feed.request.cursor()).isEqualTo(new Cursor(5, 1));
         try (PreparedStatement fetch = connection.prepareStatement("FETCH 100 FROM feed")) {
             for (long timestamp = 6; timestamp < 16; timestamp++) {
                 feed.publishRow(timestamp, 0, -2, "a longer note", "1.5");
                 assertThat(TestServer.readRows(fetch.executeQuery()))
                         .containsExactly(
                                 timestamp + "|change|all_notes|-2|a longer note|1.50",
-                                timestamp + "|end|null|null|null|null");
+                                timestamp + "|end|" + timestamp + "-0|null|null|null");
             }
         }
         connection.commit();
@@ -72,23 +74,45 @@ class SubscribeTest {
         feed.sink.handleFailure(new LockstepException(ErrorCode.VIEW_DROPPED, "the view was dropped"));
         for (String expected : List.of(
                 "7\tchange\tall_notes\t1\t[\"a\\\\\"b\",\"2.00\"]\n",
-                "7\tend\t\\N\t\\N\t\\N\n",
+                "7\tend\t7-0\t\\N\t\\N\n",
                 "8\terror: division_by_zero\tnote_count\t\\N\t\\N\n",
-                "8\tend\t\\N\t\\N\t\\N\n")) {
+                "8\tend\t8-0\t\\N\t\\N\n")) {
             assertThat(copy.readFromCopy()).asString(UTF_8).isEqualTo(expected);
         }
         assertThatThrownBy(copy::readFromCopy).hasMessageContaining("the view was dropped");
     }
 
     @Test
-    void passesFingerprintsInBothDirections() throws Exception {
-        CopyOut copy = startCopy(
-                "COPY (SUBSCRIBE note_count WITH (after_fingerprint = 4611686018427387905) AFTER 5) TO STDOUT");
+    void takesACursorAsAParameterAndReturnsOneInTheEndRow() throws Exception {
+        connection.setAutoCommit(false);
+        try (PreparedStatement declare =
+                connection.prepareStatement("DECLARE feed CURSOR FOR SUBSCRIBE note_count AFTER ?")) {
+            declare.setString(1, "5-4611686018427387905");
+            declare.execute();
+        }
         ManualFeed feed = server.takeFeed();
-        assertThat(feed.request.afterFingerprint()).isEqualTo(4611686018427387905L);
-        feed.sink.handleEvent(new FeedEvent(8, false, true, true, List.of(), List.of(), 99));
-        assertThat(copy.readFromCopy()).asString(UTF_8).isEqualTo("8\tend\t\\N\t99\t\\N\n");
-        connection.abort(Runnable::run);
+        assertThat(feed.request.cursor()).isEqualTo(new Cursor(5, 4611686018427387905L));
+        feed.sink.handleEvent(new FeedEvent(8, false, true, false, List.of(), List.of(), 99));
+        assertThat(TestServer.readRows(connection.createStatement().executeQuery("FETCH 1 FROM feed")))
+                .containsExactly("8|end: not_resumable|08-99|null|null");
+    }
+
+    @Test
+    void refusesABareTimestampAndOtherValuesThatAreNoCursor() {
+        Map.of(
+                        "5",
+                        "bare timestamp",
+                        "'5'",
+                        "bare timestamp",
+                        "5-99",
+                        "quoted string",
+                        "NULL",
+                        "not a cursor",
+                        "'5-9999999999999999999'",
+                        "not a cursor")
+                .forEach((value, expectedMessage) -> assertThatThrownBy(
+                                () -> connection.createStatement().execute("SUBSCRIBE all_notes AFTER " + value))
+                        .hasMessageContaining(expectedMessage));
     }
 
     @Test

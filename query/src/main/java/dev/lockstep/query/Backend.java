@@ -1,5 +1,6 @@
 package dev.lockstep.query;
 
+import dev.lockstep.core.Cursor;
 import dev.lockstep.dataflow.ShardStatistics;
 import dev.lockstep.dataflow.control.FailureCause;
 import dev.lockstep.dataflow.read.ReadRequest;
@@ -88,6 +89,21 @@ public interface Backend {
     /** Returns the last timestamp at or before the time that a client chose with {@code AS OF}. */
     default CompletableFuture<Long> findReadTimestamp(long timeMillis) {
         return CompletableFuture.completedFuture(timeMillis);
+    }
+
+    /** Returns the cursor of a timestamp that this backend has published or chosen for a read. */
+    default Cursor createCursor(long timestamp) {
+        return new Cursor(timestamp, 0);
+    }
+
+    /**
+     * Returns the cursor after which a feed continues a read at timestamp. With isAsOf that may be any time; where the feed history
+     * cannot resolve it, the cursor keeps that time, and a feed refuses it.
+     */
+    default CompletableFuture<Cursor> fetchReadCursor(long timestamp, boolean isAsOf) {
+        return isAsOf
+                ? findReadTimestamp(timestamp).exceptionally(_ -> timestamp).thenApply(this::createCursor)
+                : CompletableFuture.completedFuture(createCursor(timestamp));
     }
 
     /** Returns the current time, given a strict timestamp. After an outage, timestamps lag behind it for a while. */

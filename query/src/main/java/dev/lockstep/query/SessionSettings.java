@@ -35,7 +35,7 @@ public final class SessionSettings {
 
     private static final ImmutableMap<String, Setting> SETTINGS = ImmutableMap.<String, Setting>builder()
             .put(MAX_STALENESS, defineMutable(OFF, OFF + "|" + DURATION))
-            .put(MIN_TIMESTAMP, defineMutable(OFF, OFF + "|\\d{1,18}"))
+            .put(MIN_TIMESTAMP, defineMutable(OFF, OFF + "|\\d{1,18}(-\\d{1,19})?"))
             .put(STATEMENT_TIMEOUT, defineMutable("0", DURATION))
             .put("application_name", defineMutable("", ".{0,255}"))
             .put("client_min_messages", defineMutable("notice", "debug[1-5]?|log|notice|warning|error"))
@@ -165,7 +165,7 @@ public final class SessionSettings {
                             + " or to 0 if it has seen none");
         }
         return new ReadOptions(null, isStrict ? null : parseMillis(maxStaleness), seenTimestamp)
-                .withRequestedMinTimestamp(hasMinTimestamp ? Long.parseLong(minTimestamp) : 0);
+                .withRequestedMinTimestamp(hasMinTimestamp ? minTimestamp : "0");
     }
 
     private static boolean isTransactionMode(String name) {

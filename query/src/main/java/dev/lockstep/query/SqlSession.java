@@ -3,6 +3,7 @@ package dev.lockstep.query;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElseGet;
 
+import dev.lockstep.core.Cursor;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
@@ -31,6 +32,7 @@ import dev.lockstep.sql.statement.StatementDescription;
 import dev.lockstep.sql.syntax.StatementSyntax;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -65,6 +67,7 @@ public final class SqlSession {
     private long lastCommitTimestamp;
     private int commitCount;
     private long lastReadTimestamp;
+    private boolean isLastReadAsOf;
     private long seenTimestamp;
 
     /** Whether a statement is parsed but not yet executed. Its timeout then lasts into the execution. */
@@ -138,6 +141,16 @@ public final class SqlSession {
     /** Returns the timestamp of the last read, or 0. */
     public long getLastReadTimestamp() {
         return lastReadTimestamp;
+    }
+
+    /** Returns the cursor of the timestamp of the last read or commit, or null for 0. */
+    public @Nullable Cursor findCursor(long timestamp) {
+        if (timestamp == 0) {
+            return null;
+        }
+        // A commit has succeeded at this point, so a cancellation or the statement's timeout must not fail its reply.
+        return backend.fetchReadCursor(timestamp, isLastReadAsOf && timestamp != lastCommitTimestamp)
+                .join();
     }
 
     /** Returns the timestamp below which no later read goes. */
@@ -508,6 +521,7 @@ public final class SqlSession {
     private Snapshot acquireSnapshot(Select select, ReadOptions options) {
         Snapshot snapshot = openTransaction().acquireSnapshot(select, options);
         lastReadTimestamp = snapshot.timestamp();
+        isLastReadAsOf = snapshot.isAsOf();
         observeTimestamp(lastReadTimestamp);
         return snapshot;
     }
@@ -516,6 +530,7 @@ public final class SqlSession {
         return switch (name) {
             case "last_commit_timestamp" -> Long.toString(lastCommitTimestamp);
             case "last_read_timestamp" -> Long.toString(lastReadTimestamp);
+            case "last_read_cursor" -> Objects.toString(findCursor(lastReadTimestamp), "");
             default -> settings.getValue(name);
         };
     }

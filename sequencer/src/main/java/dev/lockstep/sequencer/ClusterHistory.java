@@ -4,6 +4,7 @@ import static dev.lockstep.core.CatchUpSteps.MEAN_STEP_MILLIS;
 import static dev.lockstep.core.CatchUpSteps.STEP_JITTER_MILLIS;
 import static dev.lockstep.core.CatchUpSteps.STEP_MODULUS;
 
+import dev.lockstep.core.Cursor;
 import dev.lockstep.core.Hashing;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,6 +35,10 @@ public record ClusterHistory(
 
     /** A start of the sequencers, which skipped the numbers between previousTimestamp and resumeTimestamp. */
     public record Epoch(long id, long previousTimestamp, long resumeTimestamp) {
+        long getLineageId() {
+            return id & Cursor.MAX_LINEAGE_ID;
+        }
+
         /** Returns the first step after timestamp, which is not below previousTimestamp. */
         long findNextStep(long timestamp) {
             long index = Math.max(1, (timestamp - previousTimestamp) / MEAN_STEP_MILLIS);
@@ -64,6 +69,30 @@ public record ClusterHistory(
 
     public long getEpochId() {
         return epochs.isEmpty() ? 0 : epochs.getLast().id();
+    }
+
+    /** Returns the cursor of timestamp, which names the epoch that issued it. This history must be at least as new as timestamp. */
+    public Cursor createCursor(long timestamp) {
+        int index = epochs.size() - 1;
+        while (index > 0 && timestamp <= epochs.get(index).previousTimestamp()) {
+            index--;
+        }
+        return new Cursor(timestamp, index < 0 ? 0 : epochs.get(index).getLineageId());
+    }
+
+    /**
+     * Returns whether the log up to cursor is a prefix of this log, whose newest timestamp must not be below the cursor's. A copy
+     * begins an epoch of its own, so after the point of divergence the cursor's epoch is either unknown here or has ended.
+     */
+    public boolean containsCursor(Cursor cursor) {
+        long endTimestamp = Long.MAX_VALUE;
+        for (Epoch epoch : epochs.reversed()) {
+            if (epoch.getLineageId() == cursor.lineageId()) {
+                return cursor.timestamp() <= endTimestamp;
+            }
+            endTimestamp = epoch.previousTimestamp();
+        }
+        return false;
     }
 
     /** Returns whether timestamp is from before the cluster's creation or from an interval that it has skipped. */

@@ -120,6 +120,11 @@ public final class SequencerNode {
                 : leader.compareAndSetWorkerState(next);
     }
 
+    /** Returns the id of the newest committed epoch. */
+    public long getEpochId() {
+        return state.getHistory().getEpochId();
+    }
+
     /** Returns the committed seal with the latest timestamp, or no bytes if there is none. */
     public byte[] getOutputSeal() {
         return state.getOutputSeal();

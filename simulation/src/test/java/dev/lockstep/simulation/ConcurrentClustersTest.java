@@ -3,6 +3,8 @@ package dev.lockstep.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.change.ChangeSegmentBuilder;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
 import dev.lockstep.gateway.Gateway;
 import dev.lockstep.query.ReadOptions;
 import dev.lockstep.query.Snapshot;
@@ -11,7 +13,6 @@ import dev.lockstep.simulation.cluster.SimulatedCluster;
 import dev.lockstep.simulation.engine.EngineCluster;
 import dev.lockstep.simulation.engine.EngineShape;
 import dev.lockstep.simulation.engine.SchemaChanger;
-import dev.lockstep.testing.KnownBug;
 import dev.lockstep.transport.simulation.Simulation;
 import java.time.Duration;
 import java.util.List;
@@ -23,8 +24,7 @@ class ConcurrentClustersTest {
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
     @Test
-    @KnownBug(id = "W24", failure = "the other cluster's cursor is accepted")
-    void refusesABareCursorThatBothClustersHaveIssued() {
+    void refusesTheOtherClustersCursorOfATimestampThatBothHaveIssued() {
         Simulation first = new Simulation(1);
         Simulation second = new Simulation(2);
         EngineCluster firstEngine = createCluster(first);
@@ -44,17 +44,16 @@ class ConcurrentClustersTest {
                 }
             }
 
-            RecordingSink sink = new RecordingSink(gateway, "row_count", timestamp);
+            RecordingSink sink = new RecordingSink(gateway, "row_count", other.createCursor(timestamp));
+            RecordingSink ownSink = new RecordingSink(gateway, "row_count", gateway.createCursor(timestamp));
             second.runFor(Duration.ofSeconds(2));
 
-            assertThat(sink.failure)
-                    .as("the other cluster's cursor is accepted")
-                    .isNotNull();
+            assertThat(sink.failure).hasFieldOrPropertyWithValue("code", ErrorCode.CURSOR_EXPIRED);
+            assertThat(ownSink.failure).isNull();
         }
     }
 
     @Test
-    @KnownBug(id = "W24", failure = "the other cluster's min_timestamp is accepted")
     void refusesAMinTimestampOfTheOtherCluster() {
         Simulation first = new Simulation(1);
         Simulation second = new Simulation(2);
@@ -62,14 +61,16 @@ class ConcurrentClustersTest {
         EngineCluster secondEngine = createCluster(second);
         try (SimulatedCluster _ = firstEngine.getCluster();
                 SimulatedCluster _ = secondEngine.getCluster()) {
-            long timestamp = createView(first, firstEngine).getPublishedTimestamp();
+            Gateway other = createView(first, firstEngine);
+            long timestamp = other.getPublishedTimestamp();
             Gateway gateway = createView(second, secondEngine);
             second.runUntil(() -> gateway.getPublishedTimestamp() > timestamp, TIMEOUT);
 
-            CompletableFuture<Snapshot> read = gateway.acquireSnapshot(new ReadOptions(null, null, timestamp));
+            CompletableFuture<Snapshot> read =
+                    gateway.acquireSnapshot(ReadOptions.STRICT.withMinCursor(other.createCursor(timestamp)));
             second.runUntil(read::isDone, TIMEOUT);
 
-            assertThat(read).as("the other cluster's min_timestamp is accepted").isCompletedExceptionally();
+            assertThat(LockstepException.from(read.exceptionNow()).getCode()).isEqualTo(ErrorCode.HISTORY_MISMATCH);
         }
     }
 

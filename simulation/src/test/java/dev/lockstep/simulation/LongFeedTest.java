@@ -49,7 +49,7 @@ class LongFeedTest {
         long cursor = setDivisor(0);
         setDivisor(2);
 
-        RecordingSink resumed = new RecordingSink(gateway, "ratio_0", cursor);
+        RecordingSink resumed = new RecordingSink(gateway, "ratio_0", gateway.createCursor(cursor));
         simulation.runFor(Duration.ofSeconds(2));
         assertThat(resumed.failure).isNull();
         assertThat(resumed.rowCount)
@@ -57,7 +57,7 @@ class LongFeedTest {
                 .isEqualTo(2);
 
         simulation.runFor(Duration.ofSeconds(20));
-        RecordingSink expired = new RecordingSink(gateway, "ratio_0", cursor);
+        RecordingSink expired = new RecordingSink(gateway, "ratio_0", gateway.createCursor(cursor));
         simulation.runFor(Duration.ofSeconds(2));
         assertThat(expired.failure.getCode()).isEqualTo(ErrorCode.CURSOR_EXPIRED);
     }
@@ -79,7 +79,7 @@ class LongFeedTest {
         simulation.runUntil(() -> gateway.getPublishedTimestamp() > cursor + outage.toMillis(), TIMEOUT);
         simulation.runFor(Duration.ofSeconds(2));
 
-        RecordingSink resumed = new RecordingSink(gateway, "ratio_0", cursor);
+        RecordingSink resumed = new RecordingSink(gateway, "ratio_0", gateway.createCursor(cursor));
         simulation.runFor(Duration.ofSeconds(2));
 
         assertThat(resumed.failure).isNull();
@@ -95,7 +95,7 @@ class LongFeedTest {
         setDivisor(2);
         simulation.runFor(Duration.ofSeconds(8));
 
-        RecordingSink resumed = new RecordingSink(gateway, "ratio_0", cursor);
+        RecordingSink resumed = new RecordingSink(gateway, "ratio_0", gateway.createCursor(cursor));
         simulation.runFor(Duration.ofSeconds(1));
 
         assertThat(resumed.failure).isNull();
@@ -122,7 +122,8 @@ class LongFeedTest {
         List<RecordingSink> sinks = new ArrayList<>();
         for (long cursor : cursors) {
             IntStream.range(0, viewCount)
-                    .forEach(viewIndex -> sinks.add(new RecordingSink(gateway, "ratio_" + viewIndex, cursor)));
+                    .forEach(viewIndex ->
+                            sinks.add(new RecordingSink(gateway, "ratio_" + viewIndex, gateway.createCursor(cursor))));
         }
         simulation.runFor(Duration.ofSeconds(5));
 

@@ -1,5 +1,6 @@
 package dev.lockstep.simulation;
 
+import dev.lockstep.core.Cursor;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.gateway.Gateway;
 import dev.lockstep.gateway.feed.ColumnarFormat;
@@ -20,10 +21,10 @@ final class RecordingSink implements FeedSink {
     long cursor;
     LockstepException failure;
 
-    RecordingSink(Gateway gateway, String viewName, Long afterTimestamp) {
+    RecordingSink(Gateway gateway, String viewName, Cursor afterCursor) {
         FeedView view = FeedViews.bindView(gateway.getCachedCatalog(), Gateway.SUPERUSER_NAME, viewName, null, false);
         feed = gateway.getFeeds()
-                .openFeed(new FeedRequest(Gateway.SUPERUSER_NAME, List.of(view), afterTimestamp, 0, true), this);
+                .openFeed(new FeedRequest(Gateway.SUPERUSER_NAME, List.of(view), afterCursor, 0), this);
     }
 
     @Override

@@ -29,7 +29,7 @@ class SqlFuzzTest {
             UPDATE t SET ( b , c ) = ( b + 1 , 'x' ) , d = now ( ) WHERE a = 1 ; DELETE FROM t WHERE a IN ( 1 , 2 )
             CREATE TABLE IF NOT EXISTS n ( a int NOT NULL DEFAULT 1 , b timestamp with time zone , PRIMARY KEY ( a ) ) WITH ( retention = '1 day' , retention_column = b )
             CREATE MATERIALIZED VIEW m ( x ) WITH ( history_retention = '1 hour' ) AS SELECT a FROM t ; DROP TABLE IF EXISTS t , n CASCADE
-            COPY ( SUBSCRIBE v WITH ( filter.v = 'a > 1' , min_interval_ms = 5 ) AFTER 3 ) TO STDOUT WITH ( FORMAT csv , HEADER ) ; COPY t ( a ) FROM STDIN CSV DELIMITER ';'
+            COPY ( SUBSCRIBE v WITH ( filter.v = 'a > 1' , min_interval_ms = 5 ) AFTER '3-1' ) TO STDOUT WITH ( FORMAT csv , HEADER ) ; COPY t ( a ) FROM STDIN CSV DELIMITER ';'
             BEGIN READ ONLY ; SET LOCAL max_staleness = '1s' ; DECLARE k CURSOR FOR SELECT 1 ; FETCH 10 FROM k ; CLOSE ALL ; EXPLAIN v ; COMMIT
             GRANT READ , WRITE ON t TO u ; ALTER USER u NOSUPERUSER ; CREATE SINK s FROM v INTO postgres WITH ( host = 'h' , database = 'd' , user = 'u' , port = 1 ) ; ALTER TABLE t RESET ( retention )
             """;

@@ -110,7 +110,7 @@ public final class Verifier {
                 CheckerLoop loop = new CheckerLoop(checker, oracle, findings, settings.sampleInterval())) {
             monitors.startActor(reference);
             monitors.startActor(monitor);
-            waitUntil(() -> reference.getCursor() != 0, "the first snapshot arrived");
+            waitUntil(() -> reference.getTimestamp() != 0, "the first snapshot arrived");
             loadInitialData();
             if (settings.source().isPresent()) {
                 Settings.Source source = settings.source().get();
@@ -224,11 +224,11 @@ public final class Verifier {
         waitUntil(() -> context.readStrictTimestamp(gateways.next()) > 0, "a strict read succeeded");
         long writtenTimestamp = context.history().getKnownTimestamp();
         waitUntil(
-                () -> subscribers.stream().allMatch(subscriber -> subscriber.getCursor() >= writtenTimestamp),
+                () -> subscribers.stream().allMatch(subscriber -> subscriber.getTimestamp() >= writtenTimestamp),
                 "all subscribers caught up");
         observers.stopActors(settings.recoveryTimeout());
         long finalTimestamp = context.history().getKnownTimestamp();
-        waitUntil(() -> reference.getCursor() >= finalTimestamp, "the reference feed caught up");
+        waitUntil(() -> reference.getTimestamp() >= finalTimestamp, "the reference feed caught up");
 
         loop.finishAt(finalTimestamp);
     }

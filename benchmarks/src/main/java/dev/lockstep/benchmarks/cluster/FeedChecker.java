@@ -38,7 +38,7 @@ final class FeedChecker {
             group.stream()
                     .flatMap(subscriber -> subscriber.getDigestsByQuery().entrySet().stream()
                             .map(entry ->
-                                    checkDigest(new Read(entry.getKey(), subscriber.getCursor()), entry.getValue())))
+                                    checkDigest(new Read(entry.getKey(), subscriber.getTimestamp()), entry.getValue())))
                     .toList()
                     .forEach(CompletableFuture::join);
             checkedCount += group.size();

@@ -19,7 +19,8 @@ final class Subscriber {
     private int connectionNumber;
     private long lastEventNanos;
     private long maxGapNanos;
-    private volatile long cursor;
+    private @Nullable String cursor;
+    private volatile long timestamp;
 
     /** {@code handler} runs under this object's lock, and never after {@link #disconnect}. */
     Subscriber(SubscriptionRequest request, Consumer<ChangeEvent> handler, Failures failures) {
@@ -29,8 +30,8 @@ final class Subscriber {
     }
 
     /** Returns the timestamp of the last event, or 0 before the snapshot. */
-    long getCursor() {
-        return cursor;
+    long getTimestamp() {
+        return timestamp;
     }
 
     /** Returns the longest time between two events of one {@link #connect} since the last call. */
@@ -53,8 +54,7 @@ final class Subscriber {
     synchronized void connect(LockstepClient client) {
         lastEventNanos = 0;
         int number = ++connectionNumber;
-        subscription = client.subscribe(
-                cursor == 0 ? request : request.withCursor(cursor), event -> handleEvent(number, event));
+        subscription = client.subscribe(request.withCursor(cursor), event -> handleEvent(number, event));
         subscription.getCompletion().exceptionally(failure -> {
             failures.addFailure("the feed of %s failed: %s", request.viewNames(), failure);
             return null;
@@ -73,10 +73,10 @@ final class Subscriber {
         if (number != connectionNumber) {
             return;
         }
-        if (event.getTimestamp() <= cursor || event.isSnapshot() != (cursor == 0)) {
+        if (event.getTimestamp() <= timestamp || event.isSnapshot() != (timestamp == 0)) {
             failures.addFailure(
                     "the feed of %s went from timestamp=%d to %d with isSnapshot=%b",
-                    request.viewNames(), cursor, event.getTimestamp(), event.isSnapshot());
+                    request.viewNames(), timestamp, event.getTimestamp(), event.isSnapshot());
         }
         if (!event.getErrors().isEmpty()) {
             failures.addFailure("views are in error at timestamp=%d: %s", event.getTimestamp(), event.getErrors());
@@ -89,6 +89,7 @@ final class Subscriber {
             digestsByViewName.put(
                     name, digestsByViewName.getOrDefault(name, RowDigest.EMPTY).addRows(event.getChanges(name)));
         }
-        cursor = event.getTimestamp();
+        cursor = event.getCursor();
+        timestamp = event.getTimestamp();
     }
 }

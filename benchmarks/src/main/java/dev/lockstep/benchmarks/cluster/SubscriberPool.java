@@ -64,7 +64,7 @@ final class SubscriberPool {
     }
 
     long getPublishedTimestamp() {
-        return probe.getCursor();
+        return probe.getTimestamp();
     }
 
     /** Returns the longest time between two events of any subscriber since the last call. */
@@ -138,7 +138,7 @@ final class SubscriberPool {
             }
             clock.sleepUntil(clock.getNanos() + 10 * NANOS_PER_MILLI);
             long liveTimestamp = Math.max(minTimestamp, getPublishedTimestamp() - MAX_LIVE_LAG_MILLIS);
-            lagging.removeIf(subscriber -> subscriber.getCursor() >= liveTimestamp);
+            lagging.removeIf(subscriber -> subscriber.getTimestamp() >= liveTimestamp);
         }
     }
 }

@@ -52,10 +52,10 @@ final class VerifiedJavaClient implements JavaClient {
     }
 
     @Override
-    public CompletableFuture<String> subscribe(String viewName, long cursor, BiConsumer<Long, Long> listener) {
+    public CompletableFuture<String> subscribe(String viewName, String cursor, BiConsumer<Long, Long> listener) {
         SubscriptionRequest request = SubscriptionRequest.of(viewName);
         return client.subscribe(
-                        cursor == 0 ? request : request.withCursor(cursor),
+                        cursor.isEmpty() ? request : request.withCursor(cursor),
                         event -> listener.accept(event.getTimestamp(), computeSum(event.getChanges(viewName))))
                 .getCompletion()
                 .handle((_, failure) ->

@@ -1,6 +1,7 @@
 package dev.lockstep.client.protocol;
 
 import dev.lockstep.core.Column;
+import dev.lockstep.core.Cursor;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TableDefinition;
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * carries any number of pipelined requests, and at most one producer or one feed.
  */
 public sealed interface Message {
-    int PROTOCOL_VERSION = 3;
+    int PROTOCOL_VERSION = 4;
 
     /** The request id of a {@link Failure} that ends the whole connection. */
     long CONNECTION_REQUEST_ID = 0;
@@ -61,7 +62,8 @@ public sealed interface Message {
             List<String> queries,
             @Nullable Long asOfTimestamp,
             @Nullable Long maxStalenessMillis,
-            long minTimestamp)
+            long minTimestamp,
+            @Nullable Cursor minCursor)
             implements Message {}
 
     /** Client: runs a script of any statements, whose reads do not go below {@code minTimestamp}. */
@@ -75,14 +77,11 @@ public sealed interface Message {
     record ResultPage(long requestId, EncodedRows rows) implements Message {}
 
     /** Gateway: ends a {@link Query} or {@link Execute} with the columns of each result. */
-    record ResultEnd(long requestId, long timestamp, List<List<Column>> schemas, List<Long> rowCounts)
+    record ResultEnd(
+            long requestId, long timestamp, @Nullable Cursor cursor, List<List<Column>> schemas, List<Long> rowCounts)
             implements Message {
-        public ResultEnd(long requestId, long timestamp, List<List<Column>> schemas) {
-            this(requestId, timestamp, schemas, List.of());
-        }
-
         public ResultEnd withRowCounts(List<Long> newRowCounts) {
-            return new ResultEnd(requestId, timestamp, schemas, newRowCounts);
+            return new ResultEnd(requestId, timestamp, cursor, schemas, newRowCounts);
         }
     }
 
@@ -122,53 +121,18 @@ public sealed interface Message {
     /**
      * Client: opens a feed.
      *
-     * @param viewIds the ids that the views must still have, or empty for any; null if the client does not track them
-     * @param afterFingerprint that of the cursor's page, or 0. A client without viewIds neither sends nor receives fingerprints.
+     * @param viewIds the ids that the views must still have, or empty for any
      */
-    record Subscribe(
-            List<ViewFilter> views,
-            @Nullable Long afterTimestamp,
-            long minIntervalMillis,
-            boolean isCursorResumable,
-            @Nullable List<Integer> viewIds,
-            long afterFingerprint)
-            implements Message {
-        public Subscribe(
-                List<ViewFilter> views,
-                @Nullable Long afterTimestamp,
-                long minIntervalMillis,
-                boolean isCursorResumable) {
-            this(views, afterTimestamp, minIntervalMillis, isCursorResumable, null, 0);
-        }
-    }
+    record Subscribe(List<ViewFilter> views, @Nullable Cursor cursor, long minIntervalMillis, List<Integer> viewIds)
+            implements Message {}
 
-    /** Gateway: accepts a subscription with the columns of each view, and with its id if the client tracks them. */
-    record FeedStart(List<List<Column>> schemas, @Nullable List<Integer> viewIds) implements Message {
-        public FeedStart(List<List<Column>> schemas) {
-            this(schemas, null);
-        }
-    }
+    /** Gateway: accepts a subscription with the columns and the id of each view. */
+    record FeedStart(List<List<Column>> schemas, List<Integer> viewIds) implements Message {}
 
-    /** Gateway: the changes of a timestamp, or a page of them unless isComplete. It is a cursor if isResumable. */
+    /** Gateway: the changes of the cursor's timestamp. Unless isComplete, it is a page of them, and the cursor has no lineage. */
     record FeedPage(
-            long timestamp,
-            boolean isSnapshot,
-            boolean isComplete,
-            boolean isResumable,
-            List<EncodedRows> parts,
-            List<ViewFailure> errors,
-            long fingerprint)
-            implements Message {
-        public FeedPage(
-                long timestamp,
-                boolean isSnapshot,
-                boolean isComplete,
-                boolean isResumable,
-                List<EncodedRows> parts,
-                List<ViewFailure> errors) {
-            this(timestamp, isSnapshot, isComplete, isResumable, parts, errors, 0);
-        }
-    }
+            Cursor cursor, boolean isSnapshot, boolean isComplete, List<EncodedRows> parts, List<ViewFailure> errors)
+            implements Message {}
 
     /** A view and an optional SQL predicate on its columns. */
     record ViewFilter(String viewName, @Nullable String predicate) {}

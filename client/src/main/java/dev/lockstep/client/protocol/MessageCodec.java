@@ -31,6 +31,7 @@ import dev.lockstep.client.protocol.Message.ViewFilter;
 import dev.lockstep.core.ByteReader;
 import dev.lockstep.core.ByteWriter;
 import dev.lockstep.core.Column;
+import dev.lockstep.core.Cursor;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TableDefinition;
@@ -39,7 +40,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /** Encodes a message as a type byte followed by its fields in order. Decoding is safe on untrusted bytes. */
 public final class MessageCodec {
@@ -152,8 +152,7 @@ public final class MessageCodec {
                 (message, out) -> out.writeVarint(message.requestId())
                         .writeString(message.sql())
                         .writeVarint(message.minTimestamp()),
-                // An older client of this protocol version sends no minTimestamp.
-                in -> new Execute(in.readVarint(), in.readString(), in.hasRemaining() ? in.readVarint() : 0));
+                in -> new Execute(in.readVarint(), in.readString(), in.readVarint()));
         registerType(
                 16,
                 ResultPage.class,
@@ -165,11 +164,17 @@ public final class MessageCodec {
                 (message, out) -> {
                     writeSchemas(
                             message.schemas(),
-                            out.writeVarint(message.requestId()).writeVarint(message.timestamp()));
+                            out.writeVarint(message.requestId())
+                                    .writeVarint(message.timestamp())
+                                    .writeNullable(message.cursor(), Cursor::writeTo));
                     out.writeList(message.rowCounts(), (count, _) -> out.writeVarint(count));
                 },
                 in -> new ResultEnd(
-                        in.readVarint(), in.readVarint(), readSchemas(in), in.readList(ByteReader::readVarint)));
+                        in.readVarint(),
+                        in.readVarint(),
+                        in.readNullable(Cursor::readFrom),
+                        readSchemas(in),
+                        in.readList(ByteReader::readVarint)));
     }
 
     private static void registerProducerTypes() {
@@ -221,9 +226,9 @@ public final class MessageCodec {
                 FeedStart.class,
                 (message, out) -> {
                     writeSchemas(message.schemas(), out);
-                    writeViewIds(message.viewIds(), out);
+                    out.writeIntList(message.viewIds());
                 },
-                in -> new FeedStart(readSchemas(in), readViewIds(in)));
+                in -> new FeedStart(readSchemas(in), in.readIntList()));
         registerType(32, FeedPage.class, MessageCodec::writeFeedPage, MessageCodec::readFeedPage);
     }
 
@@ -252,7 +257,8 @@ public final class MessageCodec {
                 .writeList(query.queries(), MessageCodec::writeString)
                 .writeNullable(query.asOfTimestamp(), MessageCodec::writeLong)
                 .writeNullable(query.maxStalenessMillis(), MessageCodec::writeLong)
-                .writeVarint(query.minTimestamp());
+                .writeVarint(query.minTimestamp())
+                .writeNullable(query.minCursor(), Cursor::writeTo);
     }
 
     private static Query readQuery(ByteReader reader) {
@@ -261,7 +267,8 @@ public final class MessageCodec {
                 reader.readList(ByteReader::readString),
                 reader.readNullable(ByteReader::readVarint),
                 reader.readNullable(ByteReader::readVarint),
-                reader.readVarint());
+                reader.readVarint(),
+                reader.readNullable(Cursor::readFrom));
     }
 
     private static void writeSubscribe(Subscribe subscribe, ByteWriter writer) {
@@ -269,69 +276,39 @@ public final class MessageCodec {
                         subscribe.views(),
                         (view, out) -> out.writeString(view.viewName())
                                 .writeNullable(view.predicate(), MessageCodec::writeString))
-                .writeNullable(subscribe.afterTimestamp(), MessageCodec::writeLong)
+                .writeNullable(subscribe.cursor(), Cursor::writeTo)
                 .writeVarint(subscribe.minIntervalMillis())
-                .writeBoolean(subscribe.isCursorResumable());
-        writeViewIds(subscribe.viewIds(), writer);
-        writeFingerprint(subscribe.afterFingerprint(), writer);
-    }
-
-    /** A fingerprint is an optional end of its message too. */
-    private static void writeFingerprint(long fingerprint, ByteWriter writer) {
-        if (fingerprint != 0) {
-            writer.writeLong(fingerprint);
-        }
-    }
-
-    private static long readFingerprint(ByteReader reader) {
-        return reader.hasRemaining() ? reader.readLong() : 0;
-    }
-
-    /** The ids are an optional end of their message, so that a client without them remains compatible. */
-    private static void writeViewIds(@Nullable List<Integer> viewIds, ByteWriter writer) {
-        if (viewIds != null) {
-            writer.writeIntList(viewIds);
-        }
-    }
-
-    private static @Nullable List<Integer> readViewIds(ByteReader reader) {
-        return reader.hasRemaining() ? reader.readIntList() : null;
+                .writeIntList(subscribe.viewIds());
     }
 
     private static Subscribe readSubscribe(ByteReader reader) {
         return new Subscribe(
                 reader.readList(in -> new ViewFilter(in.readString(), in.readNullable(ByteReader::readString))),
-                reader.readNullable(ByteReader::readVarint),
+                reader.readNullable(Cursor::readFrom),
                 reader.readVarint(),
-                reader.readBoolean(),
-                readViewIds(reader),
-                readFingerprint(reader));
+                reader.readIntList());
     }
 
     private static void writeFeedPage(FeedPage page, ByteWriter writer) {
-        writer.writeLong(page.timestamp())
-                .writeBoolean(page.isSnapshot())
+        page.cursor().writeTo(writer);
+        writer.writeBoolean(page.isSnapshot())
                 .writeBoolean(page.isComplete())
-                .writeBoolean(page.isResumable())
                 .writeList(page.parts(), MessageCodec::writeRows)
                 .writeList(
                         page.errors(),
                         (error, out) -> out.writeVarint(error.viewIndex())
                                 .writeVarint(error.code().getId())
                                 .writeString(error.message()));
-        writeFingerprint(page.fingerprint(), writer);
     }
 
     private static FeedPage readFeedPage(ByteReader reader) {
         return new FeedPage(
-                reader.readLong(),
-                reader.readBoolean(),
+                Cursor.readFrom(reader),
                 reader.readBoolean(),
                 reader.readBoolean(),
                 reader.readList(MessageCodec::readRows),
-                reader.readList(in ->
-                        new ViewFailure(in.readVarintAsInt(), ErrorCode.fromId(in.readVarintAsInt()), in.readString())),
-                readFingerprint(reader));
+                reader.readList(in -> new ViewFailure(
+                        in.readVarintAsInt(), ErrorCode.fromId(in.readVarintAsInt()), in.readString())));
     }
 
     private static void writeRows(EncodedRows rows, ByteWriter writer) {

@@ -5,11 +5,11 @@ import dev.lockstep.client.SubscriptionRequest;
 import dev.lockstep.client.connection.Connection;
 import dev.lockstep.client.protocol.Message;
 import dev.lockstep.core.Column;
+import dev.lockstep.core.Cursor;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -26,22 +26,17 @@ public final class FeedProtocol {
     /** Ties a feed without a cursor to its views, whose names a later view may have. */
     private List<Integer> viewIds = List.of();
 
-    /** False while the cursor is the one that the application supplied. */
-    private boolean isCursorResumable;
-
-    private long fingerprint;
-    private volatile @Nullable Long cursor;
+    private volatile @Nullable Cursor cursor;
 
     /** @param eventHandler returns whether it has handled an event, which advances the cursor */
     public FeedProtocol(SubscriptionRequest request, Predicate<ChangeEvent> eventHandler) {
         this.request = request;
         this.eventHandler = eventHandler;
-        this.cursor = request.afterTimestamp();
-        this.fingerprint = request.afterFingerprint();
+        this.cursor = request.cursor();
     }
 
-    /** Returns the timestamp after which the next connection resumes, or null for a snapshot. Thread-safe. */
-    public @Nullable Long getCursor() {
+    /** Returns the cursor after which the next connection resumes, or null for a snapshot. Thread-safe. */
+    public @Nullable Cursor getCursor() {
         return cursor;
     }
 
@@ -52,12 +47,7 @@ public final class FeedProtocol {
                 .map(name -> new Message.ViewFilter(name, request.filters().get(name)))
                 .toList();
         return new Message.Subscribe(
-                views,
-                cursor,
-                request.minInterval().toMillis(),
-                isCursorResumable,
-                cursor == null ? viewIds : List.of(),
-                fingerprint);
+                views, cursor, request.minInterval().toMillis(), cursor == null ? viewIds : List.of());
     }
 
     /** Handles a gateway's message. An exception must end the connection. */
@@ -67,7 +57,7 @@ public final class FeedProtocol {
             case Message.FeedPage page -> pendingParts.addAll(page.parts());
             case Message.FeedStart start -> {
                 schemas = start.schemas();
-                viewIds = Objects.requireNonNullElse(start.viewIds(), List.of());
+                viewIds = start.viewIds();
             }
             default -> throw Connection.createUnexpectedMessageError(message);
         }
@@ -87,21 +77,12 @@ public final class FeedProtocol {
         pendingParts.addAll(page.parts());
         List<Message.EncodedRows> parts = List.copyOf(pendingParts);
         pendingParts.clear();
-        return new Message.FeedPage(
-                page.timestamp(),
-                page.isSnapshot(),
-                true,
-                page.isResumable(),
-                parts,
-                page.errors(),
-                page.fingerprint());
+        return new Message.FeedPage(page.cursor(), page.isSnapshot(), true, parts, page.errors());
     }
 
     private void deliverEvent(Message.FeedPage page) {
         if (eventHandler.test(new ChangeEvent(request.viewNames(), schemas, page))) {
-            cursor = page.isResumable() ? page.timestamp() : null;
-            isCursorResumable = page.isResumable();
-            fingerprint = page.fingerprint();
+            cursor = page.cursor().isResumable() ? page.cursor() : null;
         }
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.lockstep.core.ByteReader;
 import dev.lockstep.core.ByteWriter;
 import dev.lockstep.core.Column;
+import dev.lockstep.core.Cursor;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
@@ -28,11 +29,11 @@ class MessageCodecTest {
             new Message.TableDescription(2, new TableDefinition(3, "accounts", COLUMNS, List.of(0)), new byte[] {0}),
             new Message.GetProducer(4, "payments"),
             new Message.ProducerState(4, 9),
-            new Message.Query(5, List.of("SELECT 1", "SELECT 'é'"), null, 100L, 7),
+            new Message.Query(5, List.of("SELECT 1", "SELECT 'é'"), null, 100L, 7, new Cursor(6, 2)),
             new Message.Cancel(5),
             new Message.Execute(6, "COMMIT"),
             new Message.ResultPage(5, ROWS),
-            new Message.ResultEnd(5, 8, List.of(COLUMNS, List.of()), List.of(0L, 3L)),
+            new Message.ResultEnd(5, 8, new Cursor(8, 2), List.of(COLUMNS, List.of()), List.of(0L, 3L)),
             new Message.OpenProducer("payments", 10, 11, 12L),
             new Message.DeclareTable(3, -4),
             new Message.AlreadyApplied(5),
@@ -41,13 +42,15 @@ class MessageCodecTest {
             new Message.Rollback(),
             new Message.Acknowledgment(1, 2, 3),
             new Message.Subscribe(
-                    List.of(new Message.ViewFilter("a", null), new Message.ViewFilter("b", "x = 1")), 11L, 250, true),
-            new Message.FeedStart(List.of(COLUMNS)),
+                    List.of(new Message.ViewFilter("a", null), new Message.ViewFilter("b", "x = 1")),
+                    new Cursor(11, 2),
+                    250,
+                    List.of(3, 4)),
+            new Message.FeedStart(List.of(COLUMNS), List.of(3)),
             new Message.FeedPage(
-                    12,
+                    new Cursor(12, 2, false),
                     true,
                     false,
-                    true,
                     List.of(ROWS),
                     List.of(new Message.ViewFailure(0, ErrorCode.DIVISION_BY_ZERO, "zero"))));
 

@@ -17,20 +17,15 @@ import dev.lockstep.query.feed.FeedView;
 import dev.lockstep.transport.runtime.LingeringClose;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /** A feed as frames of the binary protocol. */
 final class BinaryFeedSink extends ChannelFeedSink {
     private final List<FeedView> views;
 
-    /** False for an older client, which would refuse view ids and fingerprints. */
-    private final boolean sendsViewIds;
-
-    private BinaryFeedSink(BinaryConnection connection, List<FeedView> views, boolean sendsViewIds) {
+    private BinaryFeedSink(BinaryConnection connection, List<FeedView> views) {
         super(connection.channel, connection.context.queuedFeedBytes());
         this.views = views;
-        this.sendsViewIds = sendsViewIds;
     }
 
     /** Opens the feed. Filters are bound on a virtual thread, because folding their constants can take any time. */
@@ -46,34 +41,28 @@ final class BinaryFeedSink extends ChannelFeedSink {
     }
 
     private static List<FeedView> bindViews(BinaryConnection connection, Catalog catalog, Message.Subscribe request) {
-        for (int viewId : Objects.requireNonNullElse(request.viewIds(), List.<Integer>of())) {
+        for (int viewId : request.viewIds()) {
             if (catalog.findRelation(viewId) == null) {
                 throw LockstepException.format(ErrorCode.VIEW_DROPPED, "the view with id=%d was dropped", viewId);
             }
         }
         return request.views().stream()
                 .map(view -> FeedViews.bindView(
-                        catalog,
-                        connection.getUserName(),
-                        view.viewName(),
-                        view.predicate(),
-                        request.afterTimestamp() != null))
+                        catalog, connection.getUserName(), view.viewName(), view.predicate(), request.cursor() != null))
                 .toList();
     }
 
     private static void startFeed(BinaryConnection connection, List<FeedView> views, Message.Subscribe request) {
-        new BinaryFeedSink(connection, views, request.viewIds() != null)
+        new BinaryFeedSink(connection, views)
                 .openFeed(
                         connection.context.gateway().getFeeds(),
                         connection.context.gateway()::awaitRecentFeedCatalog,
                         new FeedRequest(
                                 connection.getUserName(),
                                 views,
-                                request.afterTimestamp(),
+                                request.cursor(),
                                 request.minIntervalMillis(),
-                                request.isCursorResumable(),
-                                connection.getLogin().catalogVersion(),
-                                request.afterFingerprint()));
+                                connection.getLogin().catalogVersion()));
     }
 
     @Override
@@ -86,7 +75,7 @@ final class BinaryFeedSink extends ChannelFeedSink {
         FrameEncoder.writeFrame(
                 new Message.FeedStart(
                         views.stream().map(FeedView::columns).toList(),
-                        sendsViewIds ? views.stream().map(FeedView::id).toList() : null),
+                        views.stream().map(FeedView::id).toList()),
                 writer);
     }
 
@@ -102,15 +91,7 @@ final class BinaryFeedSink extends ChannelFeedSink {
                         .map(error -> new Message.ViewFailure(error.viewIndex(), error.code(), error.message()))
                         .toList();
         FrameEncoder.writeFrame(
-                new Message.FeedPage(
-                        event.timestamp(),
-                        event.isSnapshot(),
-                        event.isComplete(),
-                        event.isResumable(),
-                        parts,
-                        errors,
-                        sendsViewIds ? event.fingerprint() : 0),
-                writer);
+                new Message.FeedPage(event.getCursor(), event.isSnapshot(), event.isComplete(), parts, errors), writer);
     }
 
     @Override

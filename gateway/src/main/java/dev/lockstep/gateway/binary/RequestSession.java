@@ -78,7 +78,10 @@ final class RequestSession {
 
     private void startQuery(Message.Query query) {
         ReadOptions options = new ReadOptions(
-                query.asOfTimestamp(), query.maxStalenessMillis(), Math.max(query.minTimestamp(), seenTimestamp.get()));
+                        query.asOfTimestamp(),
+                        query.maxStalenessMillis(),
+                        Math.max(query.minTimestamp(), seenTimestamp.get()))
+                .withMinCursor(query.minCursor());
         Supplier<CompletableFuture<Message>> sessionQuery = () -> startSession(
                 query.requestId(),
                 query.queries(),
@@ -92,9 +95,7 @@ final class RequestSession {
                 () -> gateway.getPointQueries()
                         .runQuery(connection.getUserName(), query.queries().getFirst(), options)
                         .thenComposeAsync(
-                                result -> result.isPresent()
-                                        ? CompletableFuture.completedFuture(sendResult(query.requestId(), result.get()))
-                                        : sessionQuery.get(),
+                                result -> result.isPresent() ? sendResult(query, result.get()) : sessionQuery.get(),
                                 connection.channel.eventLoop()));
     }
 
@@ -132,14 +133,16 @@ final class RequestSession {
                         connection.channel.eventLoop());
     }
 
-    private Message sendResult(long requestId, PointQueries.Result result) {
+    private CompletableFuture<Message> sendResult(Message.Query query, PointQueries.Result result) {
         // The query was authorized by name, under a catalog that may be newer than the login.
         connection.getUser();
         if (!result.rows().isEmpty()) {
-            connection.sendMessage(createPage(requestId, 0, result.rows(), result.pool()));
+            connection.sendMessage(createPage(query.requestId(), 0, result.rows(), result.pool()));
         }
         seenTimestamp.accumulate(result.timestamp());
-        return new Message.ResultEnd(requestId, result.timestamp(), List.of(result.columns()));
+        return gateway.fetchReadCursor(result.timestamp(), query.asOfTimestamp() != null)
+                .thenApply(cursor -> new Message.ResultEnd(
+                        query.requestId(), result.timestamp(), cursor, List.of(result.columns()), List.of()));
     }
 
     /** Runs statements in a session of their own, while the memory of their {@code texts} is reserved. */
@@ -199,7 +202,7 @@ final class RequestSession {
             schemas.add(rows.columns());
         });
         seenTimestamp.accumulate(timestamp);
-        return new Message.ResultEnd(requestId, timestamp, schemas);
+        return new Message.ResultEnd(requestId, timestamp, session.findCursor(timestamp), schemas, List.of());
     }
 
     private void sendRows(long requestId, int resultIndex, RowCursor cursor) {

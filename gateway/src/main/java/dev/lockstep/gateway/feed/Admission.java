@@ -1,5 +1,6 @@
 package dev.lockstep.gateway.feed;
 
+import dev.lockstep.core.Cursor;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.gateway.read.CursorValidator;
@@ -53,39 +54,18 @@ final class Admission {
     CompletableFuture<List<FeedEvent.ViewError>> admitSubscriber(Subscriber subscriber, Snapshot strict) {
         return CompletableFuture.completedFuture(strict).thenCompose(snapshot -> {
             checkRequest(subscriber, snapshot);
-            Long afterTimestamp = subscriber.request.afterTimestamp();
-            subscriber.setCursor(afterTimestamp == null ? snapshot.timestamp() : afterTimestamp);
+            Cursor cursor = subscriber.request.cursor();
+            subscriber.setCursor(cursor == null ? snapshot.timestamp() : cursor.timestamp());
             List<CompletableFuture<Optional<FeedEvent.ViewError>>> errors = IntStream.range(0, subscriber.views.size())
                     .mapToObj(viewIndex -> positionView(subscriber, viewIndex))
                     .toList();
-            return (afterTimestamp == null
-                            ? CompletableFuture.completedFuture(null)
-                            : source.checkCursor(afterTimestamp))
-                    .thenCompose(_ -> checkFingerprint(subscriber))
+            return (cursor == null ? CompletableFuture.completedFuture(null) : source.checkCursor(cursor))
                     .thenCompose(_ -> Futures.collectAll(errors))
-                    .thenCompose(_ -> checkUnambiguous(subscriber, snapshot))
                     .thenCompose(_ -> checkRetention(subscriber, snapshot))
                     .thenApply(_ -> errors.stream()
                             .flatMap(error -> error.join().stream())
                             .toList());
         });
-    }
-
-    /** Compares the cursor's fingerprint with this history's, or prepares that of the snapshot. */
-    private CompletableFuture<Void> checkFingerprint(Subscriber subscriber) {
-        FeedRequest request = subscriber.request;
-        subscriber.clusterId = source.getClusterId();
-        if (request.afterTimestamp() == null) {
-            return source.fetchChecksum(subscriber.cursor)
-                    .thenAccept(checksum -> subscriber.snapshotChecksum = checksum);
-        }
-        return request.afterFingerprint() == 0
-                ? CompletableFuture.completedFuture(null)
-                : source.fetchChecksum(subscriber.cursor)
-                        .thenAccept(checksum -> Fingerprints.checkFingerprint(
-                                subscriber.cursor,
-                                request.afterFingerprint(),
-                                Fingerprints.computeFingerprint(subscriber.clusterId, checksum)));
     }
 
     private static void checkRequest(Subscriber subscriber, Snapshot snapshot) {
@@ -107,11 +87,14 @@ final class Admission {
                     request.minIntervalMillis(),
                     MAX_INTERVAL_MILLIS);
         }
-        Long cursor = request.afterTimestamp();
-        if (cursor != null && cursor < 0) {
-            throw LockstepException.format(ErrorCode.INVALID_PARAMETER_VALUE, "cursor=%d is negative", cursor);
+        Cursor cursor = request.cursor();
+        if (cursor != null && !cursor.isResumable()) {
+            throw LockstepException.format(
+                    ErrorCode.CURSOR_EXPIRED,
+                    "cursor=%s is from a feed whose snapshot withheld a view in error; subscribe without a cursor",
+                    cursor);
         }
-        if (cursor != null && cursor > snapshot.timestamp()) {
+        if (cursor != null && (cursor.timestamp() < 0 || cursor.timestamp() > snapshot.timestamp())) {
             throw CursorValidator.createForeignCursorError(cursor);
         }
         checkAccess(subscriber, snapshot.catalog());
@@ -121,7 +104,7 @@ final class Admission {
 
     private CompletableFuture<Optional<FeedEvent.ViewError>> positionView(Subscriber subscriber, int viewIndex) {
         FeedView view = subscriber.views.get(viewIndex);
-        boolean isResuming = subscriber.request.afterTimestamp() != null;
+        boolean isResuming = subscriber.request.cursor() != null;
         return source.getViewState(view.id(), subscriber.cursor).thenCompose(state -> {
             if (!state.isActive()) {
                 throw isResuming
@@ -145,29 +128,6 @@ final class Admission {
                 }
                 return error;
             });
-        });
-    }
-
-    /**
-     * A subscriber whose snapshot fell into an error lacks the view's rows, yet has the same cursors as one that holds
-     * them. No delta is right for both, so such a cursor is refused unless the client vouches for it, or has a
-     * fingerprint, which only a resumable event carries.
-     */
-    private CompletableFuture<?> checkUnambiguous(Subscriber subscriber, Snapshot strict) {
-        if (subscriber.request.isCursorResumable()
-                || subscriber.request.afterFingerprint() != 0
-                || subscriber.getStartTimestamp() == subscriber.cursor) {
-            return CompletableFuture.completedFuture(List.of());
-        }
-        return source.getWithheldSnapshots(strict.timestamp()).thenAccept(withheld -> {
-            for (int viewIndex = 0; viewIndex < subscriber.views.size(); viewIndex++) {
-                FeedView view = subscriber.views.get(viewIndex);
-                long lastGoodTimestamp = subscriber.viewCursors[viewIndex];
-                if (lastGoodTimestamp < subscriber.cursor
-                        && withheld.hasSnapshot(view.id(), lastGoodTimestamp, subscriber.cursor)) {
-                    throw AmbiguousCursorException.createFailure(view, subscriber.cursor);
-                }
-            }
         });
     }
 

@@ -39,7 +39,7 @@ final class AdmissionQueue {
     }
 
     void addSubscriber(Subscriber subscriber) {
-        if (subscriber.request.afterTimestamp() != null) {
+        if (subscriber.request.cursor() != null) {
             admitGroup(List.of(subscriber));
         } else {
             long nowMillis = context.getMonotonicMillis();

@@ -4,7 +4,6 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
 import dev.lockstep.core.MemoryAccount;
-import dev.lockstep.dataflow.output.OutputChecksum;
 import dev.lockstep.dataflow.output.ViewError;
 import dev.lockstep.query.feed.FeedEvent;
 import dev.lockstep.worker.output.CompletedTimestamp;
@@ -71,7 +70,6 @@ final class FanOut {
 
     private final Consumer<Subscriber> blockedHandler;
     private List<ViewError> errors = List.of();
-    private OutputChecksum checksum = OutputChecksum.UNKNOWN;
     private long position;
     private long selectionVersion;
 
@@ -167,7 +165,6 @@ final class FanOut {
         buffers.appendDeltas(run);
         position = run.getLast().timestamp();
         errors = run.getLast().errors();
-        checksum = run.getLast().checksum();
         for (IntervalGroup group : groupsByInterval.values()) {
             if (group.isDue(position, isLive)) {
                 group.lastEventTimestamp = position;
@@ -328,7 +325,7 @@ final class FanOut {
             subscriber.releaseWithheldSnapshot(viewIndex);
         }
         subscriber.cursor = position;
-        subscriber.completeTimestamp(false, parts, viewErrors, checksum);
+        subscriber.completeTimestamp(false, parts, viewErrors);
     }
 
     private void resetDeliveredBuffers(Member member) {

@@ -1,5 +1,6 @@
 package dev.lockstep.gateway.feed;
 
+import dev.lockstep.core.Cursor;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.HeapBudget;
 import dev.lockstep.core.LockstepException;
@@ -87,7 +88,7 @@ public final class FeedHub implements FeedService {
     }
 
     private Feed openSharedFeed(FeedRequest request, FeedSink sink) {
-        Subscriber subscriber = new Subscriber(request, sink, context.withheldAccount());
+        Subscriber subscriber = new Subscriber(request, sink, context);
         context.liveExecutor().execute(() -> addSubscriber(subscriber));
         return new Feed() {
             @Override
@@ -145,8 +146,8 @@ public final class FeedHub implements FeedService {
     }
 
     private boolean isDiscarded(Subscriber subscriber) {
-        Long cursor = subscriber.request.afterTimestamp();
-        return cursor != null && discardedTimestamp > 0 && cursor <= discardedTimestamp;
+        Cursor cursor = subscriber.request.cursor();
+        return cursor != null && discardedTimestamp > 0 && cursor.timestamp() <= discardedTimestamp;
     }
 
     private void requireSnapshot(Subscriber subscriber) {
@@ -180,7 +181,7 @@ public final class FeedHub implements FeedService {
             snapshotLeases.removeSubscriber(subscriber);
             dispatcher.addSubscriber(subscriber);
         };
-        if (subscriber.request.afterTimestamp() == null) {
+        if (subscriber.request.cursor() == null) {
             snapshotLeases.addSubscriber(subscriber);
             new SnapshotStream(context, snapshotPages, subscriber, errors, this::runWhenWritable, dispatch).start();
         } else {

@@ -1,15 +1,13 @@
 package dev.lockstep.gateway.feed;
 
-import dev.lockstep.dataflow.output.OutputChecksum;
+import dev.lockstep.core.Cursor;
 import dev.lockstep.gateway.read.RowPage;
 import dev.lockstep.gateway.read.ViewState;
 import dev.lockstep.query.Snapshot;
 import dev.lockstep.query.feed.FeedView;
 import dev.lockstep.worker.output.CompletedTimestamp;
 import dev.lockstep.worker.output.ViewSelection;
-import dev.lockstep.worker.topology.WithheldSnapshots;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** What feeds read from the cluster. Methods are thread-safe, and their futures complete on any thread. */
@@ -24,13 +22,10 @@ public interface FeedSource {
     CompletableFuture<List<CompletedTimestamp>> readHistory(ViewSelection selection, long afterTimestamp, int maxBytes);
 
     /** Fails with CURSOR_EXPIRED unless cursor, which is not above a strict timestamp, is a timestamp of this history. */
-    CompletableFuture<Void> checkCursor(long cursor);
+    CompletableFuture<Void> checkCursor(Cursor cursor);
 
-    /** Returns the output checksum at a timestamp of this history. It is unknown where the history has expired. */
-    CompletableFuture<OutputChecksum> fetchChecksum(long timestamp);
-
-    /** Returns the cluster's id, which is known once a strict timestamp has been acquired. */
-    long getClusterId();
+    /** Returns the {@link Cursor#lineageId} of a strict or published timestamp. */
+    long getLineageId(long timestamp);
 
     /** Returns a view's state at the newest timestamp that is not above timestamp; fails with CURSOR_EXPIRED. */
     CompletableFuture<ViewState> getViewState(int viewId, long timestamp);
@@ -43,10 +38,4 @@ public interface FeedSource {
 
     /** Keeps timestamp readable, for all views, for as long as after a page of a snapshot. */
     void renewSnapshot(int viewId, long timestamp);
-
-    /** Durably records that a snapshot at timestamp withholds the rows of these views. */
-    CompletableFuture<?> recordWithheldSnapshot(Set<Integer> viewIds, long timestamp);
-
-    /** Returns at least the withheld snapshots that were recorded before strictTimestamp was acquired. */
-    CompletableFuture<WithheldSnapshots> getWithheldSnapshots(long strictTimestamp);
 }

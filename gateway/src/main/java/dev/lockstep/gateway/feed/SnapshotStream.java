@@ -8,11 +8,9 @@ import dev.lockstep.query.feed.FeedFormat;
 import dev.lockstep.query.feed.FeedView;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,26 +45,15 @@ final class SnapshotStream {
         errors.forEach(error -> subscriber.withheldSnapshots.put(error.viewIndex(), new ArrayList<>()));
     }
 
-    /** Records the withheld views first, so that {@link Admission} never resumes this feed without their rows. */
     void start() {
-        if (errors.isEmpty()) {
-            sendView(0);
-            return;
-        }
-        Set<Integer> viewIds = errors.stream()
-                .map(error -> subscriber.views.get(error.viewIndex()).id())
-                .collect(Collectors.toSet());
-        context.whenComplete(
-                context.source().recordWithheldSnapshot(viewIds, subscriber.cursor),
-                _ -> sendView(0),
-                subscriber::fail);
+        sendView(0);
     }
 
     private void sendView(int viewIndex) {
         if (viewIndex < subscriber.views.size()) {
             sendPage(viewIndex, null);
         } else {
-            subscriber.completeTimestamp(true, List.of(), errors, subscriber.snapshotChecksum);
+            subscriber.completeTimestamp(true, List.of(), errors);
             completionHandler.run();
         }
     }

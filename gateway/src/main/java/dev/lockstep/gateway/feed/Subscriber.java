@@ -4,7 +4,6 @@ import com.google.common.collect.Iterables;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.MemoryAccount;
-import dev.lockstep.dataflow.output.OutputChecksum;
 import dev.lockstep.query.feed.FeedEvent;
 import dev.lockstep.query.feed.FeedFormat;
 import dev.lockstep.query.feed.FeedRequest;
@@ -44,20 +43,20 @@ final class Subscriber {
     final Map<Integer, List<byte[]>> withheldSnapshots = new HashMap<>(0);
 
     long cursor;
-    long clusterId;
-    OutputChecksum snapshotChecksum = OutputChecksum.UNKNOWN;
 
     /** See {@link LiveSelection}. */
     long selectionVersion;
 
+    private final FeedSource source;
     private final FeedSink sink;
     private volatile boolean isClosed;
 
     /** The first catalog version at which the user was checked, which tells it from a later user of the same name. */
     volatile long loginVersion;
 
-    Subscriber(FeedRequest request, FeedSink sink, MemoryAccount withheldAccount) {
-        this.withheldReservation = withheldAccount.openReservation();
+    Subscriber(FeedRequest request, FeedSink sink, FeedContext context) {
+        this.source = context.source();
+        this.withheldReservation = context.withheldAccount().openReservation();
         this.request = request;
         this.loginVersion = request.loginVersion();
         this.views = request.views();
@@ -134,12 +133,10 @@ final class Subscriber {
         }
     }
 
-    /** Delivers the event that ends the timestamp at the cursor, at which the cluster's output has checksum. */
-    void completeTimestamp(
-            boolean isSnapshot, List<FeedEvent.Part> parts, List<FeedEvent.ViewError> errors, OutputChecksum checksum) {
-        boolean isResumable = withheldSnapshots.isEmpty();
-        long fingerprint = isResumable ? Fingerprints.computeFingerprint(clusterId, checksum) : 0;
-        deliverEvent(new FeedEvent(cursor, isSnapshot, true, isResumable, parts, errors, fingerprint));
+    /** Delivers the event that ends the timestamp at the cursor. */
+    void completeTimestamp(boolean isSnapshot, List<FeedEvent.Part> parts, List<FeedEvent.ViewError> errors) {
+        deliverEvent(new FeedEvent(
+                cursor, isSnapshot, true, withheldSnapshots.isEmpty(), parts, errors, source.getLineageId(cursor)));
     }
 
     synchronized void fail(Throwable failure) {

@@ -8,7 +8,6 @@ import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.expression.text.TextOutput;
 import dev.lockstep.gateway.connection.ChannelFeedSink;
-import dev.lockstep.gateway.feed.AmbiguousCursorException;
 import dev.lockstep.gateway.json.JsonFeedFormat;
 import dev.lockstep.gateway.json.JsonSupport;
 import dev.lockstep.query.feed.FeedEvent;
@@ -33,7 +32,6 @@ final class EventStreamSink extends ChannelFeedSink {
     private final List<FeedView> views;
     private final byte[][] quotedNames;
     private final long maxSnapshotRowCount;
-    private final boolean hasFingerprints;
     private final Runnable credentialCheck;
     private final BitSet writtenViews = new BitSet();
     private long snapshotRowCount;
@@ -46,7 +44,6 @@ final class EventStreamSink extends ChannelFeedSink {
             AtomicLong sharedQueuedBytes,
             List<FeedView> views,
             long maxSnapshotRowCount,
-            boolean hasFingerprints,
             Runnable credentialCheck) {
         super(exchange.channel, sharedQueuedBytes);
         this.exchange = exchange;
@@ -54,7 +51,6 @@ final class EventStreamSink extends ChannelFeedSink {
         this.quotedNames =
                 views.stream().map(view -> JsonSupport.encodeValue(view.name())).toArray(byte[][]::new);
         this.maxSnapshotRowCount = maxSnapshotRowCount;
-        this.hasFingerprints = hasFingerprints;
         this.credentialCheck = credentialCheck;
     }
 
@@ -84,9 +80,10 @@ final class EventStreamSink extends ChannelFeedSink {
         if (event.isSnapshot()) {
             countSnapshotRows(event);
         }
+        String cursor = event.getCursor().toString();
         boolean isWhole = event.isComplete() && !isInEvent;
         if (isWhole) {
-            writeId(event, writer);
+            JsonSupport.writeAscii("id: " + cursor + "\n", writer);
         }
         JsonSupport.writeAscii("data: ", writer);
         if (!isInEvent) {
@@ -100,10 +97,10 @@ final class EventStreamSink extends ChannelFeedSink {
             }
             closeChanges(writer);
             writeErrors(event.errors(), writer);
-            JsonSupport.writeAscii("}\n", writer);
+            JsonSupport.writeAscii(",\"cursor\":\"" + cursor + "\"}\n", writer);
         }
         if (event.isComplete() && !isWhole) {
-            writeId(event, writer);
+            JsonSupport.writeAscii("id: " + cursor + "\n", writer);
         }
         writer.writeByte('\n');
     }
@@ -113,9 +110,7 @@ final class EventStreamSink extends ChannelFeedSink {
         if (!exchange.isResponseStarted()) {
             if (failure.getCode().isRetryable()) {
                 sendRetry(exchange, failure);
-            } else if (failure.getCause() instanceof AmbiguousCursorException
-                    && !EventId.getLastEventId(exchange).isEmpty()) {
-                sendRestart(failure);
+
             } else {
                 exchange.sendFailure(failure);
             }
@@ -141,17 +136,6 @@ final class EventStreamSink extends ChannelFeedSink {
         LingeringClose.closeChannel(channel);
     }
 
-    /** Reports the failure with an id that is not a cursor, so that an EventSource reconnects for a new snapshot. */
-    private void sendRestart(LockstepException failure) {
-        String event = "%sid: %s%s\nevent: error\ndata: %s\n\n"
-                .formatted(
-                        RETRY_FIELD,
-                        EventId.NOT_RESUMABLE_PREFIX,
-                        EventId.getLastEventId(exchange),
-                        new String(JsonSupport.encodeFailure(failure), UTF_8));
-        exchange.sendResponse(HttpResponseStatus.OK, CONTENT_TYPE, event.getBytes(UTF_8));
-    }
-
     private void countSnapshotRows(FeedEvent event) {
         snapshotRowCount +=
                 event.parts().stream().mapToLong(FeedEvent.Part::rowCount).sum();
@@ -161,15 +145,6 @@ final class EventStreamSink extends ChannelFeedSink {
                     "the snapshot has more than max_snapshot_rows=%d rows; add a filter",
                     maxSnapshotRowCount);
         }
-    }
-
-    private void writeId(FeedEvent event, ByteWriter writer) {
-        JsonSupport.writeAscii(event.isResumable() ? "id: " : "id: " + EventId.NOT_RESUMABLE_PREFIX, writer);
-        TextOutput.writeLong(event.timestamp(), writer);
-        if (hasFingerprints && event.isResumable()) {
-            TextOutput.writeLong(event.fingerprint(), writer.writeByte(EventId.SEPARATOR));
-        }
-        writer.writeByte('\n');
     }
 
     private void writeHeader(FeedEvent event, ByteWriter writer) {

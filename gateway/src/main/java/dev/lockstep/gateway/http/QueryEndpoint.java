@@ -4,6 +4,7 @@ import com.google.common.base.Joiner;
 import dev.lockstep.change.Utf8Text;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.ByteWriter;
+import dev.lockstep.core.Cursor;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.expression.text.JsonOutput;
@@ -40,7 +41,7 @@ record QueryEndpoint(ConnectionContext context) {
     record QueryRequest(
             @Nullable List<String> queries,
             @Nullable Long asOf,
-            @Nullable Long minTimestamp,
+            @Nullable String minTimestamp,
             @Nullable Long maxStalenessMs) {}
 
     record ScriptRequest(@Nullable String sql) {}
@@ -101,7 +102,7 @@ record QueryEndpoint(ConnectionContext context) {
                     ErrorCode.INVALID_REQUEST,
                     "max_staleness_ms must not be negative, excludes as_of, and needs min_timestamp: the highest timestamp that the client has seen, or 0");
         }
-        long minTimestamp = Objects.requireNonNullElse(request.minTimestamp(), 0L);
+        String minTimestamp = Objects.requireNonNullElse(request.minTimestamp(), "0");
         return new ReadOptions(request.asOf(), maxStalenessMillis, seenTimestamp)
                 .withRequestedMinTimestamp(minTimestamp);
     }
@@ -136,7 +137,7 @@ record QueryEndpoint(ConnectionContext context) {
         try {
             long timestamp = statements.applyAsLong(session, results::writeResult);
             exchange.seenTimestamp.accumulate(timestamp);
-            results.finishResponse(timestamp, rowCounts);
+            results.finishResponse(timestamp, session.findCursor(timestamp), rowCounts);
         } finally {
             exchange.channel.closeFuture().removeListener(canceller);
             context.requestPermits().release();
@@ -181,11 +182,12 @@ record QueryEndpoint(ConnectionContext context) {
             JsonSupport.writeAscii("]}", writer);
         }
 
-        void finishResponse(long timestamp, List<Long> rowCounts) {
+        void finishResponse(long timestamp, @Nullable Cursor cursor, List<Long> rowCounts) {
             String counts = rowCounts.isEmpty()
                     ? ""
                     : ",\"row_counts\":[" + Joiner.on(',').join(rowCounts) + "]";
-            JsonSupport.writeAscii("]" + counts + ",\"timestamp\":" + timestamp + "}\n", writer);
+            String cursorField = cursor == null ? "" : ",\"cursor\":\"" + cursor + '"';
+            JsonSupport.writeAscii("]" + counts + cursorField + ",\"timestamp\":" + timestamp + "}\n", writer);
             if (exchange.isResponseStarted()) {
                 sendChunk();
                 exchange.channel.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT);

@@ -1,5 +1,6 @@
 package dev.lockstep.gateway.http;
 
+import dev.lockstep.core.Cursor;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.gateway.access.Principal;
@@ -20,13 +21,11 @@ import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import org.jspecify.annotations.Nullable;
 
 /** {@code GET /v1/subscribe}. */
 record SubscribeEndpoint(ConnectionContext context) {
     private static final String FILTER_PREFIX = "filter.";
-    private static final Set<String> PARAMETER_NAMES =
-            Set.of("views", "after", "cluster_id", "fingerprints", "resumable", "min_interval_ms", "max_snapshot_rows");
+    private static final Set<String> PARAMETER_NAMES = Set.of("views", "after", "min_interval_ms", "max_snapshot_rows");
     private static final long CHECK_INTERVAL_MILLIS = 1000;
     /** A gateway that is cut off from the cluster closes its streams, so that a load balancer can move them. */
     private static final long MAX_STALL_MILLIS = 5000;
@@ -45,13 +44,14 @@ record SubscribeEndpoint(ConnectionContext context) {
         exchange.checkParameterNames(name -> PARAMETER_NAMES.contains(name)
                 || (name.startsWith(FILTER_PREFIX) && viewNames.contains(name.substring(FILTER_PREFIX.length()))));
         viewNames.forEach(principal::checkView);
-        EventId eventId = EventId.findCursor(exchange);
-        Long cursor = eventId == null ? null : eventId.timestamp();
-        long fingerprint = eventId == null ? 0 : eventId.fingerprint();
+        String lastEventId = exchange.request.headers().get("last-event-id", "");
+        String cursorText = lastEventId.isEmpty() ? parameters.get("after") : lastEventId;
+        Cursor cursor = cursorText == null
+                ? null
+                : Cursor.parseText(lastEventId.isEmpty() ? "after" : "Last-Event-ID", cursorText);
         Snapshot strict = context.gateway().fetchStrictSnapshot().join();
         Catalog catalog = strict.catalog();
         principal.checkCredentials(catalog, context.gateway());
-        checkClusterId(exchange, cursor);
         exchange.detectDisconnect();
         List<FeedView> views = ConnectionContext.runStatement(
                 principal.userName(),
@@ -62,29 +62,27 @@ record SubscribeEndpoint(ConnectionContext context) {
                                 principal.userName(),
                                 name,
                                 parameters.get(FILTER_PREFIX + name),
-                                cursor != null
-                                        || !EventId.getLastEventId(exchange).isEmpty()))
+                                cursor != null))
                         .toList());
-        long lastEventTimestamp = EventId.findNonResumableTimestamp(exchange);
-        if (lastEventTimestamp > 0
-                && lastEventTimestamp <= strict.timestamp()
-                && !context.gateway().getHistory().isForeign(lastEventTimestamp)) {
-            views.forEach(view -> checkNotRecreated(view, lastEventTimestamp));
+        // An EventSource cannot omit its last id, so one that is not resumable asks for a new snapshot.
+        boolean isRestart = cursor != null && !cursor.isResumable() && !lastEventId.isEmpty();
+        if (cursor != null
+                && isRestart
+                && cursor.timestamp() <= strict.timestamp()
+                && context.gateway().getHistory().containsCursor(cursor)) {
+            views.forEach(view -> checkNotRecreated(view, cursor.timestamp()));
         }
         FeedRequest request = new FeedRequest(
                 principal.userName(),
                 views,
-                cursor,
+                isRestart ? null : cursor,
                 getInteger(parameters, "min_interval_ms", 0),
-                Boolean.parseBoolean(parameters.get("resumable")),
-                principal.loginVersion(),
-                fingerprint);
+                principal.loginVersion());
         EventStreamSink sink = new EventStreamSink(
                 exchange,
                 context.queuedFeedBytes(),
                 views,
                 getInteger(parameters, "max_snapshot_rows", Long.MAX_VALUE),
-                fingerprint != 0 || Boolean.parseBoolean(parameters.get("fingerprints")),
                 principal.createCredentialCheck(context.gateway()));
         exchange.channel
                 .eventLoop()
@@ -92,20 +90,6 @@ record SubscribeEndpoint(ConnectionContext context) {
                         context.gateway().getFeeds(), context.gateway()::awaitRecentFeedCatalog, request));
         exchange.inbox.setInputEndListener(exchange.channel::close);
         superviseStream(exchange, principal, sink);
-    }
-
-    /** Two clusters that run at the same time issue some of the same timestamps, which only their ids distinguish. */
-    private void checkClusterId(HttpExchange exchange, @Nullable Long cursor) {
-        String clusterId = context.gateway().getHistory().formatClusterId();
-        String requestedId = exchange.getParameters().getOrDefault("cluster_id", clusterId);
-        exchange.setHeader("lockstep-cluster-id", clusterId);
-        if (!requestedId.equalsIgnoreCase(clusterId)) {
-            throw LockstepException.format(
-                    cursor == null ? ErrorCode.HISTORY_MISMATCH : ErrorCode.CURSOR_EXPIRED,
-                    "cluster_id=%s is not this cluster's id, %s",
-                    requestedId,
-                    clusterId);
-        }
     }
 
     /**

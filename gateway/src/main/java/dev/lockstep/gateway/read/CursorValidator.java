@@ -2,44 +2,43 @@ package dev.lockstep.gateway.read;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.lockstep.core.Cursor;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
-import dev.lockstep.dataflow.output.OutputChecksum;
+import dev.lockstep.sequencer.ClusterHistory;
 import dev.lockstep.worker.output.CompletedTimestamp;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
-/** Checks that a cursor is a timestamp of this history, not just a number between two of them. Confined to the event loop. */
+/** Checks that a cursor names this history and one of its timestamps. Confined to the event loop. */
 public final class CursorValidator {
     /** Half of these cover the default retention of feeds, so most cursors need no request. */
     private static final int MAX_TIMESTAMP_COUNT = 1 << 17;
 
     private final Timeline timeline;
     private final ViewStates viewStates;
+    private final Supplier<ClusterHistory> history;
 
     /** The latest consecutive timestamps that this gateway has published. */
     private final LongArrayList timestamps = new LongArrayList();
 
-    /** The output checksum at each of {@link #timestamps}. */
-    private final List<OutputChecksum> checksums = new ArrayList<>();
-
     private final Map<Long, CompletableFuture<Long>> pendingLookups = new HashMap<>();
 
-    public CursorValidator(Timeline timeline, ViewStates viewStates) {
+    public CursorValidator(Timeline timeline, ViewStates viewStates, Supplier<ClusterHistory> history) {
+        this.history = history;
         this.timeline = timeline;
         this.viewStates = viewStates;
     }
 
     /** Returns the refusal of a cursor that is not one of the cluster's timestamps. */
-    public static LockstepException createForeignCursorError(long cursor) {
+    public static LockstepException createForeignCursorError(Cursor cursor) {
         return LockstepException.format(
                 ErrorCode.CURSOR_EXPIRED,
-                "cursor=%d is not a timestamp of this cluster; it may be from another cluster or from a history that a restore has discarded",
+                "cursor=%s is from another cluster or from a history that a restore has discarded; subscribe without a cursor",
                 cursor);
     }
 
@@ -48,31 +47,36 @@ public final class CursorValidator {
         if (timestamps.isEmpty() || timestamps.topLong() != completed.previousTimestamp()) {
             timestamps.clear();
             timestamps.add(completed.previousTimestamp());
-            checksums.clear();
-            checksums.add(OutputChecksum.UNKNOWN);
         } else if (timestamps.size() == MAX_TIMESTAMP_COUNT) {
             timestamps.removeElements(0, MAX_TIMESTAMP_COUNT / 2);
-            checksums.subList(0, MAX_TIMESTAMP_COUNT / 2).clear();
         }
         timestamps.add(completed.timestamp());
-        checksums.add(completed.checksum());
     }
 
-    /** Returns the output checksum at a timestamp, once that is published. It is unknown beyond the history. */
-    public CompletableFuture<OutputChecksum> fetchChecksum(long timestamp) {
-        return timeline.awaitTimestamp(timestamp).thenCompose(_ -> {
-            int index = findIndex(timestamp);
-            return index > 0 ? completedFuture(checksums.get(index)) : viewStates.readChecksum(timestamp);
-        });
+    /** Returns whether this history includes cursor, whose timestamp is not above a strict or published one. */
+    CompletableFuture<Boolean> matchesLineage(Cursor cursor) {
+        if (cursor.lineageId() <= Cursor.MAX_LINEAGE_ID) {
+            return completedFuture(history.get().containsCursor(cursor));
+        }
+        return history.get().isForeign(cursor.timestamp())
+                ? completedFuture(false)
+                : timeline.awaitTimestamp(cursor.timestamp())
+                        .thenCompose(_ -> viewStates.readChecksum(cursor.timestamp()))
+                        .thenApply(checksum -> ReleasedFingerprints.matchesHistory(
+                                cursor.lineageId(), history.get().clusterId(), checksum));
     }
 
-    /** Fails with CURSOR_EXPIRED unless cursor, which is not above a strict timestamp, is a timestamp. */
-    public CompletableFuture<Void> checkCursor(long cursor) {
-        return findLastTimestamp(cursor).thenAccept(timestamp -> {
-            if (timestamp != cursor) {
-                throw createForeignCursorError(cursor);
-            }
-        });
+    /** Fails with CURSOR_EXPIRED unless cursor, which is not above a strict timestamp, is a timestamp of this history. */
+    public CompletableFuture<Void> checkCursor(Cursor cursor) {
+        return matchesLineage(cursor)
+                .thenCompose(isMatch -> isMatch
+                        ? findLastTimestamp(cursor.timestamp())
+                        : CompletableFuture.failedFuture(createForeignCursorError(cursor)))
+                .thenAccept(timestamp -> {
+                    if (timestamp != cursor.timestamp()) {
+                        throw createForeignCursorError(cursor);
+                    }
+                });
     }
 
     /** Returns the timestamp that a read {@code AS OF timeMillis} sees. Fails with TIMESTAMP_COMPACTED beyond the history. */

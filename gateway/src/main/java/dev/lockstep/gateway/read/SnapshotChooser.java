@@ -1,5 +1,6 @@
 package dev.lockstep.gateway.read;
 
+import dev.lockstep.core.Cursor;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.query.ReadOptions;
@@ -38,6 +39,7 @@ public final class SnapshotChooser {
     private final SequencerClient sequencer;
     private final CatalogCache catalogs;
     private final Timeline timeline;
+    private final CursorValidator cursors;
     private final TimestampAges ages = new TimestampAges();
     private volatile @Nullable Long freshAsOfMillis;
     private boolean isProbing;
@@ -46,11 +48,16 @@ public final class SnapshotChooser {
     private @Nullable CompletableFuture<Snapshot> gatheredReads;
 
     public SnapshotChooser(
-            Environment environment, SequencerClient sequencer, CatalogCache catalogs, Timeline timeline) {
+            Environment environment,
+            SequencerClient sequencer,
+            CatalogCache catalogs,
+            Timeline timeline,
+            CursorValidator cursors) {
         this.environment = environment;
         this.sequencer = sequencer;
         this.catalogs = catalogs;
         this.timeline = timeline;
+        this.cursors = cursors;
         environment.getScheduler().scheduleRepeating(PROBE_INTERVAL, this::sendProbe);
     }
 
@@ -76,6 +83,9 @@ public final class SnapshotChooser {
     }
 
     public CompletableFuture<Snapshot> acquireSnapshot(ReadOptions options) {
+        if (options.minCursor() != null) {
+            return acquireInLineage(options, options.minCursor());
+        }
         long minTimestamp = options.requestedMinTimestamp();
         if (minTimestamp < MIN_REAL_TIMESTAMP) {
             return chooseSnapshot(options);
@@ -88,6 +98,36 @@ public final class SnapshotChooser {
                         minTimestamp);
             }
             return snapshot;
+        });
+    }
+
+    /** Only a strict timestamp tells an unpublished cursor from a foreign one. A bounded read is refused instead of waiting for it. */
+    private CompletableFuture<Snapshot> acquireInLineage(ReadOptions options, Cursor minCursor) {
+        long publishedTimestamp = timeline.getPublishedTimestamp();
+        if (minCursor.timestamp() <= publishedTimestamp) {
+            return checkLineage(minCursor, publishedTimestamp).thenCompose(_ -> chooseSnapshot(options));
+        }
+        if (options.maxStalenessMillis() != null && options.asOfTimestamp() == null) {
+            return chooseSnapshot(options)
+                    .thenCompose(snapshot ->
+                            checkLineage(minCursor, snapshot.timestamp()).thenApply(_ -> snapshot));
+        }
+        return catalogs.acquireStrictSnapshot()
+                .thenCompose(strict -> checkLineage(minCursor, strict.timestamp()))
+                .thenCompose(_ -> chooseSnapshot(options));
+    }
+
+    private CompletableFuture<Void> checkLineage(Cursor minCursor, long latestTimestamp) {
+        CompletableFuture<Boolean> comparison = minCursor.timestamp() <= latestTimestamp
+                ? cursors.matchesLineage(minCursor)
+                : CompletableFuture.completedFuture(false);
+        return comparison.thenAccept(isMatch -> {
+            if (!isMatch) {
+                throw LockstepException.format(
+                        ErrorCode.HISTORY_MISMATCH,
+                        "min_timestamp=%s is from another cluster or from a history that a restore has discarded",
+                        minCursor);
+            }
         });
     }
 

@@ -9,7 +9,6 @@ import dev.lockstep.plan.catalog.CatalogRelation;
 import dev.lockstep.worker.client.WorkerClient;
 import dev.lockstep.worker.output.CompletedTimestamp;
 import dev.lockstep.worker.output.ViewSelection;
-import dev.lockstep.worker.topology.WithheldSnapshots;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
@@ -31,7 +30,6 @@ public final class ViewStates {
     private final SequencedMap<Long, CompletableFuture<Timeline.State>> historicalStates = new LinkedHashMap<>();
     private final SequencedMap<Long, CompletableFuture<OutputChecksum>> checksums = new LinkedHashMap<>();
     private final SequencedMap<Window, CompletableFuture<StateChanges>> windows = new LinkedHashMap<>();
-    private final SequencedMap<Long, CompletableFuture<WithheldSnapshots>> withheldSnapshots = new LinkedHashMap<>();
 
     public ViewStates(CatalogCache catalogs, Timeline timeline, WorkerClient workers) {
         this.catalogs = catalogs;
@@ -91,16 +89,6 @@ public final class ViewStates {
         return timeline.findState(earlier) != null
                 ? CompletableFuture.completedFuture(earlier)
                 : searchBackward(viewId, earlier, SEARCH_WINDOW_MILLIS);
-    }
-
-    /** Any timestamp after strictTimestamp follows, in the sequencers' log, all that was recorded before its read. */
-    public CompletableFuture<WithheldSnapshots> getWithheldSnapshots(long strictTimestamp) {
-        long laterTimestamp = strictTimestamp + 1;
-        return computeCached(
-                withheldSnapshots,
-                strictTimestamp,
-                () -> timeline.awaitTimestamp(laterTimestamp)
-                        .thenCompose(_ -> workers.getCoordinator().getWithheldSnapshots(laterTimestamp)));
     }
 
     CompletableFuture<OutputChecksum> readChecksum(long timestamp) {

@@ -129,10 +129,7 @@ class ChannelFeedSinkTest {
     @CsvSource({"PERMISSION_DENIED, failure", "AUTHENTICATION_FAILED, failure", "VIEW_DROPPED, event failure"})
     void discardsQueuedEventsOnlyWhenAccessEnds(ErrorCode code, String expected) {
         RecordingSink sink = new RecordingSink();
-        sink.openFeed(
-                (_, _) -> new IdleFeed(),
-                () -> confirmation,
-                new FeedRequest("reader", List.of(), null, 0, false, 0, 0));
+        sink.openFeed((_, _) -> new IdleFeed(), () -> confirmation, new FeedRequest("reader", List.of(), null, 0, 0));
         embedded.unsafe().outboundBuffer().setUserDefinedWritability(1, false);
         sink.handleEvent(new FeedEvent(8, false, true, true, List.of(), List.of()));
         sink.handleFailure(new LockstepException(code, "the feed ends"));

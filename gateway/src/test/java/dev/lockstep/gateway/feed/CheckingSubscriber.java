@@ -3,6 +3,7 @@ package dev.lockstep.gateway.feed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.core.Batch;
+import dev.lockstep.core.Cursor;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TextWords;
@@ -31,9 +32,6 @@ final class CheckingSubscriber {
     private boolean isWritable = true;
     private boolean isResumable;
 
-    /** False for a client that keeps nothing but the timestamp. */
-    boolean vouchesForCursor;
-
     /** Whether the sink becomes unwritable after each part of a snapshot. */
     boolean blocksInSnapshot;
 
@@ -56,7 +54,11 @@ final class CheckingSubscriber {
     void connect() {
         disconnect();
         isWritable = true;
-        FeedRequest request = new FeedRequest("reader", views, cursor, intervalMillis, vouchesForCursor && isResumable);
+        FeedRequest request = new FeedRequest(
+                "reader",
+                views,
+                cursor == null ? null : new Cursor(cursor, source.getLineageId(cursor), isResumable),
+                intervalMillis);
         feed = hub.openFeed(request, new Sink(request));
     }
 
@@ -180,8 +182,8 @@ final class CheckingSubscriber {
             if (restartsInError
                     && cause.getCode() == ErrorCode.CURSOR_EXPIRED
                     && views.stream().anyMatch(view -> source.isInError(view.id(), cursor))) {
-                assertThat(request.isCursorResumable())
-                        .as("a vouched cursor is never ambiguous")
+                assertThat(request.cursor().isResumable())
+                        .as("a resumable cursor is not refused within an error")
                         .isFalse();
                 cursor = null;
                 connect();

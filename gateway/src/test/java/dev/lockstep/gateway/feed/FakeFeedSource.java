@@ -4,6 +4,7 @@ import dev.lockstep.core.Batch;
 import dev.lockstep.core.ByteWriter;
 import dev.lockstep.core.Column;
 import dev.lockstep.core.ColumnCodec;
+import dev.lockstep.core.Cursor;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
@@ -30,7 +31,6 @@ import dev.lockstep.transport.Environment;
 import dev.lockstep.worker.output.CompletedTimestamp;
 import dev.lockstep.worker.output.DeltaSplitter;
 import dev.lockstep.worker.output.ViewSelection;
-import dev.lockstep.worker.topology.WithheldSnapshots;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -70,7 +70,7 @@ final class FakeFeedSource implements FeedSource {
     private final Set<Integer> viewsInError = new TreeSet<>();
     private ViewSelection liveSelection = ViewSelection.EMPTY;
     private long liveVersion;
-    private WithheldSnapshots withheldSnapshots = WithheldSnapshots.NONE;
+
     private Catalog catalog;
     private boolean hasFaults = true;
     int snapshotPageRowCount = 2;
@@ -260,17 +260,12 @@ final class FakeFeedSource implements FeedSource {
     }
 
     @Override
-    public CompletableFuture<Void> checkCursor(long cursor) {
+    public CompletableFuture<Void> checkCursor(Cursor cursor) {
         return CompletableFuture.completedFuture(null);
     }
 
     @Override
-    public CompletableFuture<OutputChecksum> fetchChecksum(long timestamp) {
-        return CompletableFuture.completedFuture(OutputChecksum.UNKNOWN);
-    }
-
-    @Override
-    public long getClusterId() {
+    public long getLineageId(long timestamp) {
         return 1;
     }
 
@@ -301,16 +296,6 @@ final class FakeFeedSource implements FeedSource {
 
     @Override
     public void renewSnapshot(int viewId, long timestamp) {}
-
-    @Override
-    public CompletableFuture<?> recordWithheldSnapshot(Set<Integer> viewIds, long timestamp) {
-        return reply(() -> withheldSnapshots = withheldSnapshots.withSnapshot(viewIds, timestamp));
-    }
-
-    @Override
-    public CompletableFuture<WithheldSnapshots> getWithheldSnapshots(long strictTimestamp) {
-        return reply(() -> withheldSnapshots);
-    }
 
     static boolean matchesFilter(FeedView view, Row row) {
         ValuePool pool = new ValuePool();

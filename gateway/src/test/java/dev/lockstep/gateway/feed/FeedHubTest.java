@@ -92,7 +92,6 @@ class FeedHubTest {
                 subscribers.add(subscribe(List.of(0L, 0L, 100L, 250L).get(random.nextInt(4)), views));
             }
             CheckingSubscriber subscriber = subscribers.get(random.nextInt(subscribers.size()));
-            subscriber.vouchesForCursor = random.nextBoolean();
             switch (random.nextInt(5)) {
                 case 0 -> subscriber.disconnect();
                 case 1 -> subscriber.setWritable(false);
@@ -172,7 +171,7 @@ class FeedHubTest {
         });
         source.snapshotPageRowCount = Integer.MAX_VALUE;
         FeedService.Feed feed =
-                hub.openFeed(new FeedRequest("reader", List.of(bindView(2, "key >= 0")), null, 1_000, false), sink);
+                hub.openFeed(new FeedRequest("reader", List.of(bindView(2, "key >= 0")), null, 1_000), sink);
         simulation.runFor(Duration.ofMillis(200));
         feed.close();
     }
@@ -221,8 +220,7 @@ class FeedHubTest {
     void refusesOnlyTheCursorsThatMayLackTheRowsOfAViewInError() {
         startHealthyHub();
         CheckingSubscriber earlier = subscribe(0, bindView(1, null));
-        CheckingSubscriber vouching = subscribe(0, bindView(1, null));
-        vouching.vouchesForCursor = true;
+        CheckingSubscriber complete = subscribe(0, bindView(1, null));
         simulation.runFor(Duration.ofSeconds(1));
         source.setInError(1);
         simulation.runFor(Duration.ofSeconds(1));
@@ -230,7 +228,7 @@ class FeedHubTest {
         simulation.runFor(Duration.ofSeconds(1));
         CheckingSubscriber lacking = subscribe(0, bindView(1, null));
         simulation.runFor(Duration.ofSeconds(1));
-        List<CheckingSubscriber> subscribers = List.of(earlier, vouching, lacking);
+        List<CheckingSubscriber> subscribers = List.of(earlier, complete, lacking);
         subscribers.forEach(CheckingSubscriber::disconnect);
         source.stopFaults();
         simulation.runFor(Duration.ofSeconds(1));

@@ -162,8 +162,7 @@ class FeedIsolationTest {
     }
 
     @Test
-    @KnownBug(id = "R4", failure = "may come from a snapshot that withheld")
-    void resumesABareCursorAfterAnotherClientsSnapshotInTheSameError() {
+    void resumesAfterAnotherClientsSnapshotInTheSameError() {
         CheckingSubscriber subscriber = subscribe(0, bindView(1, null));
         source.setInError(1);
         runForSeconds(1);

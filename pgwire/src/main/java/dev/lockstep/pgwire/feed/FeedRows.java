@@ -17,12 +17,11 @@ import dev.lockstep.sql.statement.Statement;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The rows of a subscription: {@code timestamp, kind, view_name, weight}, and then the view's columns, or for several
  * views one JSON array. {@code kind} is {@code change}, {@code error: <code>} (the view's changes are withheld) or {@code end}
- * (the timestamp is complete; {@code end: not_resumable} if it is no valid cursor).
+ * (the timestamp is complete; {@code end: not_resumable} if no feed can resume there). An end row has its cursor in {@code view_name}.
  */
 public record FeedRows(List<Column> columns, boolean isJson) {
     private static final List<Column> PREFIX = List.of(
@@ -65,8 +64,8 @@ public record FeedRows(List<Column> columns, boolean isJson) {
         return rows;
     }
 
-    /** Appends the rows that follow a complete event's changes: one for each view in error, and the end, whose weight may be the fingerprint. */
-    void appendClosingRows(FeedEvent event, boolean hasFingerprints, List<FeedView> views, ValuePool pool, Batch rows) {
+    /** Appends the rows that follow a complete event's changes: one for each view in error, and the end. */
+    void appendClosingRows(FeedEvent event, List<FeedView> views, ValuePool pool, Batch rows) {
         for (FeedEvent.ViewError error : event.errors()) {
             String kind = "error: " + error.code().getWireName();
             rows.appendRow(
@@ -77,12 +76,11 @@ public record FeedRows(List<Column> columns, boolean isJson) {
                             pool),
                     1);
         }
-        long[] end = createRow(event.timestamp(), event.isResumable() ? "end" : "end: not_resumable", null, pool);
-        end[PREFIX.size() - 1] = hasFingerprints && event.isResumable() ? event.fingerprint() : Words.NULL;
-        rows.appendRow(end, 1);
+        String kind = event.isResumable() ? "end" : "end: not_resumable";
+        rows.appendRow(createRow(event.timestamp(), kind, event.getCursor().toString(), pool), 1);
     }
 
-    private long[] createRow(long timestamp, String kind, @Nullable String viewName, ValuePool pool) {
+    private long[] createRow(long timestamp, String kind, String viewName, ValuePool pool) {
         long[] row = new long[columns.size()];
         Arrays.fill(row, Words.NULL);
         row[0] = timestamp;

@@ -26,7 +26,6 @@ public final class Subscription implements RowCursor {
     private final ValuePool pool = new ValuePool();
     private final Batch rows;
     private final QueryMemory.Reservation reservation;
-    private final boolean hasFingerprints;
     private @Nullable ColumnCodec codec;
     private boolean isAtTimestampEnd;
 
@@ -38,7 +37,6 @@ public final class Subscription implements RowCursor {
     public Subscription(
             Statement.Subscribe statement, FeedService feeds, SqlSession session, @Nullable RowEncoder encoder) {
         this.session = session;
-        hasFingerprints = statement.hasFingerprints();
         reservation = session.getWaiter().openHeapReservation();
         views = statement.views().stream()
                 .map(item -> new FeedView(
@@ -50,11 +48,9 @@ public final class Subscription implements RowCursor {
         FeedRequest request = new FeedRequest(
                 session.getUserName(),
                 views,
-                statement.afterTimestamp(),
+                statement.cursor(),
                 statement.minIntervalMillis(),
-                statement.isCursorResumable(),
-                session.getLogin().catalogVersion(),
-                statement.afterFingerprint());
+                session.getLogin().catalogVersion());
         events.openFeed(feeds, request, session.getWaiter());
     }
 
@@ -70,7 +66,7 @@ public final class Subscription implements RowCursor {
                 client.flushIfFull();
             }
             if (event.isComplete()) {
-                layout.appendClosingRows(event, hasFingerprints, views, pool, rows);
+                layout.appendClosingRows(event, views, pool, rows);
                 encoder.writeRows(rows, pool, client.getOutput());
                 client.flushIfFull();
             }
@@ -92,7 +88,7 @@ public final class Subscription implements RowCursor {
             }
             isAtTimestampEnd = event.isComplete();
             if (isAtTimestampEnd) {
-                layout.appendClosingRows(event, hasFingerprints, views, pool, rows);
+                layout.appendClosingRows(event, views, pool, rows);
             }
         } while (rows.isEmpty());
         return rows;

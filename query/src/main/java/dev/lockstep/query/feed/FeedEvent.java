@@ -1,5 +1,6 @@
 package dev.lockstep.query.feed;
 
+import dev.lockstep.core.Cursor;
 import dev.lockstep.core.ErrorCode;
 import java.util.List;
 
@@ -8,10 +9,9 @@ import java.util.List;
  * which only the last is complete. Over all events of a timestamp, the parts of each view are adjacent.
  *
  * @param isComplete whether this event ends the timestamp, which is then the subscriber's cursor
- * @param isResumable false while a view has been in error ever since the snapshot. The subscriber lacks that view's
- *     rows, which a cursor cannot express, so resuming from this timestamp fails with {@code CURSOR_EXPIRED}
+ * @param isResumable see {@link Cursor#isResumable}
  * @param errors the views that are in error and whose changes are withheld; empty unless the event is complete
- * @param fingerprint identifies the cluster and its output up to the timestamp of a complete, resumable event; otherwise 0
+ * @param lineageId see {@link Cursor#lineageId}; 0 unless the event is complete
  */
 public record FeedEvent(
         long timestamp,
@@ -20,7 +20,7 @@ public record FeedEvent(
         boolean isResumable,
         List<Part> parts,
         List<ViewError> errors,
-        long fingerprint) {
+        long lineageId) {
     public FeedEvent(
             long timestamp,
             boolean isSnapshot,
@@ -31,8 +31,13 @@ public record FeedEvent(
         this(timestamp, isSnapshot, isComplete, isResumable, parts, errors, 0);
     }
 
+    /** Returns the cursor of a complete event. */
+    public Cursor getCursor() {
+        return new Cursor(timestamp, lineageId, isResumable);
+    }
+
     public FeedEvent withParts(List<Part> newParts) {
-        return new FeedEvent(timestamp, isSnapshot, isComplete, isResumable, newParts, errors, fingerprint);
+        return new FeedEvent(timestamp, isSnapshot, isComplete, isResumable, newParts, errors, lineageId);
     }
 
     /** Rows of the view at viewIndex in the request, in the sink's format. The bytes are shared and read-only. */

@@ -100,7 +100,7 @@ public final class ClientWorkload implements Workload {
         String producerId = "producer-" + simulation.getRandom().nextInt(PRODUCER_ID_COUNT);
         boolean isRunning = producers.stream()
                 .anyMatch(producer -> producer.getEnd() == null && producer.producerId.equals(producerId));
-        if (!subscriber.timestamps.isEmpty()
+        if (!subscriber.cursors.isEmpty()
                 && (!isRunning || simulation.getRandom().nextInt(6) == 0)) {
             engine.pickGateway()
                     .getIngest()

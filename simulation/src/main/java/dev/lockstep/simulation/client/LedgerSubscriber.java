@@ -7,6 +7,7 @@ import dev.lockstep.client.Rows;
 import dev.lockstep.client.SubscriptionRequest;
 import dev.lockstep.client.protocol.Message;
 import dev.lockstep.client.session.FeedProtocol;
+import dev.lockstep.core.Cursor;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.gateway.Gateway;
 import dev.lockstep.gateway.feed.ColumnarFormat;
@@ -34,7 +35,7 @@ final class LedgerSubscriber extends SimulatedClient {
     record Application(long author, long timestamp) {}
 
     final Map<TransactionId, Application> applications = new HashMap<>();
-    final List<Long> timestamps = new ArrayList<>();
+    final List<Cursor> cursors = new ArrayList<>();
 
     private final FeedProtocol protocol =
             new FeedProtocol(SubscriptionRequest.of(LedgerSchema.VIEW_NAME), this::handleEvent);
@@ -54,7 +55,7 @@ final class LedgerSubscriber extends SimulatedClient {
 
         @Override
         public void handleStart() {
-            output.accept(new Message.FeedStart(List.of(view.columns())));
+            output.accept(new Message.FeedStart(List.of(view.columns()), List.of(view.id())));
         }
 
         /** Sends each part as a page of its own, so that a connection can break within a timestamp. */
@@ -67,8 +68,7 @@ final class LedgerSubscriber extends SimulatedClient {
         }
 
         private void sendPage(FeedEvent event, boolean isComplete, List<Message.EncodedRows> parts) {
-            output.accept(new Message.FeedPage(
-                    event.timestamp(), event.isSnapshot(), isComplete, event.isResumable(), parts, List.of()));
+            output.accept(new Message.FeedPage(event.getCursor(), event.isSnapshot(), isComplete, parts, List.of()));
         }
 
         @Override
@@ -82,7 +82,7 @@ final class LedgerSubscriber extends SimulatedClient {
     }
 
     /** Opens a feed of the ledger after cursor, or from a snapshot. */
-    static FeedService.Feed openFeed(Gateway gateway, @Nullable Long cursor, Consumer<Message> output) {
+    static FeedService.Feed openFeed(Gateway gateway, @Nullable Cursor cursor, Consumer<Message> output) {
         FeedView view = FeedViews.bindView(
                 gateway.getCachedCatalog(), Gateway.SUPERUSER_NAME, LedgerSchema.VIEW_NAME, null, false);
         return gateway.getFeeds()
@@ -101,7 +101,7 @@ final class LedgerSubscriber extends SimulatedClient {
         Invariant.EXACTLY_ONCE_FEED.check(
                 timestamp > history.getHighestTimestamp(), "timestamp=%d is repeated or out of order", timestamp);
         history.recordTimestamp(timestamp);
-        timestamps.add(timestamp);
+        cursors.add(Cursor.parseText("cursor", String.valueOf(event.getCursor())));
         Rows rows = event.getChanges(LedgerSchema.VIEW_NAME);
         for (int index = 0; index < rows.getRowCount(); index++) {
             TransactionId id = new TransactionId(
@@ -117,8 +117,8 @@ final class LedgerSubscriber extends SimulatedClient {
 
     @Override
     void serveRequest(Link connection, Message request) {
-        connection.closeHandler = openFeed(
-                connection.gateway, ((Message.Subscribe) request).afterTimestamp(), connection::sendMessage)::close;
+        connection.closeHandler =
+                openFeed(connection.gateway, ((Message.Subscribe) request).cursor(), connection::sendMessage)::close;
     }
 
     @Override

@@ -1,6 +1,7 @@
 package dev.lockstep.simulation.client;
 
 import dev.lockstep.client.protocol.Message;
+import dev.lockstep.core.Cursor;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.gateway.Gateway;
@@ -28,11 +29,11 @@ record RestoreCheck(EngineCluster engine, LedgerSubscriber subscriber) {
     void checkRestore(Supplier<BooleanSupplier> progress, Supplier<List<ProducerInstance>> producers) {
         Simulation simulation = engine.getCluster().getSimulation();
         List<SimulatedNode> nodes = engine.getCluster().getNodes();
-        long keptCursor = subscriber.timestamps.getLast();
+        Cursor keptCursor = subscriber.cursors.getLast();
         List<SimulatedDisk.Snapshot> copies =
                 nodes.stream().map(node -> node.getDisk().takeSnapshot()).toList();
         // A timestamp that is being committed may be part of the copy.
-        long maxKeptTimestamp = 2 + Math.max(simulation.getWallMillis(), keptCursor);
+        long maxKeptTimestamp = 2 + Math.max(simulation.getWallMillis(), keptCursor.timestamp());
         if (simulation.getRandom().nextBoolean()) {
             nodes.forEach(SimulatedNode::kill);
             simulation.runFor(Duration.ofMillis(simulation.getRandom().nextInt(5_000)));
@@ -44,8 +45,8 @@ record RestoreCheck(EngineCluster engine, LedgerSubscriber subscriber) {
         simulation.runFor(Duration.ofMillis(simulation
                 .getRandom()
                 .nextInt(100, simulation.getRandom().nextBoolean() ? 2_000 : MAX_LONG_OUTAGE_MILLIS)));
-        List<Long> lostTimestamps = subscriber.timestamps.stream()
-                .filter(timestamp -> timestamp > maxKeptTimestamp)
+        List<Cursor> lostCursors = subscriber.cursors.stream()
+                .filter(cursor -> cursor.timestamp() > maxKeptTimestamp)
                 .toList();
         List<ProducerInstance> lostProducers = producers.get().stream()
                 .filter(producer -> producer.history.getHighestTimestamp() > maxKeptTimestamp)
@@ -62,10 +63,10 @@ record RestoreCheck(EngineCluster engine, LedgerSubscriber subscriber) {
                 "the restored cluster",
                 () -> gateway.getPublishedTimestamp() > restoreMillis);
         checkOutcome("cursor", keptCursor, null, () -> resumeFeed(gateway, keptCursor));
-        checkOutcome("min_timestamp", keptCursor, null, () -> readAtLeast(gateway, keptCursor));
-        for (long timestamp : lostTimestamps) {
-            checkOutcome("cursor", timestamp, ErrorCode.CURSOR_EXPIRED, () -> resumeFeed(gateway, timestamp));
-            checkOutcome("min_timestamp", timestamp, ErrorCode.HISTORY_MISMATCH, () -> readAtLeast(gateway, timestamp));
+        checkReads(gateway, keptCursor, null);
+        for (Cursor cursor : lostCursors) {
+            checkOutcome("cursor", cursor, ErrorCode.CURSOR_EXPIRED, () -> resumeFeed(gateway, cursor));
+            checkReads(gateway, cursor, ErrorCode.HISTORY_MISMATCH);
         }
         Scenario.waitUntil(
                 simulation,
@@ -79,7 +80,7 @@ record RestoreCheck(EngineCluster engine, LedgerSubscriber subscriber) {
     /** Repeats request until it has a final outcome, which must be expectedCode, or success if that is null. */
     private void checkOutcome(
             String parameterName,
-            long timestamp,
+            Cursor cursor,
             @Nullable ErrorCode expectedCode,
             Supplier<CompletableFuture<?>> request) {
         Simulation simulation = engine.getCluster().getSimulation();
@@ -92,20 +93,27 @@ record RestoreCheck(EngineCluster engine, LedgerSubscriber subscriber) {
             boolean isFinal = code == null || !code.isRetryable();
             Invariant.SINGLE_HISTORY.check(
                     !isFinal || code == expectedCode,
-                    "%s=%d got %s instead of %s",
+                    "%s=%s got %s instead of %s",
                     parameterName,
-                    timestamp,
+                    cursor,
                     failure,
                     expectedCode);
             return isFinal;
         });
     }
 
-    private static CompletableFuture<?> readAtLeast(Gateway gateway, long minTimestamp) {
-        return gateway.acquireSnapshot(ReadOptions.STRICT.withRequestedMinTimestamp(minTimestamp));
+    /** Passes cursor as min_timestamp, both whole and as a bare timestamp. */
+    private void checkReads(Gateway gateway, Cursor cursor, @Nullable ErrorCode expectedCode) {
+        for (String text : List.of(cursor.toString(), Long.toString(cursor.timestamp()))) {
+            checkOutcome(
+                    "min_timestamp",
+                    cursor,
+                    expectedCode,
+                    () -> gateway.acquireSnapshot(ReadOptions.STRICT.withRequestedMinTimestamp(text)));
+        }
     }
 
-    private static CompletableFuture<?> resumeFeed(Gateway gateway, long cursor) {
+    private static CompletableFuture<?> resumeFeed(Gateway gateway, Cursor cursor) {
         CompletableFuture<Message> firstMessage = new CompletableFuture<>();
         firstMessage.thenRun(LedgerSubscriber.openFeed(gateway, cursor, firstMessage::complete)::close);
         return firstMessage.thenAccept(message -> {

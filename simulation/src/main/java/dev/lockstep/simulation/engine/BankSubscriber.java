@@ -2,6 +2,7 @@ package dev.lockstep.simulation.engine;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.lockstep.core.Cursor;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.gateway.Gateway;
@@ -31,9 +32,8 @@ final class BankSubscriber extends BankClient {
     private List<Selection> selections = List.of();
     private List<FeedView> views = List.of();
     private List<RowMultiset> contents = List.of();
-    private @Nullable Long cursor;
-    private boolean isResumable;
-    private long fingerprint;
+    private @Nullable Cursor cursor;
+
     private boolean hasSeenSuspension;
     private @Nullable Connection connection;
 
@@ -45,16 +45,7 @@ final class BankSubscriber extends BankClient {
 
         Connection(Gateway gateway) {
             feed = gateway.getFeeds()
-                    .openFeed(
-                            new FeedRequest(
-                                    Gateway.SUPERUSER_NAME,
-                                    views,
-                                    cursor,
-                                    minIntervalMillis,
-                                    isResumable,
-                                    Long.MAX_VALUE,
-                                    fingerprint),
-                            this);
+                    .openFeed(new FeedRequest(Gateway.SUPERUSER_NAME, views, cursor, minIntervalMillis), this);
         }
 
         @Override
@@ -85,9 +76,9 @@ final class BankSubscriber extends BankClient {
         public void handleFailure(LockstepException failure) {
             deliver(() -> {
                 if (connection == this) {
-                    boolean isAmbiguous =
-                            !isResumable && cursor != null && failure.getCode() == ErrorCode.CURSOR_EXPIRED;
-                    if (!isAmbiguous) {
+                    boolean isExpected =
+                            cursor != null && !cursor.isResumable() && failure.getCode() == ErrorCode.CURSOR_EXPIRED;
+                    if (!isExpected) {
                         checkFailure(
                                 failure,
                                 selections.getLast().relation().isTransient() ? TRANSIENT_VIEW_CODES : List.of());
@@ -155,8 +146,8 @@ final class BankSubscriber extends BankClient {
     private void applyEvent(FeedEvent event, Connection source) {
         long timestamp = event.timestamp();
         Invariant.EXACTLY_ONCE_FEED.check(
-                cursor == null ? event.isSnapshot() : !event.isSnapshot() && timestamp > cursor,
-                "timestamp=%d, isSnapshot=%b follows cursor=%d",
+                cursor == null ? event.isSnapshot() : !event.isSnapshot() && timestamp > cursor.timestamp(),
+                "timestamp=%d, isSnapshot=%b follows cursor=%s",
                 timestamp,
                 event.isSnapshot(),
                 cursor);
@@ -167,7 +158,7 @@ final class BankSubscriber extends BankClient {
                     timestamp,
                     source.minSnapshotTimestamp);
         } else if (minIntervalMillis == 0) {
-            oracle.observeFeedStep(cursor, timestamp);
+            oracle.observeFeedStep(cursor.timestamp(), timestamp);
         }
         source.parts.forEach(part -> contents.get(part.viewIndex())
                 .addEncodedRows(part.bytes(), views.get(part.viewIndex()).columns()));
@@ -189,9 +180,7 @@ final class BankSubscriber extends BankClient {
                     : contents.get(index).copyRows();
             oracle.observeRows("a subscriber", selections.get(index), timestamp, rows);
         }
-        cursor = timestamp;
-        isResumable = event.isResumable();
-        fingerprint = event.fingerprint();
+        cursor = event.getCursor();
         recordProgress(timestamp);
     }
 }

@@ -229,17 +229,9 @@ public final class Binder {
                     view, filter == null ? null : bindRowFilter(view, filter, context.getZone())));
         }
         long minIntervalMillis = options.takeNonNegativeInteger("min_interval_ms", 0);
-        boolean isCursorResumable = options.takeBoolean("resumable");
-        long afterFingerprint = options.takeBigint("after_fingerprint", 0);
-        boolean hasFingerprints = options.takeBoolean("fingerprints") || afterFingerprint != 0;
         options.checkAllTaken();
         return new Statement.Subscribe(
-                views,
-                new RowExpressionBinder(context).evaluateTimestamp(syntax.after(), "AFTER"),
-                minIntervalMillis,
-                isCursorResumable,
-                hasFingerprints,
-                afterFingerprint);
+                views, new RowExpressionBinder(context).evaluateCursor(syntax.after(), "AFTER"), minIntervalMillis);
     }
 
     private Statement bindExplainView(@Nullable String viewName) {

@@ -1,6 +1,7 @@
 package dev.lockstep.sql.query;
 
 import dev.lockstep.core.Column;
+import dev.lockstep.core.Cursor;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
@@ -88,5 +89,20 @@ public final class RowExpressionBinder {
                     timestamp);
         }
         return timestamp;
+    }
+
+    /** Evaluates an optional feed cursor. It is also null while a parameter has no value. */
+    public @Nullable Cursor evaluateCursor(@Nullable ExpressionSyntax syntax, String clauseName) {
+        if (syntax == null) {
+            return null;
+        }
+        Expression text =
+                scope.context().finish(Coercions.coerce(scope.bind(syntax), DataType.TEXT, CoercionContext.ASSIGNMENT));
+        return Expressions.containsNode(text, node -> node instanceof Parameter)
+                ? null
+                : Cursor.parseText(
+                        clauseName,
+                        String.valueOf(
+                                BindingContext.requireLiteral(text, clauseName).value()));
     }
 }

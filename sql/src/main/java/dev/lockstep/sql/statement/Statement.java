@@ -2,6 +2,7 @@ package dev.lockstep.sql.statement;
 
 import com.google.common.base.CharMatcher;
 import dev.lockstep.core.Column;
+import dev.lockstep.core.Cursor;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.core.TypeKind;
@@ -136,13 +137,7 @@ public sealed interface Statement {
     record SubscribedView(CatalogView view, @Nullable Expression filter) {}
 
     /** A feed; {@code minIntervalMillis} is 0 unless timestamps are merged. */
-    record Subscribe(
-            List<SubscribedView> views,
-            @Nullable Long afterTimestamp,
-            long minIntervalMillis,
-            boolean isCursorResumable,
-            boolean hasFingerprints,
-            long afterFingerprint)
+    record Subscribe(List<SubscribedView> views, @Nullable Cursor cursor, long minIntervalMillis)
             implements Statement {}
 
     /** A cursor over a {@link Select} or a {@link Subscribe}. */

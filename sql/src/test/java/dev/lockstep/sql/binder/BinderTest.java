@@ -3,6 +3,7 @@ package dev.lockstep.sql.binder;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import dev.lockstep.core.Cursor;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
@@ -112,11 +113,10 @@ class BinderTest {
 
     @Test
     void bindsSubscriptionOptions() {
-        Statement.Subscribe subscribe = (Statement.Subscribe) catalog.bind(
-                        "SUBSCRIBE totals WITH (filter.totals = 'total > 5', min_interval_ms = 250, resumable = 'true') AFTER 9")
-                .statement();
-        assertThat(subscribe.isCursorResumable()).isTrue();
-        assertThat(subscribe.afterTimestamp()).isEqualTo(9);
+        Statement.Subscribe subscribe = (Statement.Subscribe)
+                catalog.bind("SUBSCRIBE totals WITH (filter.totals = 'total > 5', min_interval_ms = 250) AFTER '9-4'")
+                        .statement();
+        assertThat(subscribe.cursor()).isEqualTo(new Cursor(9, 4));
         assertThat(subscribe.minIntervalMillis()).isEqualTo(250);
         assertThat(Expressions.getReferencedColumns(subscribe.views().getFirst().filter()).stream())
                 .containsExactly(1);

@@ -94,11 +94,9 @@ public record Context(
     }
 
     /** Records that a timestamp was refused as too old, with the cluster's time after the refusal. */
-    void recordExpiry(
-            String source, Retention retention, long timestamp, List<Selection> ambiguousSelections, Random random)
+    void recordExpiry(String source, Retention retention, long timestamp, Random random)
             throws IOException, InterruptedException {
-        history.recordObservation(new Observation.Expiry(
-                source, retention, timestamp, waitForStrictTimestamp(random), ambiguousSelections));
+        history.recordObservation(new Observation.Expiry(source, retention, timestamp, waitForStrictTimestamp(random)));
     }
 
     void recordRead(String source, long lowerTimestamp, ReadRequest.Result result) {

@@ -152,11 +152,7 @@ public final class Reader implements Actor {
             throws IOException, InterruptedException {
         if (mode == ReadRequest.Mode.AS_OF && COMPACTED_CODES.contains(failure.getCode())) {
             context.recordExpiry(
-                    source + " (" + failure.getMessage() + ")",
-                    Retention.READS,
-                    request.timestamp(),
-                    List.of(),
-                    random);
+                    source + " (" + failure.getMessage() + ")", Retention.READS, request.timestamp(), random);
         } else if (DATA_ERROR_CODE.matcher(failure.getCode()).matches()) {
             long upperTimestamp =
                     mode == ReadRequest.Mode.AS_OF ? request.timestamp() : context.waitForStrictTimestamp(random);

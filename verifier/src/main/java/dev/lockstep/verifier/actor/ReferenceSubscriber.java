@@ -18,7 +18,7 @@ public final class ReferenceSubscriber implements Actor {
     private final Random random;
     private final List<Selection> selections;
     private FeedState state;
-    private volatile long cursor;
+    private volatile long timestamp;
 
     public ReferenceSubscriber(Context context, Random random) {
         this.context = context;
@@ -29,8 +29,8 @@ public final class ReferenceSubscriber implements Actor {
     }
 
     /** Returns 0 until the snapshot has arrived. */
-    public long getCursor() {
-        return cursor;
+    public long getTimestamp() {
+        return timestamp;
     }
 
     @Override
@@ -39,15 +39,15 @@ public final class ReferenceSubscriber implements Actor {
         String source = "the reference feed on " + gateway;
         try (Feed feed = gateway.getHttp()
                 .openFeed(
-                        new FeedRequest(selections, cursor, 0, state.isResumable()),
-                        random.nextBoolean(),
+                        new FeedRequest(selections, state.cursor(), 0),
+                        state.isResumable() && random.nextBoolean(),
                         Context.READ_TIMEOUT)) {
             for (int count = random.nextInt(MAX_EVENTS_PER_CONNECTION); count >= 0; count--) {
                 FeedEvent event = feed.readEvent();
                 context.timing().recordReceipt(event.timestamp(), System.nanoTime());
                 state = state.applyEvent(event, source, context.findings());
                 context.history().recordReferenceEvent(event);
-                cursor = event.timestamp();
+                timestamp = event.timestamp();
             }
         }
     }

@@ -88,7 +88,7 @@ public final class StreamProbe implements Actor {
         try (JavaClient client = javaClients.orElseThrow().connect(schema.name(), schema.password())) {
             NavigableMap<Long, Long> sumsByTimestamp = new ConcurrentSkipListMap<>(Map.of(0L, 0L));
             CompletableFuture<String> end = client.subscribe(
-                    schema.getViewName(), 0, (timestamp, sum) -> sumsByTimestamp.merge(timestamp, sum, Long::sum));
+                    schema.getViewName(), "", (timestamp, sum) -> sumsByTimestamp.merge(timestamp, sum, Long::sum));
             checkCompetitors(schema, client::openProducer);
             checkRetry(schema, client::openProducer);
             checkFeed(schema, sumsByTimestamp, end);

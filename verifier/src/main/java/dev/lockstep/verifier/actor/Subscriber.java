@@ -5,6 +5,7 @@ import com.google.common.collect.ImmutableSet;
 import dev.lockstep.verifier.history.FeedEvent;
 import dev.lockstep.verifier.history.FeedState;
 import dev.lockstep.verifier.history.Observation;
+import dev.lockstep.verifier.history.Promise;
 import dev.lockstep.verifier.history.Retention;
 import dev.lockstep.verifier.protocol.Feed;
 import dev.lockstep.verifier.protocol.FeedRequest;
@@ -26,9 +27,6 @@ public final class Subscriber implements Actor {
     private static final Duration MAX_CONNECTION_DURATION = Duration.ofSeconds(4);
     private static final int OLD_STATE_COUNT = 20;
 
-    /** The only reason for which a recent cursor may be refused, and only if it is bare and within an error. */
-    private static final String AMBIGUOUS_CURSOR_TEXT = "may come from a snapshot that withheld";
-
     private static final ImmutableSet<String> EXPIRED_CODES = ImmutableSet.of("cursor_expired", "72000");
 
     public enum Transport {
@@ -47,7 +45,7 @@ public final class Subscriber implements Actor {
     private final int minIntervalMillis;
     private final List<FeedState> oldStates = new ArrayList<>();
     private FeedState state;
-    private volatile long cursor;
+    private volatile long timestamp;
 
     public Subscriber(Context context, Random random, int minIntervalMillis) {
         this.context = context;
@@ -56,8 +54,8 @@ public final class Subscriber implements Actor {
         this.state = FeedState.createEmpty(context.pickSelections(random));
     }
 
-    public long getCursor() {
-        return cursor;
+    public long getTimestamp() {
+        return timestamp;
     }
 
     @Override
@@ -70,7 +68,7 @@ public final class Subscriber implements Actor {
             context.findings().incrementCount("feed_resumes_from_old_cursors");
             return;
         }
-        if (!state.hasSnapshot() || random.nextInt(5) == 0) {
+        if (!state.isResumable() || random.nextInt(5) == 0) {
             followFeed(
                     FeedState.createEmpty(context.pickSelections(random)), context.pickGateway(random), this::setState);
         } else {
@@ -84,7 +82,7 @@ public final class Subscriber implements Actor {
 
     private void setState(FeedState next) {
         state = next;
-        cursor = next.timestamp();
+        timestamp = next.timestamp();
     }
 
     /** Returns once a connection has lasted, or has been refused because its cursor has expired. */
@@ -99,17 +97,23 @@ public final class Subscriber implements Actor {
     private void followFeed(FeedState initialState, Gateway gateway, Consumer<FeedState> listener)
             throws IOException, InterruptedException {
         Transport transport = Transport.values()[random.nextInt(Transport.values().length)];
-        FeedRequest request = new FeedRequest(
-                List.copyOf(initialState.digests().keySet()),
-                initialState.timestamp(),
-                minIntervalMillis,
-                initialState.isResumable() && random.nextBoolean());
-        String source = "a %s feed on %s with cursor=%d and minIntervalMillis=%d"
+        boolean expectsRefusal = initialState.hasSnapshot() && !initialState.isResumable();
+        FeedRequest request =
+                new FeedRequest(List.copyOf(initialState.digests().keySet()), initialState.cursor(), minIntervalMillis);
+        String source = "a %s feed on %s with cursor=%s and minIntervalMillis=%d"
                 .formatted(transport, gateway, request.cursor(), minIntervalMillis);
         long lowerTimestamp = initialState.hasSnapshot() ? 0 : context.history().getKnownTimestamp();
 
         FeedState current = initialState;
-        try (Feed feed = openFeed(gateway, transport, request)) {
+        try (Feed feed = openFeed(gateway, transport, request, initialState.isResumable())) {
+            if (expectsRefusal) {
+                context.findings()
+                        .addViolation(
+                                Promise.EXACTLY_ONCE_FEEDS,
+                                "%s lacks the rows of a view, but got timestamp=%d"
+                                        .formatted(source, feed.readEvent().timestamp()));
+                return;
+            }
             if (random.nextInt(20) == 0) {
                 context.findings().incrementCount("feed_consumer_pauses");
                 Thread.sleep(MAX_CONNECTION_DURATION);
@@ -127,21 +131,20 @@ public final class Subscriber implements Actor {
             if (!EXPIRED_CODES.contains(failure.getCode())) {
                 throw failure.addSource(source);
             }
-            boolean isAmbiguous = !request.isResumable()
-                    && String.valueOf(failure.getMessage()).contains(AMBIGUOUS_CURSOR_TEXT);
+
+            if (expectsRefusal) {
+                context.findings().incrementCount("refused_non_resumable_cursors");
+                return;
+            }
             context.recordExpiry(
-                    source + " (" + failure.getMessage() + ")",
-                    Retention.CURSORS,
-                    current.timestamp(),
-                    isAmbiguous ? request.selections() : List.of(),
-                    random);
+                    source + " (" + failure.getMessage() + ")", Retention.CURSORS, current.timestamp(), random);
         }
     }
 
-    private Feed openFeed(Gateway gateway, Transport transport, FeedRequest request)
+    private Feed openFeed(Gateway gateway, Transport transport, FeedRequest request, boolean allowsHeader)
             throws IOException, InterruptedException {
         return transport == Transport.EVENT_STREAM
-                ? gateway.getHttp().openFeed(request, random.nextBoolean(), Context.READ_TIMEOUT)
+                ? gateway.getHttp().openFeed(request, allowsHeader && random.nextBoolean(), Context.READ_TIMEOUT)
                 : gateway.openSql(Context.READ_TIMEOUT).openFeed(request, transport == Transport.CURSOR);
     }
 

@@ -46,12 +46,12 @@ public final class ViewDefiner implements Actor {
         }
         int number = random.nextInt(1, Integer.MAX_VALUE);
         Selection copy = new Selection(context.pickView(random), "verify_copy_" + number, false);
-        long earlierTimestamp = context.history().getKnownTimestamp();
+        String earlierCursor = context.pickGateway(random).getHttp().fetchCursor("0");
         undroppedNames.add(copy.relationName());
         executeDdl("CREATE MATERIALIZED VIEW %s AS %s"
                 .formatted(copy.relationName(), createEquivalentQuery(copy.view(), number)));
         context.findings().incrementCount("views_created");
-        checkExpiredCursor(copy, earlierTimestamp - 1);
+        checkExpiredCursor(copy, earlierCursor);
         followUntilDropped(copy);
         undroppedNames.remove(copy.relationName());
     }
@@ -63,12 +63,12 @@ public final class ViewDefiner implements Actor {
                 .collect(Collectors.joining(", ", "WITH ", " " + view.query()));
     }
 
-    private void checkExpiredCursor(Selection copy, long cursor) throws IOException, InterruptedException {
+    private void checkExpiredCursor(Selection copy, String cursor) throws IOException, InterruptedException {
         try (Feed feed = openFeed(copy, cursor)) {
             context.findings()
                     .addViolation(
                             Promise.EXACTLY_ONCE_FEEDS,
-                            "cursor=%d precedes the creation of %s, but got timestamp=%d"
+                            "cursor=%s precedes the creation of %s, but got timestamp=%d"
                                     .formatted(
                                             cursor,
                                             copy.relationName(),
@@ -83,7 +83,7 @@ public final class ViewDefiner implements Actor {
         long lowerTimestamp = context.history().getKnownTimestamp();
         FeedState state = FeedState.createEmpty(List.of(copy));
         long droppedTimestamp = Long.MAX_VALUE;
-        try (Feed feed = openFeed(copy, 0)) {
+        try (Feed feed = openFeed(copy, "")) {
             for (int count = 1; state.timestamp() <= droppedTimestamp; count++) {
                 FeedEvent event = feed.readEvent();
                 state = state.applyEvent(event, source, context.findings());
@@ -114,10 +114,10 @@ public final class ViewDefiner implements Actor {
         context.findings().incrementCount("feeds_ended_with_" + expectedCode);
     }
 
-    private Feed openFeed(Selection selection, long cursor) throws IOException, InterruptedException {
+    private Feed openFeed(Selection selection, String cursor) throws IOException, InterruptedException {
         return context.pickGateway(random)
                 .getHttp()
-                .openFeed(new FeedRequest(List.of(selection), cursor, 0, false), false, Context.READ_TIMEOUT);
+                .openFeed(new FeedRequest(List.of(selection), cursor, 0), false, Context.READ_TIMEOUT);
     }
 
     private void executeDdl(String statement) throws IOException {

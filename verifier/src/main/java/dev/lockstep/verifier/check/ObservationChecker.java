@@ -91,10 +91,7 @@ final class ObservationChecker {
     }
 
     private void checkExpiry(Observation.Expiry expiry) {
-        if (hasFailedView(expiry.ambiguousSelections(), expiry.requestedTimestamp(), expiry.requestedTimestamp())) {
-            findings.incrementCount("ambiguous_cursors");
-            return;
-        }
+
         boolean isCursor = expiry.retention() == Retention.CURSORS;
         long ageMillis = expiry.timestamp() - expiry.requestedTimestamp() - (isCursor ? sumOutageMillis(expiry) : 0);
         if (ageMillis < expiry.retention().getMillis()) {

@@ -14,7 +14,6 @@ import dev.lockstep.verifier.protocol.HttpConnection;
 import dev.lockstep.verifier.protocol.HttpProducerStream;
 import dev.lockstep.verifier.protocol.JavaClient;
 import dev.lockstep.verifier.protocol.ProducerStream;
-import dev.lockstep.verifier.protocol.ReadRequest;
 import dev.lockstep.verifier.protocol.RequestException;
 import dev.lockstep.verifier.protocol.SubmitReply;
 import java.io.IOException;
@@ -52,15 +51,17 @@ public final class ClusterRestore {
     public void checkRestore() throws IOException, InterruptedException, TimeoutException {
         findings.logMessage("fault " + Fault.RESTORE);
         ProbeSchema.executeStatements(gateway, schema.formatCreation());
-        long keptCursor = commitAmount(new HttpProducerStream(gateway.getHttp(), schema.name(), 1));
+        commitAmount(new HttpProducerStream(gateway.getHttp(), schema.name(), 1));
+        String keptCursor = gateway.getHttp().fetchCursor("0");
         restartCluster(false);
         try (JavaClient oldClient = javaClients.connect(schema.name(), schema.password());
                 JavaClient newClient = javaClients.connect(schema.name(), schema.password())) {
-            AtomicLong feedCursor = new AtomicLong();
-            CompletableFuture<String> oldFeed =
-                    oldClient.subscribe(schema.getViewName(), keptCursor, (timestamp, _) -> feedCursor.set(timestamp));
-            long lostCursor = commitAmount(oldClient.openProducer("lost", 1));
-            Polling.waitUntil(() -> feedCursor.get() >= lostCursor, TIMEOUT, () -> "a Java feed had resumed");
+            AtomicLong feedTimestamp = new AtomicLong();
+            CompletableFuture<String> oldFeed = oldClient.subscribe(
+                    schema.getViewName(), keptCursor, (timestamp, _) -> feedTimestamp.set(timestamp));
+            long lostTimestamp = commitAmount(oldClient.openProducer("lost", 1));
+            Polling.waitUntil(() -> feedTimestamp.get() >= lostTimestamp, TIMEOUT, () -> "a Java feed had resumed");
+            String lostCursor = gateway.getHttp().fetchCursor(keptCursor);
             restartCluster(true);
 
             checkCursor(keptCursor, "", "", "");
@@ -107,9 +108,9 @@ public final class ClusterRestore {
         return reply.positions().getFirst().timestamp();
     }
 
-    private void checkCursor(long cursor, String expectedHttpCode, String expectedSqlState, String expectedReadCode)
+    private void checkCursor(String cursor, String expectedHttpCode, String expectedSqlState, String expectedReadCode)
             throws IOException, InterruptedException, TimeoutException {
-        FeedRequest request = new FeedRequest(selections, cursor, 0, false);
+        FeedRequest request = new FeedRequest(selections, cursor, 0);
         checkRequest(
                 "an HTTP feed after cursor=" + cursor,
                 expectedHttpCode,
@@ -121,8 +122,7 @@ public final class ClusterRestore {
         checkRequest(
                 "a read with min_timestamp=" + cursor,
                 expectedReadCode,
-                () -> gateway.getHttp()
-                        .readRelations(new ReadRequest(selections, ReadRequest.Mode.BOUNDED, cursor, TIMEOUT)));
+                () -> gateway.getHttp().fetchCursor(cursor));
     }
 
     private static void readEvent(Feed feed) throws IOException {

@@ -12,7 +12,11 @@ import java.util.Set;
  * @param failedRelations the relations that are in error
  */
 public record FeedEvent(
-        long timestamp, boolean isResumable, Map<String, List<WeightedRow>> changes, Set<String> failedRelations) {
+        long timestamp,
+        String cursor,
+        boolean isResumable,
+        Map<String, List<WeightedRow>> changes,
+        Set<String> failedRelations) {
     public record WeightedRow(Row row, long weight) {}
 
     public List<WeightedRow> getChanges(String relationName) {

@@ -13,10 +13,10 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /** A subscriber's cursor and the digests of what it has received. Immutable, so a subscriber can go back to one. */
-public record FeedState(long timestamp, boolean isResumable, Map<Selection, Digest> digests) {
+public record FeedState(long timestamp, String cursor, boolean isResumable, Map<Selection, Digest> digests) {
     public static FeedState createEmpty(List<Selection> selections) {
         return new FeedState(
-                0, false, selections.stream().collect(Collectors.toMap(Function.identity(), _ -> Digest.EMPTY)));
+                0, "", false, selections.stream().collect(Collectors.toMap(Function.identity(), _ -> Digest.EMPTY)));
     }
 
     public boolean hasSnapshot() {
@@ -33,7 +33,7 @@ public record FeedState(long timestamp, boolean isResumable, Map<Selection, Dige
         Map<Selection, Digest> sums = new HashMap<>();
         digests.forEach((selection, digest) ->
                 sums.put(selection, digest.add(digestDelta(event, selection, source, findings))));
-        return new FeedState(event.timestamp(), event.isResumable(), sums);
+        return new FeedState(event.timestamp(), event.cursor(), event.isResumable(), sums);
     }
 
     public Observation.Contents createObservation(String source, long lowerTimestamp, Set<String> failedRelations) {

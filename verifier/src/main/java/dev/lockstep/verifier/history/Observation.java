@@ -29,16 +29,8 @@ public sealed interface Observation {
      * A refusal of {@code requestedTimestamp} as too old.
      *
      * @param timestamp that of a strict read after the refusal, so at least the cluster's time at the refusal
-     * @param ambiguousSelections the feed's views if it did not assert that its cursor was resumable, which may be refused if one of them
-     *     was in error then; otherwise empty
      */
-    record Expiry(
-            String source,
-            Retention retention,
-            long requestedTimestamp,
-            long timestamp,
-            List<Selection> ambiguousSelections)
-            implements Observation {}
+    record Expiry(String source, Retention retention, long requestedTimestamp, long timestamp) implements Observation {}
 
     /** A read that failed for good, so one of its views must be in error between the two timestamps. */
     record Failure(String source, long lowerTimestamp, long timestamp, List<Selection> selections, String message)

@@ -86,11 +86,11 @@ final class EventStreamFeed implements Feed {
                             .toList());
         });
         Set<String> failedRelations = ImmutableSet.copyOf(event.path("errors").fieldNames());
-        boolean isResumable = id.equals(Long.toString(timestamp));
-        if (!isResumable && failedRelations.isEmpty()) {
+        boolean isResumable = event.path("resumable").asBoolean(true);
+        if (id.isEmpty() || !id.equals(event.path("cursor").asText()) || (!isResumable && failedRelations.isEmpty())) {
             throw new RequestException("malformed_event", "timestamp=%d has id=%s".formatted(timestamp, id), false);
         }
-        return new FeedEvent(timestamp, isResumable, changes, failedRelations);
+        return new FeedEvent(timestamp, id, isResumable, changes, failedRelations);
     }
 
     private String readLine() throws IOException {

@@ -10,11 +10,10 @@ import java.util.stream.Collectors;
 /**
  * A subscription.
  *
- * @param cursor 0 to start with a snapshot
+ * @param cursor empty to start with a snapshot
  * @param minIntervalMillis 0 for every timestamp
- * @param isResumable whether to assert that the cursor's event was resumable
  */
-public record FeedRequest(List<Selection> selections, long cursor, int minIntervalMillis, boolean isResumable) {
+public record FeedRequest(List<Selection> selections, String cursor, int minIntervalMillis) {
     Map<String, List<Column>> getColumnsByRelation() {
         return selections.stream()
                 .collect(Collectors.toMap(
@@ -35,9 +34,7 @@ public record FeedRequest(List<Selection> selections, long cursor, int minInterv
         if (minIntervalMillis > 0) {
             options.put("min_interval_ms", Integer.toString(minIntervalMillis));
         }
-        if (isResumable) {
-            options.put("resumable", "true");
-        }
+
         return options;
     }
 }

@@ -104,8 +104,7 @@ public final class HttpConnection implements ReadConnection {
                         .put("max_staleness_ms", request.maxStaleness().toMillis());
             case AS_OF -> body.put("as_of", request.timestamp());
         }
-        JsonNode reply =
-                exchangeJson(createRequest("/v1/query").POST(HttpRequest.BodyPublishers.ofString(body.toString())));
+        JsonNode reply = postQuery(body);
         Map<Selection, Optional<Digest>> digests = new HashMap<>();
         for (int index = 0; index < request.selections().size(); index++) {
             Selection selection = request.selections().get(index);
@@ -118,6 +117,17 @@ public final class HttpConnection implements ReadConnection {
         return new ReadRequest.Result(reply.required("timestamp").asLong(), digests);
     }
 
+    /** Returns the cursor of a strict read. minTimestamp is a number or a cursor. */
+    public String fetchCursor(String minTimestamp) throws IOException, InterruptedException {
+        ObjectNode body = JsonText.MAPPER.createObjectNode().put("min_timestamp", minTimestamp);
+        body.putArray("queries");
+        return postQuery(body).required("cursor").asText();
+    }
+
+    private JsonNode postQuery(ObjectNode body) throws IOException, InterruptedException {
+        return exchangeJson(createRequest("/v1/query").POST(HttpRequest.BodyPublishers.ofString(body.toString())));
+    }
+
     /** With {@code usesHeader}, the cursor goes into {@code Last-Event-ID}, which must override a wrong {@code after}. */
     public Feed openFeed(FeedRequest request, boolean usesHeader, Duration timeout)
             throws IOException, InterruptedException {
@@ -127,12 +137,12 @@ public final class HttpConnection implements ReadConnection {
                         .append(name)
                         .append('=')
                         .append(URLEncoder.encode(value, StandardCharsets.UTF_8)));
-        if (request.cursor() != 0) {
-            path.append("&after=").append(usesHeader ? 1 : request.cursor());
+        if (!request.cursor().isEmpty()) {
+            path.append("&after=").append(usesHeader ? "1" : request.cursor());
         }
         HttpRequest.Builder builder = createRequest(path.toString()).timeout(timeout);
-        if (request.cursor() != 0 && usesHeader) {
-            builder.header("Last-Event-ID", Long.toString(request.cursor()));
+        if (!request.cursor().isEmpty() && usesHeader) {
+            builder.header("Last-Event-ID", request.cursor());
         }
         HttpResponse<InputStream> response = client.send(builder.build(), HttpResponse.BodyHandlers.ofInputStream());
         if (response.statusCode() != 200) {

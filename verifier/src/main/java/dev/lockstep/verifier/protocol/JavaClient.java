@@ -16,10 +16,10 @@ public interface JavaClient extends AutoCloseable {
     /**
      * Follows a view with one bigint column, and passes each event's timestamp and weighted sum to listener.
      *
-     * @param cursor 0 to start with a snapshot
+     * @param cursor empty to start with a snapshot
      * @return a future of the error code that ends the feed
      */
-    CompletableFuture<String> subscribe(String viewName, long cursor, BiConsumer<Long, Long> listener);
+    CompletableFuture<String> subscribe(String viewName, String cursor, BiConsumer<Long, Long> listener);
 
     @Override
     void close();

@@ -54,7 +54,8 @@ final class SqlFeed implements Feed {
                 throw new RequestException(
                         "malformed_event", "timestamps=%s lack an end row".formatted(timestamps), false);
             } else if (kind.startsWith("end")) {
-                return new FeedEvent(Long.parseLong(fields.getFirst()), kind.equals("end"), changes, failedRelations);
+                return new FeedEvent(
+                        Long.parseLong(fields.getFirst()), fields.get(2), kind.equals("end"), changes, failedRelations);
             } else if (kind.startsWith("error")) {
                 failedRelations.add(fields.get(2));
             } else {
@@ -92,7 +93,7 @@ final class SqlFeed implements Feed {
         StringJoiner options = new StringJoiner(", ", " WITH (", ")").setEmptyValue("");
         request.getOptions().forEach((name, value) -> options.add(name + " = " + SqlText.formatLiteral(value)));
         return "SUBSCRIBE " + request.joinRelationNames() + options
-                + (request.cursor() == 0 ? "" : " AFTER " + request.cursor());
+                + (request.cursor().isEmpty() ? "" : " AFTER " + SqlText.formatLiteral(request.cursor()));
     }
 
     private static RowSource openCopy(Connection connection, String subscription) throws SQLException {

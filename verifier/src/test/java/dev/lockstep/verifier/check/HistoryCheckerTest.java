@@ -86,7 +86,7 @@ final class HistoryCheckerTest {
     @Test
     void detectsWrongFilteredQueryOfAViewInError() throws InterruptedException {
         acknowledgeTransaction(20, 0, List.of(createAdd("1", "100000000")));
-        history.recordReferenceEvent(new FeedEvent(20, true, Map.of(), Set.of(JARS)));
+        history.recordReferenceEvent(new FeedEvent(20, "", true, Map.of(), Set.of(JARS)));
         assertViolations();
 
         Selection query = new Selection(jars.view(), JARS, true).toAdHoc();
@@ -105,7 +105,7 @@ final class HistoryCheckerTest {
     @KnownBug(id = "T4", failure = "the violations for a filtered query between samples")
     void detectsWrongFilteredQueryOfAViewInErrorBetweenSamples() throws InterruptedException {
         acknowledgeTransaction(20, 0, List.of(createAdd("1", "100000000")));
-        history.recordReferenceEvent(new FeedEvent(20, true, Map.of(), Set.of(JARS, amounts.name())));
+        history.recordReferenceEvent(new FeedEvent(20, "", true, Map.of(), Set.of(JARS, amounts.name())));
         assertViolations();
 
         Selection query = new Selection(amounts, amounts.name(), true).toAdHoc();
@@ -278,7 +278,7 @@ final class HistoryCheckerTest {
         Row row = Row.create(List.of("1", "0"));
         FeedEvent event = createEvent(
                 20, Map.of(JARS, List.of(new FeedEvent.WeightedRow(row, -1), new FeedEvent.WeightedRow(row, 1))));
-        new FeedState(10, true, Map.of(jars, Digest.EMPTY)).applyEvent(event, "feed", findings);
+        new FeedState(10, "", true, Map.of(jars, Digest.EMPTY)).applyEvent(event, "feed", findings);
         assertViolations(EXACTLY_ONCE_FEEDS);
     }
 
@@ -297,10 +297,10 @@ final class HistoryCheckerTest {
     @Test
     void detectsReadRefusedWithinRetention() throws InterruptedException {
         publishRows(60_009, Map.of());
-        history.recordObservation(new Observation.Expiry("read", Retention.READS, 9, 60_009, List.of()));
+        history.recordObservation(new Observation.Expiry("read", Retention.READS, 9, 60_009));
         assertViolations();
 
-        history.recordObservation(new Observation.Expiry("read", Retention.READS, 10, 60_009, List.of()));
+        history.recordObservation(new Observation.Expiry("read", Retention.READS, 10, 60_009));
         assertViolations(READ_TIMESTAMPS);
     }
 
@@ -309,18 +309,18 @@ final class HistoryCheckerTest {
         for (long timestamp = 1_010; timestamp <= 600_010; timestamp += 1_000) {
             publishRows(timestamp, Map.of());
         }
-        history.recordObservation(new Observation.Expiry("feed", Retention.CURSORS, 10, 600_010, List.of()));
+        history.recordObservation(new Observation.Expiry("feed", Retention.CURSORS, 10, 600_010));
         assertViolations();
 
         publishRows(900_000, Map.of());
-        history.recordObservation(new Observation.Expiry("feed", Retention.CURSORS, 1_010, 900_000, List.of()));
+        history.recordObservation(new Observation.Expiry("feed", Retention.CURSORS, 1_010, 900_000));
         assertViolations(EXACTLY_ONCE_FEEDS);
     }
 
     @Test
     void detectsRefusedCursorOfHealthyView() throws InterruptedException {
-        history.recordReferenceEvent(new FeedEvent(20, true, Map.of(), Set.of("verify_missed_updates")));
-        history.recordObservation(new Observation.Expiry("feed", Retention.CURSORS, 20, 20, List.of(jars)));
+        history.recordReferenceEvent(new FeedEvent(20, "", true, Map.of(), Set.of("verify_missed_updates")));
+        history.recordObservation(new Observation.Expiry("feed", Retention.CURSORS, 20, 20));
         assertViolations(EXACTLY_ONCE_FEEDS);
     }
 
@@ -329,7 +329,7 @@ final class HistoryCheckerTest {
         acknowledgeTransaction(20, 0, List.of(createAdd("1", "99999999.99")));
         publishTables(20, "99999999.99", "0", "0,0,0,,0");
         acknowledgeTransaction(30, 0, List.of(createAdd("1", "0.01")));
-        history.recordReferenceEvent(new FeedEvent(30, true, Map.of(), Set.of(JARS)));
+        history.recordReferenceEvent(new FeedEvent(30, "", true, Map.of(), Set.of(JARS)));
         assertViolations();
 
         acknowledgeTransaction(35, 0, List.of(createAdd("1", "-0.01")));
@@ -469,7 +469,7 @@ final class HistoryCheckerTest {
     }
 
     private static FeedEvent createEvent(long timestamp, Map<String, List<FeedEvent.WeightedRow>> changes) {
-        return new FeedEvent(timestamp, true, changes, Set.of());
+        return new FeedEvent(timestamp, "", true, changes, Set.of());
     }
 
     private static SubmitReply createReply(long timestamp, int index) {

@@ -15,7 +15,6 @@ import dev.lockstep.worker.status.TopologyUpdate;
 import dev.lockstep.worker.topology.Checkpoint;
 import dev.lockstep.worker.topology.HistoryHold;
 import dev.lockstep.worker.topology.OutputSeal;
-import dev.lockstep.worker.topology.WithheldSnapshots;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -30,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 public final class CoordinatorClient {
     record HoldChange(String name, @Nullable HistoryHold hold) {}
 
-    record WithheldSnapshot(Set<Integer> viewIds, long timestamp) {}
+    record SealResult(boolean isSealed, long epochId) {}
 
     record AbandonedCheckpoint(long timestamp, List<BlobId> writtenBlobs) {}
 
@@ -56,12 +55,8 @@ public final class CoordinatorClient {
     static final RpcType<DrainChange, Empty> CHANGE_DRAIN = RpcType.of(355, Lane.LIVE, DrainChange.class, Empty.class);
     static final RpcType<Long, Checkpoint> FIND_REPLAY_BASE = RpcType.of(356, Lane.LIVE, Long.class, Checkpoint.class);
 
-    static final RpcType<WithheldSnapshot, Empty> RECORD_WITHHELD_SNAPSHOT =
-            RpcType.of(331, Lane.LIVE, WithheldSnapshot.class, Empty.class);
-    static final RpcType<Long, WithheldSnapshots> GET_WITHHELD_SNAPSHOTS =
-            RpcType.of(332, Lane.LIVE, Long.class, WithheldSnapshots.class);
-
-    static final RpcType<OutputSeal, Boolean> SEAL_OUTPUT = RpcType.of(395, Lane.LIVE, OutputSeal.class, Boolean.class);
+    static final RpcType<OutputSeal, SealResult> SEAL_OUTPUT =
+            RpcType.of(395, Lane.LIVE, OutputSeal.class, SealResult.class);
     static final RpcType<Empty, OutputSeal> GET_SEAL = RpcType.of(396, Lane.LIVE, Empty.class, OutputSeal.class);
 
     private static final Duration RESEND_INTERVAL = Duration.ofMillis(500);
@@ -88,9 +83,16 @@ public final class CoordinatorClient {
         return callLeader(GET_TOPOLOGY, new TopologyRequest(knownVersion, published));
     }
 
-    /** Makes {@code seal} or a later one durable. Returns false if its generation no longer serves, or its output is discarded. */
+    /**
+     * Makes {@code seal} or a later one durable. Returns false if its generation no longer serves, or its output is discarded. After
+     * true, {@link SequencerClient#getHistory} includes the epoch of the output, which its cursor names.
+     */
     public CompletableFuture<Boolean> sealOutput(OutputSeal seal) {
-        return callLeader(SEAL_OUTPUT, seal, SEAL_ATTEMPT_TIMEOUT, MAX_SEAL_ATTEMPT_COUNT);
+        return callLeader(SEAL_OUTPUT, seal, SEAL_ATTEMPT_TIMEOUT, MAX_SEAL_ATTEMPT_COUNT)
+                .thenCompose(
+                        result -> result.epochId() == sequencers.getHistory().getEpochId()
+                                ? CompletableFuture.completedFuture(result.isSealed())
+                                : sequencers.getStrictTimestamp().thenApply(_ -> result.isSealed()));
     }
 
     /** Returns a seal that covers all output that any gateway has published. The topology's seal may be older. */
@@ -157,16 +159,6 @@ public final class CoordinatorClient {
 
     public CompletableFuture<Empty> releaseHistory(String name) {
         return callLeader(CHANGE_HOLD, new HoldChange(name, null));
-    }
-
-    /** Durably records that a feed's snapshot at {@code timestamp} withholds the rows of {@code viewIds}. */
-    public CompletableFuture<Empty> recordWithheldSnapshot(Set<Integer> viewIds, long timestamp) {
-        return callLeader(RECORD_WITHHELD_SNAPSHOT, new WithheldSnapshot(new TreeSet<>(viewIds), timestamp));
-    }
-
-    /** Returns at least the snapshots that were recorded before {@code timestamp} was issued. */
-    public CompletableFuture<WithheldSnapshots> getWithheldSnapshots(long timestamp) {
-        return callLeader(GET_WITHHELD_SNAPSHOTS, timestamp);
     }
 
     /** Starts or cancels moving the shards off {@code worker}. It may be stopped once its state is {@code DRAINED}. */

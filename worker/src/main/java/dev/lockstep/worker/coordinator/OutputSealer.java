@@ -44,7 +44,11 @@ final class OutputSealer {
     void registerHandlers(Messenger messenger) {
         messenger.register(
                 CoordinatorClient.SEAL_OUTPUT,
-                (_, seal) -> topologyLoader.getAsBoolean() ? sealOutput(seal) : new CompletableFuture<>());
+                (_, seal) -> topologyLoader.getAsBoolean()
+                        ? sealOutput(seal)
+                                .thenApply(
+                                        isSealed -> new CoordinatorClient.SealResult(isSealed, sequencer.getEpochId()))
+                        : new CompletableFuture<>());
         // The commit keeps a deposed leader from answering with an old seal.
         messenger.register(
                 CoordinatorClient.GET_SEAL,

@@ -135,14 +135,7 @@ public final class WorkerCoordinator {
             sequencer.releaseBlobs(checkpoints.takeAbandonedBlobs());
             return new Empty();
         });
-        messenger.register(
-                CoordinatorClient.GET_WITHHELD_SNAPSHOTS,
-                (_, timestamp) -> loadTopologyIfLeader() && sequencer.getLatestTimestamp() >= timestamp
-                        ? CompletableFuture.completedFuture(topology.withheldSnapshots())
-                        : new CompletableFuture<>());
-        registerCommand(
-                CoordinatorClient.RECORD_WITHHELD_SNAPSHOT,
-                (current, snapshot) -> current.withWithheldSnapshot(snapshot.viewIds(), snapshot.timestamp()));
+
         registerCommand(CoordinatorClient.DISCARD_OUTPUT, this::discardOutput);
         registerCommand(CoordinatorClient.REPORT_DIVERGENCE, WorkerCoordinator::handleDivergence);
         registerCommand(

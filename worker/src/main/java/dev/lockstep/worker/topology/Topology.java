@@ -196,10 +196,6 @@ public record Topology(
                         : draft -> draft.drainingWorkers.remove(worker));
     }
 
-    public Topology withWithheldSnapshot(Set<Integer> viewIds, long timestamp) {
-        return copyWith(draft -> draft.withheldSnapshots = withheldSnapshots.withSnapshot(viewIds, timestamp));
-    }
-
     private Topology copyWith(Consumer<Draft> change) {
         Draft draft = new Draft();
         change.accept(draft);
@@ -211,7 +207,7 @@ public record Topology(
                 draft.checkpoint,
                 draft.holds,
                 draft.drainingWorkers,
-                draft.withheldSnapshots,
+                WithheldSnapshots.NONE,
                 List.copyOf(draft.operatorFailures),
                 draft.isCheckpointAwaited,
                 draft.seal,
@@ -247,7 +243,6 @@ public record Topology(
         RescalingBase rescalingBase = rescalingBase();
 
         Checkpoint checkpoint = checkpoint();
-        WithheldSnapshots withheldSnapshots = withheldSnapshots();
         boolean isCheckpointAwaited = isCheckpointAwaited();
         boolean isDegraded = isDegraded();
         Set<BlobId> deletedHistoryBlobs = deletedHistoryBlobs();

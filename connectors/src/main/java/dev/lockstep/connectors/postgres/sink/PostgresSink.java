@@ -58,7 +58,7 @@ public final class PostgresSink implements Connector {
                     views.stream()
                             .map(view -> new FeedView(view.id(), view.name(), view.columns(), null))
                             .toList(),
-                    needsSnapshot ? null : writer.getCursor(),
+                    needsSnapshot ? null : cluster.gateway().createCursor(writer.getCursor()),
                     0);
             try (FeedQueue feed = new FeedQueue(cluster.gateway().getFeeds(), request);
                     SnapshotSpool spool = new SnapshotSpool()) {

@@ -1,0 +1,60 @@
+package dev.lockstep.core;
+
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * A timestamp together with the history that it belongs to. Its text is {@code TIMESTAMP-LINEAGE}, with a leading zero unless it
+ * is resumable.
+ *
+ * @param lineageId identifies an epoch of the log that includes the timestamp. A value above {@link #MAX_LINEAGE_ID} is a
+ *     fingerprint of build 2bbc5462 instead.
+ * @param isResumable false while a view has been in error ever since the feed's snapshot. The subscriber then lacks that view's
+ *     rows, so no delta can continue its feed.
+ */
+public record Cursor(long timestamp, long lineageId, boolean isResumable) {
+    public static final long MAX_LINEAGE_ID = (1L << 62) - 1;
+
+    private static final Pattern CURSOR_PATTERN = Pattern.compile("(0?)([1-9][0-9]{0,17}|0)-([0-9]{1,19})");
+    private static final Pattern TIMESTAMP_PATTERN = Pattern.compile("-?[0-9]+");
+
+    public Cursor(long timestamp, long lineageId) {
+        this(timestamp, lineageId, true);
+    }
+
+    /** Parses the value of parameterName. Throws CURSOR_REQUIRED for a bare timestamp, and INVALID_REQUEST for other text. */
+    public static Cursor parseText(String parameterName, String text) {
+        if (TIMESTAMP_PATTERN.matcher(text).matches()) {
+            throw LockstepException.format(
+                    ErrorCode.CURSOR_REQUIRED,
+                    "%s=%.64s is a bare timestamp, which does not identify its history; pass the whole cursor of an event or"
+                            + " a query, in SQL as a quoted string, or subscribe without a cursor for a snapshot",
+                    parameterName,
+                    text);
+        }
+        Matcher matcher = CURSOR_PATTERN.matcher(text);
+        long lineageId = matcher.matches() ? Long.parseUnsignedLong(matcher.group(3)) : -1;
+        if (lineageId < 0) {
+            throw LockstepException.format(
+                    ErrorCode.INVALID_REQUEST,
+                    "%s=\"%.64s\" is not a cursor; pass the cursor of an event or a query unchanged",
+                    parameterName,
+                    text);
+        }
+        return new Cursor(
+                Long.parseLong(matcher.group(2)), lineageId, matcher.group(1).isEmpty());
+    }
+
+    public static Cursor readFrom(ByteReader reader) {
+        return new Cursor(reader.readLong(), reader.readLong(), reader.readBoolean());
+    }
+
+    public void writeTo(ByteWriter writer) {
+        writer.writeLong(timestamp).writeLong(lineageId).writeBoolean(isResumable);
+    }
+
+    @Override
+    public String toString() {
+        return (isResumable ? "" : "0") + timestamp + "-" + lineageId;
+    }
+}
