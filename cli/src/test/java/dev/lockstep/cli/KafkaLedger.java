@@ -1,9 +1,9 @@
 package dev.lockstep.cli;
 
-import dev.lockstep.core.Cursor;
 import static dev.lockstep.cli.Database.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lockstep.core.Cursor;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -79,7 +79,8 @@ final class KafkaLedger implements AutoCloseable {
     /** Checks that at every timestamp each partition shows exactly a growing prefix of its records, and at last all. */
     void verifyHistory() throws Exception {
         lockstep.waitForRows("SELECT DISTINCT last_number FROM heads", List.of(committedNumber.toString()));
-        List<long[]> summaries = readInsertedSummaries(Cursor.parseText("cursor", lockstep.queryCursor("TABLE summary")).timestamp());
+        List<long[]> summaries = readInsertedSummaries(Cursor.parseText("cursor", lockstep.queryCursor("TABLE summary"))
+                .timestamp());
         for (int partition = 0; partition < PARTITION_COUNT; partition++) {
             List<long[]> expectedRows = computePrefixSummaries(partition);
             long previousCount = 0;

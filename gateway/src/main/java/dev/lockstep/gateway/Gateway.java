@@ -333,15 +333,10 @@ public final class Gateway implements Backend {
         return EventLoopCalls.callOnEventLoop(environment, () -> cursors.findReadTimestamp(timeMillis));
     }
 
+    /** Completes only after the catalog's revocations have reached the feeds' sinks. */
     @Override
     public CompletableFuture<Void> awaitRecentCatalog() {
-        return catalogs.awaitRecentCatalog();
-    }
-
-    /** Like {@link #awaitRecentCatalog}, but a wait ends only after the new catalog's revocations have reached the feeds' sinks. */
-    public CompletableFuture<Void> awaitRecentFeedCatalog() {
-        CompletableFuture<Void> confirmation = awaitRecentCatalog();
-        return confirmation.isDone() ? confirmation : confirmation.thenCompose(_ -> feeds.awaitAppliedCatalogs());
+        return catalogs.awaitRecentCatalog().thenCompose(_ -> feeds.awaitAppliedCatalogs());
     }
 
     @Override

@@ -50,18 +50,15 @@ class GatewayPartitionTest {
             CompletableFuture<Snapshot> bounded = gateway.acquireSnapshot(BOUNDED);
             CompletableFuture<Snapshot> earlier = gateway.acquireSnapshot(new ReadOptions(timestamp, null, 0));
             CompletableFuture<Void> cursor = gateway.awaitRecentCatalog();
-            CompletableFuture<Void> feedConfirmation = gateway.awaitRecentFeedCatalog();
             simulation.runFor(Duration.ofSeconds(1));
 
             assertThat(bounded).isCompletedExceptionally();
             assertThat(earlier).isNotDone();
             assertThat(cursor).isNotDone();
-            assertThat(feedConfirmation).isNotDone();
             assertThat(gateway.getOutageMillis()).isGreaterThanOrEqualTo(7000);
             assertThat(gateway.getSequencerOutageMillis()).isGreaterThan(5000);
             simulation.getNetwork().heal();
             simulation.runUntilComplete(cursor, TIMEOUT);
-            simulation.runUntilComplete(feedConfirmation, TIMEOUT);
             simulation.runUntilComplete(gateway.acquireSnapshot(BOUNDED), TIMEOUT);
         }
     }
@@ -69,18 +66,29 @@ class GatewayPartitionTest {
     @Test
     void authorizesAReadAlthoughEachConfirmationIsSlowerThanTheCatalogsMaxAge() {
         try (SimulatedCluster _ = engine.getCluster()) {
-            simulation.runFor(Duration.ofSeconds(1));
-            Gateway gateway = engine.pickGateway();
-            simulation.runUntil(gateway::isServing, TIMEOUT);
-            listAddresses(NodeRole.GATEWAY)
-                    .forEach(address -> simulation.getNetwork().setExtraDelay(address, Duration.ofSeconds(3)));
-            simulation.runFor(Duration.ofSeconds(20));
+            Gateway gateway = startDelayedGateway(Duration.ofSeconds(3), Duration.ofSeconds(20));
 
             CompletableFuture<Void> confirmation = gateway.awaitRecentCatalog();
             assertThat(confirmation).isNotDone();
             simulation.runFor(Duration.ofSeconds(30));
 
             assertThat(confirmation).isCompleted();
+        }
+    }
+
+    @Test
+    void authorizesNoWaitingReadByAQuorumReadThatBeganBeforeIt() {
+        try (SimulatedCluster _ = engine.getCluster()) {
+            Gateway gateway = startDelayedGateway(Duration.ofSeconds(2), Duration.ofSeconds(20));
+            simulation.runUntil(() -> !gateway.awaitRecentCatalog().isDone(), TIMEOUT);
+
+            CompletableFuture<Void> confirmation = gateway.awaitRecentCatalog();
+            simulation.runFor(Duration.ofMillis(3900));
+
+            assertThat(confirmation)
+                    .as("a confirmation within the round trip of 4 s")
+                    .isNotDone();
+            simulation.runUntilComplete(confirmation, TIMEOUT);
         }
     }
 
@@ -98,12 +106,7 @@ class GatewayPartitionTest {
 
     private void assertNoOutage(Duration extraDelay, Duration warmUpDuration) {
         try (SimulatedCluster _ = engine.getCluster()) {
-            simulation.runFor(Duration.ofSeconds(1));
-            Gateway gateway = engine.pickGateway();
-            simulation.runUntil(gateway::isServing, TIMEOUT);
-            listAddresses(NodeRole.GATEWAY)
-                    .forEach(address -> simulation.getNetwork().setExtraDelay(address, extraDelay));
-            simulation.runFor(warmUpDuration);
+            Gateway gateway = startDelayedGateway(extraDelay, warmUpDuration);
 
             long maxOutageMillis = 0;
             for (int sampleIndex = 0; sampleIndex < 100; sampleIndex++) {
@@ -116,5 +119,15 @@ class GatewayPartitionTest {
 
             assertThat(maxOutageMillis).as("the longest reported outage").isLessThanOrEqualTo(5000);
         }
+    }
+
+    private Gateway startDelayedGateway(Duration extraDelay, Duration warmUpDuration) {
+        simulation.runFor(Duration.ofSeconds(1));
+        Gateway gateway = engine.pickGateway();
+        simulation.runUntil(gateway::isServing, TIMEOUT);
+        listAddresses(NodeRole.GATEWAY)
+                .forEach(address -> simulation.getNetwork().setExtraDelay(address, extraDelay));
+        simulation.runFor(warmUpDuration);
+        return gateway;
     }
 }

@@ -56,7 +56,7 @@ final class BinaryFeedSink extends ChannelFeedSink {
         new BinaryFeedSink(connection, views)
                 .openFeed(
                         connection.context.gateway().getFeeds(),
-                        connection.context.gateway()::awaitRecentFeedCatalog,
+                        connection.context.gateway()::awaitRecentCatalog,
                         new FeedRequest(
                                 connection.getUserName(),
                                 views,

@@ -12,6 +12,7 @@ import dev.lockstep.query.feed.FeedService;
 import dev.lockstep.query.feed.FeedSink;
 import dev.lockstep.transport.Environment;
 import dev.lockstep.worker.output.CompletedTimestamp;
+import dev.lockstep.worker.output.OutputBudget;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;
@@ -41,9 +42,11 @@ public final class FeedHub implements FeedService {
     private final Map<Subscriber, Runnable> blockedSubscribers = new HashMap<>();
     private final LiveSelection selection;
     private final AtomicInteger queuedTimestampCount = new AtomicInteger();
+    private final OutputBudget queuedOutputBudget = new OutputBudget();
     private final Counter blockCounter;
     private final FilterRouter filterRouter = new FilterRouter(this::openSharedFeed);
     private final RevocationMonitor revocations = new RevocationMonitor();
+    private volatile CompletableFuture<Void> catalogApplication = CompletableFuture.completedFuture(null);
     private long discardedTimestamp;
     private boolean hasPublished;
 
@@ -111,28 +114,33 @@ public final class FeedHub implements FeedService {
     public void publishTimestamp(CompletedTimestamp completed) {
         if (queuedTimestampCount.get() < MAX_QUEUED_TIMESTAMP_COUNT) {
             queuedTimestampCount.incrementAndGet();
+            CompletedTimestamp reserved = queuedOutputBudget.reserveOutput(completed);
             context.liveExecutor().execute(() -> {
                 queuedTimestampCount.decrementAndGet();
+                queuedOutputBudget.releaseOutput(reserved);
                 hasPublished = true;
-                dispatcher.publishTimestamp(completed);
+                dispatcher.publishTimestamp(reserved);
                 admissionQueue.startGroup();
                 selection.update(subscribers);
-                snapshotLeases.renewLeases(completed.timestamp());
+                snapshotLeases.renewLeases(reserved.timestamp());
             });
         }
     }
 
     /** Ends the feeds whose view was dropped or whose user has lost access. */
     public void applyCatalog(Catalog catalog) {
+        CompletableFuture<Void> application = new CompletableFuture<>();
+        catalogApplication = application;
         context.liveExecutor().execute(() -> {
             subscribers.forEach(subscriber -> checkAccess(subscriber, catalog));
             revocations.applyCatalog(catalog);
+            application.complete(null);
         });
     }
 
     /** Completes once the sinks know of the revocations in all earlier calls of {@link #applyCatalog}. */
     public CompletableFuture<Void> awaitAppliedCatalogs() {
-        return CompletableFuture.runAsync(() -> {}, context.liveExecutor());
+        return catalogApplication;
     }
 
     /** Ends the running feeds, and refuses cursors up to {@code timestamp}, because a replay has contradicted their output. */

@@ -86,8 +86,8 @@ record SubscribeEndpoint(ConnectionContext context) {
                 principal.createCredentialCheck(context.gateway()));
         exchange.channel
                 .eventLoop()
-                .execute(() -> sink.openFeed(
-                        context.gateway().getFeeds(), context.gateway()::awaitRecentFeedCatalog, request));
+                .execute(() ->
+                        sink.openFeed(context.gateway().getFeeds(), context.gateway()::awaitRecentCatalog, request));
         exchange.inbox.setInputEndListener(exchange.channel::close);
         superviseStream(exchange, principal, sink);
     }

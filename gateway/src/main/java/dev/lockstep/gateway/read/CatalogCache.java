@@ -77,9 +77,14 @@ public final class CatalogCache {
         return clock.getMonotonicMillis() - responseMillis;
     }
 
-    /** Completes once the catalog is confirmed as of at most {@link #MAX_AGE_MILLIS} before this call, however long that takes. */
+    /**
+     * Completes at once if the catalog is at most {@link #MAX_AGE_MILLIS} old, and otherwise after a quorum read that begins after
+     * this call. The reply to an earlier one may be delayed for any time, and would then authorize rows long after a revocation.
+     */
     public CompletableFuture<Void> awaitRecentCatalog() {
-        return awaitConfirmation(clock.getMonotonicMillis() - MAX_AGE_MILLIS);
+        return getAgeMillis() <= MAX_AGE_MILLIS
+                ? CompletableFuture.completedFuture(null)
+                : awaitConfirmation(clock.getMonotonicMillis());
     }
 
     private CompletableFuture<Void> awaitConfirmation(long minStartMillis) {

@@ -2,9 +2,8 @@ package dev.lockstep.gateway.read;
 
 import dev.lockstep.transport.Environment;
 import dev.lockstep.worker.output.CompletedTimestamp;
+import dev.lockstep.worker.output.OutputQueue;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.function.Consumer;
 
 /**
@@ -18,7 +17,7 @@ public final class Publisher {
     private final Environment environment;
     private final CatalogCache catalogs;
     private final Consumer<CompletedTimestamp> listener;
-    private final Deque<CompletedTimestamp> held = new ArrayDeque<>();
+    private final OutputQueue held = new OutputQueue(MAX_HELD_COUNT);
     private boolean isLoading;
 
     public Publisher(Environment environment, CatalogCache catalogs, Consumer<CompletedTimestamp> listener) {
@@ -28,10 +27,7 @@ public final class Publisher {
     }
 
     public void addTimestamp(CompletedTimestamp completed) {
-        held.add(completed);
-        if (held.size() > MAX_HELD_COUNT) {
-            held.remove();
-        }
+        held.addOutput(completed);
         publishHeld();
     }
 
@@ -39,7 +35,7 @@ public final class Publisher {
         while (!held.isEmpty()
                 && held.getFirst().latestCatalogVersion()
                         <= catalogs.getCatalog().getVersion()) {
-            listener.accept(held.remove());
+            listener.accept(held.removeFirst());
         }
         if (!held.isEmpty() && !isLoading) {
             isLoading = true;

@@ -85,6 +85,8 @@ final class FakeFeedSource implements FeedSource {
     /** The views whose next deltas cannot be decoded. */
     final Set<Integer> malformedViewIds = new TreeSet<>();
 
+    final List<ViewDelta> extraLiveDeltas = new ArrayList<>();
+
     /** If set, the only changes of view 1 at the next timestamps. */
     Deque<Map<Row, Long>> scriptedDeltas;
 
@@ -206,7 +208,11 @@ final class FakeFeedSource implements FeedSource {
                 new CompletedTimestamp(timestamp, steps.lastKey(), 1, 1, OutputChecksum.UNKNOWN, 0, deltas, errors);
         steps.put(timestamp, new Step(output, contents));
         if (!hasFaults || random.nextInt(100) != 0) {
-            hub.publishTimestamp(selectRows(output, liveVersion, liveSelection));
+            CompletedTimestamp live = selectRows(output, liveVersion, liveSelection);
+            hub.publishTimestamp(live.withDeltas(
+                    liveVersion,
+                    Stream.concat(live.deltas().stream(), extraLiveDeltas.stream())
+                            .toList()));
         }
     }
 

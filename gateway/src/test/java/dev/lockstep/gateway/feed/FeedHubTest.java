@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
 import dev.lockstep.core.ErrorCode;
+import dev.lockstep.dataflow.output.ViewDelta;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.query.feed.FeedFormat;
 import dev.lockstep.query.feed.FeedRequest;
@@ -16,6 +17,7 @@ import dev.lockstep.worker.output.ViewSelection;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
@@ -67,6 +69,27 @@ class FeedHubTest {
         CheckingSubscriber subscriber = new CheckingSubscriber(hub, source, List.of(views), intervalMillis);
         subscriber.connect();
         return subscriber;
+    }
+
+    @Test
+    void readsTheDeltasBeyondTheOutputBudgetFromHistory() {
+        startHealthyHub();
+        CheckingSubscriber subscriber = subscribe(0, bindView(1, null));
+        simulation.runFor(Duration.ofSeconds(2));
+        int historyReadCount = source.historyReadCount;
+
+        int heapMebibytes = (int) (Runtime.getRuntime().maxMemory() >> 20);
+        source.extraLiveDeltas.addAll(
+                Collections.nCopies(heapMebibytes, new ViewDelta(KEYED_VIEW_ID, 0, 0, new byte[1 << 20])));
+        for (int index = 0; index < 10; index++) {
+            source.advanceTimestamp(hub);
+        }
+        source.extraLiveDeltas.clear();
+        long timestamp = source.getLatestTimestamp();
+        simulation.runFor(Duration.ofSeconds(2));
+
+        assertThat(source.historyReadCount).isGreaterThan(historyReadCount);
+        assertThat(subscriber.cursor).isGreaterThan(timestamp);
     }
 
     static LongStream getSeeds() {

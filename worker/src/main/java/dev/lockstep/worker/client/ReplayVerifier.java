@@ -1,14 +1,13 @@
 package dev.lockstep.worker.client;
 
-import com.google.common.collect.EvictingQueue;
 import dev.lockstep.dataflow.output.OutputChecksum;
 import dev.lockstep.transport.Environment;
 import dev.lockstep.worker.coordinator.CoordinatorClient;
 import dev.lockstep.worker.output.CompletedTimestamp;
+import dev.lockstep.worker.output.OutputQueue;
 import dev.lockstep.worker.rpc.Futures;
 import dev.lockstep.worker.topology.OutputSeal;
 import java.util.List;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
@@ -35,7 +34,7 @@ final class ReplayVerifier {
     private final CoordinatorClient coordinator;
     private final LongFunction<CompletableFuture<OutputChecksum>> historyReader;
     private final UnsealedOutputQueue unsealed;
-    private final Queue<CompletedTimestamp> held = EvictingQueue.create(MAX_HELD_COUNT);
+    private final OutputQueue held = new OutputQueue(MAX_HELD_COUNT);
     private State state = State.UNVERIFIED;
     private long generation;
     private long restoreVersion;
@@ -51,7 +50,7 @@ final class ReplayVerifier {
         this.environment = environment;
         this.coordinator = coordinator;
         this.historyReader = historyReader;
-        this.unsealed = new UnsealedOutputQueue(environment, coordinator, receiver);
+        this.unsealed = new UnsealedOutputQueue(environment, coordinator::sealOutput, receiver);
     }
 
     /** Returns this gateway's frontier, for the coordinator to seal. */
@@ -84,7 +83,7 @@ final class ReplayVerifier {
         } else if (state == State.CONTRADICTED) {
             held.clear();
         } else if (output.timestamp() >= sealed.timestamp()) {
-            held.add(output);
+            held.addOutput(output);
             if (state == State.UNVERIFIED) {
                 restoreVersion = output.restoreVersion();
                 verifyGeneration();
@@ -136,7 +135,7 @@ final class ReplayVerifier {
             reportMismatch();
         }
         while (state == State.VERIFIED && !held.isEmpty()) {
-            publishOutput(held.remove());
+            publishOutput(held.removeFirst());
         }
     }
 

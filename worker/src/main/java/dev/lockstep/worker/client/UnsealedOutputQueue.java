@@ -1,17 +1,18 @@
 package dev.lockstep.worker.client;
 
-import com.google.common.collect.EvictingQueue;
 import dev.lockstep.transport.Environment;
-import dev.lockstep.worker.coordinator.CoordinatorClient;
 import dev.lockstep.worker.output.CompletedTimestamp;
+import dev.lockstep.worker.output.OutputBudget;
 import dev.lockstep.worker.topology.OutputSeal;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * Passes on output, in order, once the sequencers have committed its seal. Output whose seal is refused or times out, or that
- * overflows the queue, is skipped; the receiver reads it from the history.
+ * overflows the queue, is skipped; the receiver reads it from the history, as it does the deltas beyond the {@link OutputBudget}.
  */
 final class UnsealedOutputQueue {
     private static final int MAX_REQUEST_COUNT = 32;
@@ -29,28 +30,36 @@ final class UnsealedOutputQueue {
     }
 
     private final Environment environment;
-    private final CoordinatorClient coordinator;
+    private final Function<OutputSeal, CompletableFuture<Boolean>> sealer;
     private final Consumer<CompletedTimestamp> receiver;
 
     /** These are never evicted, so output advances however slow the seals are. */
     private final Queue<Entry> requested = new ArrayDeque<>();
 
-    private final Queue<Entry> waiting = EvictingQueue.create(MAX_WAITING_COUNT);
+    private final Queue<Entry> waiting = new ArrayDeque<>();
+    private OutputBudget budget = new OutputBudget();
 
-    UnsealedOutputQueue(Environment environment, CoordinatorClient coordinator, Consumer<CompletedTimestamp> receiver) {
+    UnsealedOutputQueue(
+            Environment environment,
+            Function<OutputSeal, CompletableFuture<Boolean>> sealer,
+            Consumer<CompletedTimestamp> receiver) {
         this.environment = environment;
-        this.coordinator = coordinator;
+        this.sealer = sealer;
         this.receiver = receiver;
     }
 
     void addOutput(CompletedTimestamp output, OutputSeal seal) {
-        waiting.add(new Entry(output, seal));
+        if (waiting.size() == MAX_WAITING_COUNT) {
+            budget.releaseOutput(waiting.remove().output);
+        }
+        waiting.add(new Entry(budget.reserveOutput(output), seal));
         requestSeals();
     }
 
     void discardOutput() {
         requested.clear();
         waiting.clear();
+        budget = new OutputBudget();
     }
 
     private void requestSeals() {
@@ -58,7 +67,7 @@ final class UnsealedOutputQueue {
             Entry entry = waiting.remove();
             requested.add(entry);
             environment.whenComplete(
-                    coordinator.sealOutput(entry.seal),
+                    sealer.apply(entry.seal),
                     isSealed -> completeEntries(entry, isSealed),
                     _ -> completeEntries(entry, false));
         }
@@ -67,9 +76,13 @@ final class UnsealedOutputQueue {
     /** A seal covers all earlier output too, so a lost message delays it only until the next timestamp. */
     private void completeEntries(Entry last, boolean isSealed) {
         while (isSealed && requested.contains(last)) {
-            receiver.accept(requested.remove().output);
+            CompletedTimestamp output = requested.remove().output;
+            budget.releaseOutput(output);
+            receiver.accept(output);
         }
-        requested.remove(last);
+        if (requested.remove(last)) {
+            budget.releaseOutput(last.output);
+        }
         requestSeals();
     }
 }
