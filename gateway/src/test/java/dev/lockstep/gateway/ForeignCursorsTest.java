@@ -58,6 +58,9 @@ class ForeignCursorsTest {
                         .get(path + cursor)
                         .getError())
                 .isEqualTo("400 cursor_required");
+        assertThat(http.post("/v1/query", "{'queries':[],'min_timestamp':99999999999999999999}")
+                        .getError())
+                .isEqualTo("400 invalid_request");
         assertThat(http.get(path + cursor + "x").getError()).isEqualTo("400 invalid_request");
         assertThatThrownBy(() -> SubscriptionRequest.of(table).withCursor(Long.toString(timestamp)))
                 .hasFieldOrPropertyWithValue("code", ErrorCode.CURSOR_REQUIRED);

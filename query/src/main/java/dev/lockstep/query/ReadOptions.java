@@ -2,6 +2,8 @@ package dev.lockstep.query;
 
 import com.google.common.primitives.Longs;
 import dev.lockstep.core.Cursor;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +28,10 @@ public record ReadOptions(
     /** Returns the options with a request's min_timestamp, which is a number or a cursor. */
     public ReadOptions withRequestedMinTimestamp(String text) {
         Long timestamp = Longs.tryParse(text);
+        if (timestamp == null && text.indexOf('-') <= 0) {
+            throw LockstepException.format(
+                    ErrorCode.INVALID_REQUEST, "min_timestamp=%.64s is neither a 64-bit integer nor a cursor", text);
+        }
         return timestamp == null
                 ? withMinCursor(Cursor.parseText("min_timestamp", text))
                 : new ReadOptions(
