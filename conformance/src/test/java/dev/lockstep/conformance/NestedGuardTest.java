@@ -3,7 +3,6 @@ package dev.lockstep.conformance;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.conformance.database.ViewComparison;
-import dev.lockstep.testing.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -70,41 +69,35 @@ class NestedGuardTest {
     }
 
     @Test
-    @KnownBug(id = "R27", failure = "expected Succeeded.*actual Failed\\[sqlState=22012")
     void guardsTheJoinKeyOfAnUncorrelatedSubquery() {
         compareGuardedView("CASE WHEN id > 2 THEN (SELECT count(*) FROM t c JOIN t d ON d.id = c.id / c.divisor) END");
     }
 
     @Test
-    @KnownBug(id = "R27", failure = "expected Succeeded.*actual Failed\\[sqlState=22012")
     void guardsThePartitionKeyOfAnUncorrelatedSubquery() {
         compareGuardedView(
                 "CASE WHEN id > 2 THEN (SELECT max(r) FROM (SELECT rank() OVER (PARTITION BY id / divisor ORDER BY id) r FROM t) s) END");
     }
 
     @Test
-    @KnownBug(id = "R27", failure = "expected Succeeded.*actual Failed\\[sqlState=22012")
     void guardsTheClockBoundOfAnUncorrelatedSubquery() {
         compareGuardedView(
                 "CASE WHEN id > 2 THEN (SELECT count(*) FROM t WHERE to_timestamp(id / divisor) < now()) END");
     }
 
     @Test
-    @KnownBug(id = "R27", failure = "expected Succeeded.*actual Failed\\[sqlState=22012")
     void guardsAConditionBelowAJoinOfAnUncorrelatedSubquery() {
         compareGuardedView(
                 "CASE WHEN id > 2 THEN (SELECT count(*) FROM (SELECT id FROM t WHERE id / divisor > 0) c JOIN t d USING (id)) END");
     }
 
     @Test
-    @KnownBug(id = "R27", failure = "expected Succeeded.*actual Failed\\[sqlState=22012")
     void guardsAnUncorrelatedPartOfACorrelatedSubquery() {
         compareGuardedView(
                 "CASE WHEN id > 2 THEN (SELECT c.id FROM (SELECT id FROM t WHERE id / divisor > 0) c WHERE c.id = t.id) END");
     }
 
     @Test
-    @KnownBug(id = "R27", failure = "expected Succeeded.*actual Failed\\[sqlState=22012")
     void guardsAConditionBelowTheLimitOfAWithQuery() {
         compareGuardedView(
                 "CASE WHEN id > 2 THEN (WITH c AS (SELECT id FROM t WHERE id / divisor > 0 ORDER BY id LIMIT 1) SELECT id FROM c) END");
@@ -139,7 +132,6 @@ class NestedGuardTest {
     }
 
     @Test
-    @KnownBug(id = "R106", failure = "expected Succeeded.*actual Failed\\[sqlState=22012")
     void guardsASubqueryByTheOtherSideOfAFullJoin() {
         compareView("""
                 SELECT a.id FROM t a FULL JOIN t b

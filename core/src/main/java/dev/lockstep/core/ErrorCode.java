@@ -57,6 +57,8 @@ public enum ErrorCode {
     AMBIGUOUS_PARAMETER(172, "42P08", Category.INPUT),
     INVALID_COLUMN_REFERENCE(140, "42P10", Category.INPUT),
     WINDOWING_ERROR(141, "42P20", Category.INPUT),
+    VIEW_ZONE_UNKNOWN(142, "0A000", Category.INPUT),
+    VIEW_QUERY_REFUSED(143, "0A000", Category.INPUT),
 
     // Access.
     AUTHENTICATION_FAILED(200, "28P01", Category.ACCESS),
@@ -135,9 +137,14 @@ public enum ErrorCode {
 
     /** Returns a message for an error that has no further detail, such as {@code division by zero}. */
     public String getDescription() {
-        return this == CARDINALITY_VIOLATION
-                ? "more than one row returned by a subquery used as an expression"
-                : getWireName().replace('_', ' ');
+        return switch (this) {
+            case CARDINALITY_VIOLATION -> "more than one row returned by a subquery used as an expression";
+            case VIEW_ZONE_UNKNOWN ->
+                "a view of an earlier release depends on a time zone that was not stored; run SET TIME ZONE with the zone of its creation, then drop the view and create it again from its definition in pg_matviews or pg_views";
+            case VIEW_QUERY_REFUSED ->
+                "this release refuses the query of a view of an earlier release; run its definition in pg_matviews or pg_views for the reason, then drop the view and create it again";
+            default -> getWireName().replace('_', ' ');
+        };
     }
 
     public String getSqlState() {

@@ -16,6 +16,8 @@ import java.util.List;
  * which the workers detect.
  */
 final class OutdatedPlans {
+    private static final int LAST_AFFECTED_REVISION = 2;
+
     private OutdatedPlans() {}
 
     /** Returns {@code catalog} with a new creation version for each of {@code viewIds} that may have other rows under {@code plan}. */
@@ -26,7 +28,8 @@ final class OutdatedPlans {
     }
 
     private static boolean needsRebuild(Catalog catalog, int viewId, PhysicalPlan plan) {
-        if (!(catalog.findPlannedRelation(viewId) instanceof CatalogView planned) || !planned.hasOldBinding()) {
+        if (!(catalog.findPlannedRelation(viewId) instanceof CatalogView planned)
+                || planned.bindingRevision() > LAST_AFFECTED_REVISION) {
             return false;
         }
         PhysicalNode oldSink = catalog.getPhysicalPlan().findSink(viewId);

@@ -17,10 +17,10 @@ import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.plan.catalog.CatalogView;
 import dev.lockstep.plan.catalog.ConnectorTable;
 import dev.lockstep.plan.logical.LogicalPlan;
+import dev.lockstep.plan.logical.LogicalPlans;
 import dev.lockstep.sql.binder.Binder;
 import dev.lockstep.sql.parser.SqlParser;
 import dev.lockstep.sql.query.ViewText;
-import dev.lockstep.sql.statement.BoundStatement;
 import dev.lockstep.sql.statement.Statement.ChangeCatalog;
 import java.util.List;
 import java.util.Objects;
@@ -34,10 +34,13 @@ final class ViewRebinder {
     /** Release 0.1.0 bound every view in UTC. */
     private static final int FIRST_ZONED_REVISION = 2;
 
+    /** From this revision on, a new view does not have the input rules of {@link LenientBinding}. */
+    private static final int FIRST_STRICT_REVISION = 3;
+
     private ViewRebinder() {}
 
     /**
-     * Returns {@code view} bound from its text. If that fails, the view reports FEATURE_NOT_SUPPORTED, because its stored plan may have
+     * Returns {@code view} bound from its text. If that fails, the view reports an error, because its stored plan may have
      * any defect of the earlier binder.
      *
      * @param catalog in which the inputs of {@code view} are upgraded already
@@ -50,8 +53,11 @@ final class ViewRebinder {
                         catalog.buildNextVersion().putRelation(upgraded).build(), view.id());
             }
             return upgraded;
-        } catch (RuntimeException _) {
-            return view.withPlan(createFailingPlan(view.getColumnTypes()));
+        } catch (RuntimeException failure) {
+            boolean lacksZone =
+                    failure instanceof LockstepException refusal && refusal.getCode() == ErrorCode.VIEW_ZONE_UNKNOWN;
+            return view.withPlan(createFailingPlan(
+                    view.getColumnTypes(), lacksZone ? ErrorCode.VIEW_ZONE_UNKNOWN : ErrorCode.VIEW_QUERY_REFUSED));
         }
     }
 
@@ -94,6 +100,14 @@ final class ViewRebinder {
         if (!lacksZone) {
             return bound;
         }
+        if (view.bindingRevision() > FIRST_ZONED_REVISION) {
+            // Later revisions store the zone, unless an upgrade has refused the view. A failing plan says nothing about
+            // the zone.
+            if (LogicalPlans.areEqual(bound.plan(), view.plan())) {
+                return bound;
+            }
+            throw new LockstepException(ErrorCode.VIEW_ZONE_UNKNOWN, ErrorCode.VIEW_ZONE_UNKNOWN.getDescription());
+        }
         List<SqlTimeZone> knownZones = catalog.getViews().stream()
                 .flatMap(other -> Stream.ofNullable(other.zone()))
                 .distinct()
@@ -113,14 +127,26 @@ final class ViewRebinder {
                         ViewText.quoteName(TEMPORARY_NAME),
                         ViewText.formatColumnList(view),
                         view.queryText());
-        ChangeCatalog change = (ChangeCatalog)
-                bindWithinLimits(() -> Binder.bind(catalog, SqlParser.parse(sql).getFirst(), List.of(), zone))
-                        .statement();
-        return (CatalogView) requireNonNull(change.catalog()).getRelation(TEMPORARY_NAME);
+        Supplier<CatalogView> binder = () -> {
+            ChangeCatalog change =
+                    (ChangeCatalog) Binder.bind(catalog, SqlParser.parse(sql).getFirst(), List.of(), zone)
+                            .statement();
+            return (CatalogView) requireNonNull(change.catalog()).getRelation(TEMPORARY_NAME);
+        };
+        CatalogView lenient = bindWithinLimits(binder);
+        if (view.bindingRevision() < FIRST_STRICT_REVISION || LogicalPlans.areEqual(lenient.plan(), view.plan())) {
+            return lenient;
+        }
+        try {
+            return binder.get();
+        } catch (LockstepException _) {
+            // An earlier upgrade has given the view its revision.
+            return lenient;
+        }
     }
 
     /** The guards that this release adds can make a plan too deep. They only hide errors, so the view has the same rows without them. */
-    private static BoundStatement bindWithinLimits(Supplier<BoundStatement> binder) {
+    private static CatalogView bindWithinLimits(Supplier<CatalogView> binder) {
         try {
             return LenientBinding.callLeniently(binder);
         } catch (LockstepException failure) {
@@ -131,13 +157,12 @@ final class ViewRebinder {
         }
     }
 
-    private static LogicalPlan createFailingPlan(List<DataType> types) {
+    private static LogicalPlan createFailingPlan(List<DataType> types, ErrorCode code) {
         List<Expression> row =
                 types.stream().<Expression>map(type -> new Literal(null, type)).toList();
         // Below a limit, no condition of a reader can drop the row before it fails.
         LogicalPlan failing = new LogicalPlan.Filter(
-                new LogicalPlan.ConstantRows(List.of(row), types),
-                new Failure(ErrorCode.FEATURE_NOT_SUPPORTED, DataType.BOOLEAN));
+                new LogicalPlan.ConstantRows(List.of(row), types), new Failure(code, DataType.BOOLEAN));
         return new LogicalPlan.TopK(failing, List.of(), List.of(), 0, 1);
     }
 }

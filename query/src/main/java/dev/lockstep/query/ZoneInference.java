@@ -131,7 +131,7 @@ final class ZoneInference {
     }
 
     /**
-     * Returns the binding that agrees with the stored plan. Throws FEATURE_NOT_SUPPORTED if there is none, or several differ.
+     * Returns the binding that agrees with the stored plan. Throws VIEW_ZONE_UNKNOWN if there is none, or several differ.
      *
      * @param hasAllTraces see {@link #dependsOnlyOnTimes}
      */
@@ -147,8 +147,8 @@ final class ZoneInference {
                 .or(() -> missingConstants.isEmpty()
                         ? Optional.empty()
                         : searchZones(stored.omit(missingConstants::contains), hasAllTraces))
-                .orElseThrow(() ->
-                        new LockstepException(ErrorCode.FEATURE_NOT_SUPPORTED, "the view's time zone is unknown"));
+                .orElseThrow(
+                        () -> new LockstepException(ErrorCode.VIEW_ZONE_UNKNOWN, "the view's time zone is unknown"));
     }
 
     /**

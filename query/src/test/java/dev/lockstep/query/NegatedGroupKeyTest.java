@@ -3,7 +3,6 @@ package dev.lockstep.query;
 import static dev.lockstep.query.Scripts.runScript;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.lockstep.testing.KnownBug;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -55,7 +54,6 @@ final class NegatedGroupKeyTest {
     }
 
     @Test
-    @KnownBug(id = "W94", failure = "the group and its subtotal")
     void keepsTheSubtotalOfANegatedDisjunctionWithASubquery() {
         assertThat(runScript(session, DISJUNCTION_QUERY.formatted("(SELECT min(order_id) FROM refunds)")))
                 .as("the group and its subtotal")

@@ -11,7 +11,6 @@ import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.plan.catalog.CatalogView;
 import dev.lockstep.plan.catalog.ConnectorTable;
-import dev.lockstep.testing.KnownBug;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -136,8 +135,7 @@ final class ViewUpgradeTest {
     }
 
     @Test
-    @KnownBug(id = "W69", failure = "the outcome of a read after the upgrade.*0A000")
-    void rebuildsACorrectedViewWhoseZoneDecidedAFoldedCondition() {
+    void explainsTheRefusalOfAViewWhoseZoneDecidedAFoldedCondition() {
         String query =
                 "SELECT %s(CASE WHEN timestamptz '2026-01-04 23:00+00' >= '2026-01-05' THEN id ELSE amount END) FROM t";
         runScript(session, "SET TIME ZONE 'Europe/Rome'; CREATE MATERIALIZED VIEW v (id) AS " + query.formatted("max"));
@@ -145,9 +143,34 @@ final class ViewUpgradeTest {
 
         upgradeViews();
 
-        assertThat(Scripts.findOutcome(session, "TABLE v"))
-                .as("the outcome of a read after the upgrade")
-                .isEqualTo("ok");
+        assertThat(Scripts.findOutcome(session, "TABLE v")).isEqualTo("0A000");
+        assertThatThrownBy(() -> runScript(session, "TABLE v")).hasMessageContaining("SET TIME ZONE");
+    }
+
+    @Test
+    void guessesNoZoneForAViewThatAnEarlierUpgradeRefused() {
+        runScript(session, "CREATE MATERIALIZED VIEW v AS SELECT id FROM t");
+        storeOldView("v", "SELECT missing FROM t");
+        upgradeViews();
+        storeOldView("v", "SELECT id FROM t WHERE to_timestamp(id) >= '1970-01-01 00:30'", 3);
+        upgradeViews();
+        assertThatThrownBy(() -> runScript(session, "TABLE v"))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.VIEW_ZONE_UNKNOWN);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT id FROM t WHERE id::varchar(3) = ANY (ARRAY['1 ', '2'])",
+                "SELECT id FROM t ORDER BY amount LIMIT 1"
+            })
+    void keepsAnUnaffectedViewOfRevision3(String query) {
+        runScript(session, "CREATE MATERIALIZED VIEW v AS " + query);
+        int viewId = backend.getCachedCatalog().getRelation("v").id();
+        storeOldView("v", query, 3);
+        long creationVersion = backend.getCachedCatalog().getCreationVersion(viewId);
+        upgradeViews();
+        assertThat(backend.getCachedCatalog().getCreationVersion(viewId)).isEqualTo(creationVersion);
     }
 
     /** The text's 8 stands for a correction that replaces a constant. Only Rome has both rows on 2 March. */
@@ -236,7 +259,7 @@ final class ViewUpgradeTest {
         assertThat(runScript(session, "TABLE renamed_input; TABLE corrected")).containsExactly("7", "1");
         for (String name : List.of("unbindable", "unplannable", "invalid", "too_deep")) {
             assertThatThrownBy(() -> runScript(session, "TABLE " + name))
-                    .hasFieldOrPropertyWithValue("code", ErrorCode.FEATURE_NOT_SUPPORTED);
+                    .hasFieldOrPropertyWithValue("code", ErrorCode.VIEW_QUERY_REFUSED);
         }
     }
 
@@ -272,6 +295,10 @@ final class ViewUpgradeTest {
     }
 
     private void storeOldView(String name, String queryText) {
+        storeOldView(name, queryText, 2);
+    }
+
+    private void storeOldView(String name, String queryText, int bindingRevision) {
         CatalogView view = (CatalogView) backend.getCachedCatalog().getRelation(name);
         commit(backend.getCachedCatalog()
                 .buildNextVersion()
@@ -285,7 +312,7 @@ final class ViewUpgradeTest {
                         queryText,
                         view.dependencyIds(),
                         view.historyRetention(),
-                        2,
+                        bindingRevision,
                         null)));
     }
 

@@ -7,6 +7,7 @@ import dev.lockstep.dataflow.ShardConfiguration;
 import dev.lockstep.sql.parser.SqlParser;
 import dev.lockstep.sql.syntax.QuerySyntax.OrderedQuery;
 import dev.lockstep.sql.syntax.StatementSyntax.QueryStatement;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -34,6 +35,7 @@ public final class ViewComparison implements AutoCloseable {
     private final Map<String, String> queriesByViewName = new LinkedHashMap<>();
     private final Map<String, Mismatch> mismatchesByQuery = new LinkedHashMap<>();
     private final Set<String> nonemptyQueries = new HashSet<>();
+    private final Map<String, String> oracleQueries = new HashMap<>();
     private boolean comparesScales = true;
 
     public ViewComparison(int shardCount) {
@@ -48,6 +50,15 @@ public final class ViewComparison implements AutoCloseable {
     /** Ignores trailing zeros, for queries in which either of two equal values such as 1.0 and 1.00 may stand for a group. */
     public void ignoreScales() {
         comparesScales = false;
+    }
+
+    /** Makes PostgreSQL evaluate the equivalent {@code oracleQuery} instead of {@code query}, for which it has a bug. */
+    public void setOracleQuery(String query, String oracleQuery) {
+        oracleQueries.put(query, oracleQuery);
+    }
+
+    private QueryResult queryExpectedResult(String query) {
+        return postgres.query(oracleQueries.getOrDefault(query, query));
     }
 
     /** Sets the time zone of later statements in both databases. */
@@ -120,7 +131,7 @@ public final class ViewComparison implements AutoCloseable {
 
     /** Records a mismatch unless both databases reject {@code query} with the same SQLSTATE. */
     public void compareRejection(String query) {
-        QueryResult expected = postgres.query(query);
+        QueryResult expected = queryExpectedResult(query);
         QueryResult actual = lockstep.query(query);
         if (!(expected instanceof Failed expectedError
                 && actual instanceof Failed actualError
@@ -149,7 +160,7 @@ public final class ViewComparison implements AutoCloseable {
     public void compareViews(String stepName) {
         postgres.setTime(lockstep.getTime());
         queriesByViewName.forEach((name, query) ->
-                compareResults(query, postgres.query(query), lockstep.readView(name), name + " " + stepName));
+                compareResults(query, queryExpectedResult(query), lockstep.readView(name), name + " " + stepName));
     }
 
     /** Runs every view's query as an ad hoc SELECT. */
@@ -160,7 +171,7 @@ public final class ViewComparison implements AutoCloseable {
 
     /** Compares the column names, the rows and their order of an ad hoc SELECT. */
     private void compareAdHocQuery(String query) {
-        QueryResult expected = postgres.query(query);
+        QueryResult expected = queryExpectedResult(query);
         QueryResult actual = lockstep.query(query);
         compareResults(query, expected, actual, "ad hoc");
         if (expected instanceof Succeeded expectedRows && actual instanceof Succeeded actualRows) {

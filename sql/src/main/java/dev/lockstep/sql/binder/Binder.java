@@ -46,16 +46,12 @@ import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Resolves a parsed statement against a catalog. Binding is a pure function and takes microseconds for a write. */
 public final class Binder {
-    private static final Set<ErrorCode> GUARD_FAILURES =
-            Set.of(ErrorCode.LIMIT_EXCEEDED, ErrorCode.FEATURE_NOT_SUPPORTED, ErrorCode.GROUPING_ERROR);
-
     private final BindingContext context;
     private final AccessRequirements access = new AccessRequirements();
 
@@ -79,14 +75,14 @@ public final class Binder {
         return runBinder(catalog, parameters, zone, binder -> binder.bindTopLevel(parsed));
     }
 
-    /** Applies {@code action} to a new binder. Guards of operands only hide errors, so a statement that is refused with them, as for its depth, is bound without. */
+    /** Applies {@code action} to a new binder. Guards of operands only hide errors, so a statement that exceeds a limit with them is bound without. */
     private static <T> T runBinder(
             Catalog catalog, List<Expression> parameters, SqlTimeZone zone, Function<Binder, T> action) {
         Binder guarded = new Binder(catalog, parameters, zone);
         try {
             return action.apply(guarded);
         } catch (LockstepException failure) {
-            if (!guarded.context.getOperandGuards().hasAppliedGuard() || !GUARD_FAILURES.contains(failure.getCode())) {
+            if (!guarded.context.hasGuardedSubquery() || failure.getCode() != ErrorCode.LIMIT_EXCEEDED) {
                 return guarded.retryWithUnguardedViews(failure, parameters, zone, action);
             }
         }

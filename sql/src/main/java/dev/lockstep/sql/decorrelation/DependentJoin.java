@@ -49,7 +49,7 @@ public final class DependentJoin {
         this.bindings = indexes.stream().map(Plans.getColumns(outer)::get).toList();
         boolean hasAllBindings = indexes.stream().allMatch(index -> index < domainSource.getColumnCount());
         this.pushdown = new DomainPushdown(
-                correlation, new Aggregate(hasAllBindings ? domainSource : outer, bindings, List.of()));
+                correlation, new Aggregate(hasAllBindings ? domainSource : outer, bindings, List.of()), false);
     }
 
     private DependentJoin(DependentJoin original, Expression guard, LogicalPlan guardedRows) {
@@ -61,7 +61,8 @@ public final class DependentJoin {
         this.bindings = original.bindings.stream()
                 .map(binding -> Plans.restrict(guard, binding))
                 .toList();
-        this.pushdown = new DomainPushdown(correlation, new Aggregate(domainSource, original.bindings, List.of()));
+        this.pushdown =
+                new DomainPushdown(correlation, new Aggregate(domainSource, original.bindings, List.of()), true);
     }
 
     /**

@@ -40,9 +40,11 @@ final class DomainPushdown {
     private final Correlation correlation;
     private final LogicalPlan domain;
     private final int variableCount;
+    private final boolean isGuarded;
     private final IdentityHashMap<LogicalPlan, LogicalPlan> rewrittenNodes = new IdentityHashMap<>();
 
-    DomainPushdown(Correlation correlation, LogicalPlan domain) {
+    DomainPushdown(Correlation correlation, LogicalPlan domain, boolean isGuarded) {
+        this.isGuarded = isGuarded;
         this.correlation = correlation;
         this.domain = domain;
         this.variableCount = domain.getColumnCount();
@@ -157,7 +159,10 @@ final class DomainPushdown {
                                 Variables.isInputColumn(value) && value.type().equals(variable.type()))
                         .limit(1))
                 .toList();
-        if (correlation.isCorrelated(filter.input()) || bindings.size() < variableCount || correlation.canFail()) {
+        if (correlation.isCorrelated(filter.input())
+                || bindings.size() < variableCount
+                || correlation.canFail()
+                || (isGuarded && hasFallibleFilter(filter.input()))) {
             return bindToRewrittenInput(filter);
         }
         List<Expression> boundConjuncts = conjuncts.stream()
@@ -165,6 +170,13 @@ final class DomainPushdown {
                         simplifySelfEquality(correlation.substitute(conjunct, bindings, IntUnaryOperator.identity())))
                 .toList();
         return Plans.appendColumns(Plans.filter(filter.input(), boundConjuncts), bindings);
+    }
+
+    private static boolean hasFallibleFilter(LogicalPlan plan) {
+        return LogicalPlans.listNodes(plan).stream()
+                .anyMatch(node -> node instanceof Filter filter
+                        && Expressions.isFallible(filter.predicate())
+                        && !Plans.containsErrorTest(filter.predicate()));
     }
 
     private static Expression simplifySelfEquality(Expression conjunct) {

@@ -39,6 +39,16 @@ public final class Plans {
         return new Case(List.of(new When(condition, value)), new Literal(null, value.type()), value.type());
     }
 
+    /** Returns the predicate that {@code value} is an error. */
+    public static Expression testError(Expression value) {
+        return new Call(ScalarFunction.IS_ERROR, List.of(value), DataType.BOOLEAN);
+    }
+
+    public static boolean containsErrorTest(Expression expression) {
+        return Expressions.containsNode(
+                expression, node -> node instanceof Call call && call.function() == ScalarFunction.IS_ERROR);
+    }
+
     /** Returns a mutable list of references to all columns of {@code plan}. */
     public static List<Expression> getColumns(LogicalPlan plan) {
         List<Expression> columns = new ArrayList<>();

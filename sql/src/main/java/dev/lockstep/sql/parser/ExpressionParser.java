@@ -284,6 +284,8 @@ final class ExpressionParser {
     }
 
     private static ExpressionSyntax negateIf(boolean negated, ExpressionSyntax operand) {
-        return negated ? new Negation(operand) : operand;
+        return negated
+                ? new Negation(operand, !(operand instanceof QuantifiedSubquery || operand instanceof DistinctTest))
+                : operand;
     }
 }

@@ -57,9 +57,9 @@ final class AggregateBinder {
                         ? owner.getInputOrdering()
                         : ordering)
                 .stream()
-                        .map(key -> key.mapExpression(value -> Aggregates.guardOperand(value, filter, scope)))
+                        .map(key -> key.mapExpression(value -> Aggregates.guardOperand(value, filter)))
                         .toList();
-        return new Aggregates(call, arguments, filter, scope, (function, primitiveArguments, type) -> {
+        return new Aggregates(call, arguments, filter, (function, primitiveArguments, type) -> {
                     boolean distinct =
                             call.distinct() && function != AggregateFunction.MIN && function != AggregateFunction.MAX;
                     List<SortKey> primitiveOrdering =

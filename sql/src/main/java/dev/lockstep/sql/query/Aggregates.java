@@ -53,23 +53,13 @@ final class Aggregates {
     private final FunctionCall call;
     private final List<Expression> arguments;
     private final @Nullable Expression filter;
-    private final Scope scope;
     private final PrimitiveFactory primitives;
 
     Aggregates(
-            FunctionCall call,
-            List<Expression> arguments,
-            @Nullable Expression filter,
-            Scope scope,
-            PrimitiveFactory primitives) {
+            FunctionCall call, List<Expression> arguments, @Nullable Expression filter, PrimitiveFactory primitives) {
         this.call = call;
-        this.arguments = filter == null
-                ? arguments
-                : arguments.stream()
-                        .map(argument -> SubqueryGuard.guardResult(List.of(), filter, argument, scope))
-                        .toList();
+        this.arguments = arguments;
         this.filter = filter;
-        this.scope = scope;
         this.primitives = primitives;
     }
 
@@ -109,7 +99,7 @@ final class Aggregates {
                         AggregateFunction.STRING_AGG,
                         List.of(
                                 applyFilter(coerceArgument(0, DataType.TEXT)),
-                                guardOperand(coerceArgument(1, DataType.TEXT), filter, scope)),
+                                guardOperand(coerceArgument(1, DataType.TEXT), filter)),
                         DataType.TEXT);
             default -> computeDispersion(countedValue);
         };
@@ -203,10 +193,8 @@ final class Aggregates {
     }
 
     /** Keeps a delimiter or sort key of {@code string_agg} from failing for a row that {@code filter} rejects. */
-    static Expression guardOperand(Expression operand, @Nullable Expression filter, Scope scope) {
-        return filter == null || operand instanceof Literal
-                ? operand
-                : Plans.restrict(filter, SubqueryGuard.guardResult(List.of(), filter, operand, scope));
+    static Expression guardOperand(Expression operand, @Nullable Expression filter) {
+        return filter == null || operand instanceof Literal ? operand : Plans.restrict(filter, operand);
     }
 
     /** Every aggregate skips NULL, so FILTER replaces the value of a rejected row by NULL. */

@@ -42,8 +42,8 @@ public final class BindingContext {
 
     private final Catalog catalog;
     private final Set<LogicalPlan> sharedNodes = Sets.newIdentityHashSet();
+    private final Set<LogicalPlan> outOfScopeNodes = Sets.newIdentityHashSet();
     private final Set<SelectSyntax> selectsSortedByOutputs = Sets.newIdentityHashSet();
-    private final OperandGuards operandGuards = new OperandGuards();
     private final List<Expression> resolvedColumns = new ArrayList<>();
     private final List<Expression> parameters;
     private final ParameterUses parameterUses;
@@ -51,6 +51,8 @@ public final class BindingContext {
     private final SortedSet<Integer> referencedRelationIds = new TreeSet<>();
     private final SqlTimeZone zone;
     private Map<Integer, LogicalPlan> unguardedViewPlans = Map.of();
+    private boolean guardsOperands = true;
+    private boolean hasGuardedSubquery;
     private boolean usesZone;
     private boolean defersZone;
     private boolean readsSystemView;
@@ -101,13 +103,22 @@ public final class BindingContext {
         return readsSystemView;
     }
 
-    public OperandGuards getOperandGuards() {
-        return operandGuards;
+    public boolean hasGuardedSubquery() {
+        return hasGuardedSubquery;
+    }
+
+    void recordGuardedSubquery() {
+        hasGuardedSubquery = true;
+    }
+
+    /** Returns whether the earlier operands of AND, OR and {@code coalesce} guard the subqueries of the later ones. */
+    boolean guardsOperands() {
+        return guardsOperands;
     }
 
     /** Binds without operand guards, and inlines {@code viewPlans}, by view id, instead of the stored plans. */
     public void disableOperandGuards(Map<Integer, LogicalPlan> viewPlans) {
-        operandGuards.disableGuards();
+        guardsOperands = false;
         unguardedViewPlans = viewPlans;
     }
 
@@ -224,6 +235,22 @@ public final class BindingContext {
     /** Returns whether a copy of {@code node} could break ties differently than another reference to it does. */
     boolean breaksSharedTies(LogicalPlan node) {
         return (node instanceof LogicalPlan.TopK || node instanceof LogicalPlan.Window) && sharedNodes.contains(node);
+    }
+
+    /** Returns the nodes of {@code plan} that belong to no plain view and to no WITH query that has been read. */
+    List<LogicalPlan> listUnsharedNodes(LogicalPlan plan) {
+        return LogicalPlans.listNodes(plan).stream()
+                .filter(node -> !sharedNodes.contains(node))
+                .toList();
+    }
+
+    /** Notes the nodes of WITH queries whose scope has ended. A subquery that contains one contains all references to it. */
+    void markOutOfScope(List<LogicalPlan> nodes) {
+        outOfScopeNodes.addAll(nodes);
+    }
+
+    boolean isOutOfScope(LogicalPlan node) {
+        return outOfScopeNodes.contains(node);
     }
 
     /** Notes that the collated sort keys of {@code select} mean its outputs, also when an enclosing query is bound again. */

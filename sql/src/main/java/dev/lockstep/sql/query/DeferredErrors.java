@@ -17,6 +17,7 @@ import dev.lockstep.plan.logical.LogicalPlan.Join;
 import dev.lockstep.plan.logical.LogicalPlan.Project;
 import dev.lockstep.plan.logical.LogicalPlans;
 import dev.lockstep.sql.decorrelation.Plans;
+import dev.lockstep.sql.decorrelation.Variables;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -25,7 +26,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Separates the errors of an uncorrelated subquery's WHERE and HAVING from its rows, so that a guard can hide them as it hides any
+ * Separates the errors of a subquery's WHERE and HAVING from its rows, so that a guard can hide them as it hides any
  * error value. Joining the subquery with its guard instead would store a copy of its tables.
  */
 final class DeferredErrors {
@@ -74,6 +75,7 @@ final class DeferredErrors {
     private @Nullable LogicalPlan tryMergeFilters(Filter filter) {
         if (!(filter.input() instanceof Project project && project.input() instanceof Filter inner)
                 || !Expressions.isFallible(inner.predicate())
+                || !Variables.collect(filter).isEmpty()
                 || LogicalPlans.listNodes(inner).stream().anyMatch(Join.class::isInstance)) {
             return null;
         }
@@ -106,7 +108,8 @@ final class DeferredErrors {
                         && aggregate.groupKeys().isEmpty()
                 ? rewriteQuery(filter.input())
                 : filter.input();
-        boolean hasJoin = LogicalPlans.listNodes(input).stream().anyMatch(Join.class::isInstance);
+        boolean hasJoin = !Variables.collect(filter).isEmpty()
+                || LogicalPlans.listNodes(input).stream().anyMatch(Join.class::isInstance);
         Map<Boolean, List<Expression>> byDeferral = Expressions.splitConjuncts(filter.predicate()).stream()
                 .collect(Collectors.partitioningBy(conjunct -> isDeferrable(conjunct, hasJoin)));
         List<Expression> deferred = byDeferral.getOrDefault(true, List.of());
@@ -118,7 +121,7 @@ final class DeferredErrors {
         Expression condition = Expressions.and(deferred.stream()
                 .map(conjunct -> new Expression.Coalesce(List.of(conjunct, Expressions.FALSE), DataType.BOOLEAN))
                 .toList());
-        Expression fails = new Call(ScalarFunction.IS_ERROR, List.of(condition), DataType.BOOLEAN);
+        Expression fails = Plans.testError(condition);
         errorRows.add(new LogicalPlan.Aggregate(
                 new Filter(candidates, fails),
                 List.of(),
@@ -131,8 +134,7 @@ final class DeferredErrors {
         return node instanceof Call call
                 && (call.function().isComparison() || call.function() == ScalarFunction.IS_NOT_DISTINCT_FROM)
                 && call.arguments().stream()
-                        .noneMatch(operand ->
-                                Expressions.getReferencedColumns(operand).isEmpty());
+                        .allMatch(operand -> Expressions.containsNode(operand, ColumnReference.class::isInstance));
     }
 
     /** A possible join condition and a bound of {@code now()} must keep their form, or the planner could not index them. */
@@ -140,7 +142,6 @@ final class DeferredErrors {
         return Expressions.isFallible(conjunct)
                 && !(hasJoin && Expressions.containsNode(conjunct, DeferredErrors::comparesColumns))
                 && !Expressions.containsNow(conjunct)
-                && !Expressions.containsNode(
-                        conjunct, node -> node instanceof Call call && call.function() == ScalarFunction.IS_ERROR);
+                && !Plans.containsErrorTest(conjunct);
     }
 }

@@ -70,10 +70,9 @@ final class ExpressionBinder {
     }
 
     Expression bind(ExpressionSyntax syntax) {
-        Spellings spellings = scope.level().findSpellings();
+        GroupKeys keys = scope.level().findGroupKeys();
         Expression bound = scope.context()
-                .bindNested(() ->
-                        spellings == null ? bindNode(syntax) : spellings.recordBinding(syntax, () -> bindNode(syntax)));
+                .bindNested(() -> keys == null ? bindNode(syntax) : keys.bindNode(syntax, () -> bindNode(syntax)));
         scope.context().getParameterUses().recordOperandTypes(bound);
         return bound;
     }
@@ -91,21 +90,9 @@ final class ExpressionBinder {
                 yield value;
             }
             case OperatorCall call -> bindOperator(call);
-            case Conjunction conjunction ->
-                guardOperands(
-                        syntax,
-                        new And(conjunction.operands().stream()
-                                .map(scope::bindCondition)
-                                .toList()));
-            case Disjunction disjunction ->
-                guardOperands(
-                        syntax,
-                        new Or(disjunction.operands().stream()
-                                .map(scope::bindCondition)
-                                .toList()));
-            case Negation negation ->
-                new Expression.Call(
-                        ScalarFunction.NOT, List.of(scope.bindCondition(negation.operand())), DataType.BOOLEAN);
+            case Conjunction conjunction -> new And(bindConditions(syntax, conjunction.operands()));
+            case Disjunction disjunction -> new Or(bindConditions(syntax, disjunction.operands()));
+            case Negation negation -> bindNegation(negation);
             case NullTest test -> bindNullTest(test);
             case BooleanTest test ->
                 Calls.bind(
@@ -134,6 +121,30 @@ final class ExpressionBinder {
             case DefaultMarker _ ->
                 throw new LockstepException(ErrorCode.SYNTAX_ERROR, "DEFAULT is not allowed in this context");
         };
+    }
+
+    private Expression bindNegation(Negation negation) {
+        Expression operand =
+                negation.isPartOfOperator() ? bindNode(negation.operand()) : scope.bindCondition(negation.operand());
+        scope.context().getParameterUses().recordOperandTypes(operand);
+        return new Expression.Call(ScalarFunction.NOT, List.of(operand), DataType.BOOLEAN);
+    }
+
+    /** Binds the operands of an AND or OR. PostgreSQL parses {@code (p OR q) OR r} as one OR, in which {@code p OR q} is no group key. */
+    private List<Expression> bindConditions(ExpressionSyntax connective, List<ExpressionSyntax> operands) {
+        GroupKeys keys = scope.level().findGroupKeys();
+        List<Expression> conditions = new ArrayList<>();
+        for (ExpressionSyntax operand : operands) {
+            if (conditions.isEmpty()
+                    && operand.getClass() == connective.getClass()
+                    && keys != null
+                    && keys.matchesSyntax()) {
+                conditions.addAll(bindNode(operand).getChildren());
+            } else {
+                conditions.add(scope.bindCondition(operand));
+            }
+        }
+        return conditions;
     }
 
     /** Binds the fields of a row constructor, or any other expression as a row with one field. */
@@ -221,11 +232,9 @@ final class ExpressionBinder {
             Expression condition = operand == null
                     ? scope.bindCondition(branch.condition())
                     : Calls.bind(ScalarFunction.EQUAL, operand, bind(branch.condition()));
-            condition = SubqueryGuard.guardAfter(branches, condition, scope);
-            branches.add(
-                    new When(condition, SubqueryGuard.guardResult(branches, condition, bind(branch.result()), scope)));
+            branches.add(new When(condition, bind(branch.result())));
         }
-        Expression otherwise = SubqueryGuard.guardAfter(branches, bind(syntax.otherwise()), scope);
+        Expression otherwise = bind(syntax.otherwise());
         if (scope.context().getParameterUses().hasPaddedParameter()) {
             List<Expression> results = StringTypes.alignWithFirst(
                     Plans.concatenate(
@@ -250,7 +259,9 @@ final class ExpressionBinder {
         if (window != null) {
             return scope.context().getParameterUses().bindDeferred(() -> new WindowBinder(scope, call, window).bind());
         } else if (Aggregates.isAggregate(call.name())) {
-            return new AggregateBinder(scope).bindAggregate(call);
+            GroupKeys keys = scope.level().findGroupKeys();
+            AggregateBinder binder = new AggregateBinder(scope);
+            return keys == null ? binder.bindAggregate(call) : keys.bindOverInputRows(() -> binder.bindAggregate(call));
         } else if (call.distinct() || call.filter() != null || !call.ordering().isEmpty()) {
             throw LockstepException.format(
                     ErrorCode.WRONG_OBJECT_TYPE,
@@ -262,15 +273,7 @@ final class ExpressionBinder {
         } else if (call.name().equals("grouping")) {
             return new AggregateBinder(scope).bindGrouping(scope.bindAll(call.arguments()));
         }
-        Expression bound =
-                SqlLimits.checkExpressionSize(bindScalarFunction(call.name(), scope.bindAll(call.arguments())));
-        return bound instanceof Expression.Coalesce && call.name().equals("coalesce")
-                ? guardOperands(call, bound)
-                : bound;
-    }
-
-    private Expression guardOperands(ExpressionSyntax syntax, Expression bound) {
-        return scope.context().getOperandGuards().guardOperands(syntax, bound, scope);
+        return SqlLimits.checkExpressionSize(bindScalarFunction(call.name(), scope.bindAll(call.arguments())));
     }
 
     private Expression bindScalarFunction(String name, List<Expression> arguments) {

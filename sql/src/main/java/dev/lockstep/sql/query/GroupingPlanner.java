@@ -6,9 +6,6 @@ import dev.lockstep.core.LockstepException;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.ColumnReference;
 import dev.lockstep.expression.Expression.Literal;
-import dev.lockstep.expression.Expressions;
-import dev.lockstep.expression.binding.CoercionContext;
-import dev.lockstep.expression.binding.Coercions;
 import dev.lockstep.plan.logical.AggregateCall;
 import dev.lockstep.plan.logical.LogicalPlan;
 import dev.lockstep.plan.logical.LogicalPlan.UnionAll;
@@ -31,17 +28,21 @@ import org.jspecify.annotations.Nullable;
 /** Builds the aggregation of one SELECT. Several grouping sets become a union of aggregates over the same input. */
 final class GroupingPlanner {
     private final Scope scope;
+    private final GroupKeys groupKeys;
     private final List<Expression> keys = new ArrayList<>();
     private final List<Set<Expression>> sets = new ArrayList<>();
 
-    GroupingPlanner(Scope scope, @Nullable GroupingSyntax grouping, SelectList selectList) {
+    GroupingPlanner(Scope scope, @Nullable GroupingSyntax grouping, SelectList selectList, GroupKeys groupKeys) {
         this.scope = scope;
+        this.groupKeys = groupKeys;
         if (grouping == null) {
             sets.add(new LinkedHashSet<>());
             return;
         }
-        List<Expression> writtenKeys =
-                grouping.keys().stream().map(selectList::bindGroupKey).toList();
+        List<Expression> writtenKeys = grouping.keys().stream()
+                .map(selectList::bindGroupKey)
+                .map(groupKeys::getKey)
+                .toList();
         keys.addAll(new LinkedHashSet<>(writtenKeys));
         for (List<Integer> indexes : grouping.sets()) {
             Set<Expression> set =
@@ -81,18 +82,16 @@ final class GroupingPlanner {
     /** Returns the groups of {@code input}; {@code laterExpressions} are all that will be evaluated on them. */
     RowSource groupRows(RowSource input, List<Expression> laterExpressions) {
         QueryLevel level = scope.level();
-        if (!level.getGroupingCalls().keySet().stream().allMatch(keys::containsAll)) {
+        if (!level.getGroupingCalls().keySet().stream()
+                .flatMap(List::stream)
+                .map(groupKeys::getKey)
+                .allMatch(keys::contains)) {
             throw new LockstepException(
                     ErrorCode.GROUPING_ERROR,
                     "arguments to GROUPING must be grouping expressions of the associated query level");
         }
-        List<Expression> laterForms = new ArrayList<>(laterExpressions);
-        laterExpressions.stream()
-                .filter(later -> !keys.contains(later))
-                .map(level::removeGuards)
-                .forEach(laterForms::add);
-        keys.forEach(key -> checkUnambiguous(key, laterForms));
         Variables.collect(laterExpressions).forEach(this::addDeterminedColumns);
+        groupKeys.setGroupingSets(sets);
         List<Expression> loweredKeys = input.lowerAll(keys);
         List<AggregateCall> calls = level.getAggregates().keySet().stream()
                 .map(call -> call.mapExpressions(input::lower))
@@ -102,43 +101,11 @@ final class GroupingPlanner {
                 .toList();
 
         List<Expression> values = new ArrayList<>(keys);
+        values.replaceAll(groupKeys::getVariable);
         values.addAll(level.getAggregates().values());
         values.addAll(level.getGroupingCalls().values());
-        return input.replaceWithGroups(branches.size() == 1 ? branches.getFirst() : new UnionAll(branches), values);
-    }
-
-    /**
-     * Refuses an expression that could read either {@code key} or the keys that it is computed from, with different results.
-     * Binding adds predicates and widening casts of its own, so their presence does not show that the query names the key.
-     */
-    private void checkUnambiguous(Expression key, List<Expression> laterExpressions) {
-        boolean mayBeImplicit = key instanceof Expression.Cast cast
-                ? Coercions.canCoerce(cast.operand().type(), cast.type(), CoercionContext.IMPLICIT)
-                : key.type().equals(DataType.BOOLEAN) && !(key instanceof ColumnReference);
-        if (sets.size() > 1
-                && mayBeImplicit
-                && keys.containsAll(Variables.collect(List.of(key)))
-                && laterExpressions.stream()
-                        .anyMatch(later -> !keys.contains(later) && Expressions.containsNode(later, key::equals))) {
-            throw SqlErrors.createUnsupported(
-                    "an expression over a grouping set key that is a predicate or cast of other keys");
-        }
-        Spellings spellings = scope.level().findSpellings();
-        if (spellings != null
-                && !key.getChildren().isEmpty()
-                && key.getChildren().stream().allMatch(this::isComputableFromKeys)
-                && !sets.stream().allMatch(set -> set.contains(key))
-                && laterExpressions.stream().anyMatch(later -> Expressions.containsNode(later, key::equals))
-                && spellings.isAmbiguous(key)) {
-            throw SqlErrors.createUnsupported(
-                    "an expression that repeats a grouping set key in a different form, if other keys determine that key,");
-        }
-    }
-
-    private boolean isComputableFromKeys(Expression expression) {
-        return keys.contains(expression)
-                || (!(expression instanceof ColumnReference)
-                        && expression.getChildren().stream().allMatch(this::isComputableFromKeys));
+        return input.replaceWithGroups(
+                branches.size() == 1 ? branches.getFirst() : new UnionAll(branches), values, groupKeys);
     }
 
     /** A column whose table's primary key is in every grouping set has one value per group, so it joins the keys. */
@@ -169,7 +136,7 @@ final class GroupingPlanner {
         for (List<Expression> arguments : scope.level().getGroupingCalls().keySet()) {
             long absentKeyBits = 0;
             for (Expression argument : arguments) {
-                absentKeyBits = absentKeyBits * 2 + (set.contains(argument) ? 0 : 1);
+                absentKeyBits = absentKeyBits * 2 + (set.contains(groupKeys.getKey(argument)) ? 0 : 1);
             }
             columns.add(new Literal(absentKeyBits, DataType.INTEGER));
         }

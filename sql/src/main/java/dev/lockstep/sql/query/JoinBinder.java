@@ -1,5 +1,7 @@
 package dev.lockstep.sql.query;
 
+import com.google.common.collect.Streams;
+import com.google.common.graph.Traverser;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
@@ -41,7 +43,7 @@ final class JoinBinder {
     FromItem bindJoin(JoinedTable join) {
         if (join.condition() != null) {
             return new FromItem(
-                    joinRows(join.type(), scope.withNamespace(namespace).bindFilter(join.condition())), namespace);
+                    joinRows(join.type(), scope.withNamespace(namespace).bindCondition(join.condition())), namespace);
         }
         return bindUsing(join.type(), join.natural() ? findCommonNames() : join.usingColumns());
     }
@@ -129,12 +131,15 @@ final class JoinBinder {
 
     /** A subquery in the condition joins the one side that it depends on, or else makes the join a lateral one. */
     private RowSource joinOuter(
-            JoinKind kind, RowSource preserved, RowSource other, Expression condition, boolean isLateral) {
+            JoinKind kind, RowSource preserved, RowSource other, Expression boundCondition, boolean isLateral) {
+        SubqueryGuard.OuterJoin join = new SubqueryGuard.OuterJoin(
+                kind, variable -> dependsOn(variable, preserved) && dependsOn(variable, other));
+        Expression condition = new SubqueryLowering(scope.context(), scope.level(), join).lowerFilter(boundCondition);
         for (ColumnReference variable : Variables.collect(List.of(condition))) {
             if (preserved.isPendingSubquery(variable) && !dependsOn(variable, other)) {
-                preserved.lower(variable);
+                preserved.substituteVariables(variable);
             } else if (preserved.isPendingSubquery(variable) && !dependsOn(variable, preserved)) {
-                other.lower(variable);
+                other.substituteVariables(variable);
             }
         }
         boolean hasSharedSubquery = Variables.collect(List.of(condition)).stream()
@@ -144,19 +149,20 @@ final class JoinBinder {
         } else if (kind == JoinKind.FULL) {
             throw SqlErrors.createUnsupported("a subquery over both sides in the condition of a FULL JOIN");
         }
-        other.filter(condition);
+        other.applyLoweredFilter(condition);
         return preserved.combine(other, preserved.prepareJoin(other.getPlan()).join(JoinKind.LEFT));
     }
 
+    /** Visits each variable once, since every guard repeats the earlier subqueries. */
     private boolean dependsOn(ColumnReference variable, RowSource rows) {
-        return rows.hasVariable(variable)
-                || scope.context().getDefinition(variable).getDependencies().stream()
-                        .anyMatch(dependency -> dependsOn(dependency, rows));
+        Traverser<ColumnReference> dependencies =
+                Traverser.forGraph(node -> scope.context().getDefinition(node).getDependencies());
+        return Streams.stream(dependencies.breadthFirst(variable)).anyMatch(rows::hasVariable);
     }
 
     private static RowSource joinDirectly(JoinKind kind, RowSource first, RowSource second, Expression condition) {
         Expression lowered = first.combine(second, new Join(kind, first.getPlan(), second.getPlan(), Expressions.TRUE))
-                .lower(condition);
+                .substituteVariables(condition);
         return first.combine(
                 second, new Join(kind, first.getPlan(), second.getPlan(), Negations.exposeConjuncts(lowered)));
     }

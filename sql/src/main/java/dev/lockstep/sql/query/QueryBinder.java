@@ -30,6 +30,7 @@ import dev.lockstep.sql.syntax.QuerySyntax.SetOperation;
 import dev.lockstep.sql.syntax.QuerySyntax.ValuesSyntax;
 import dev.lockstep.sql.syntax.QuerySyntax.WithQuery;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -59,7 +60,7 @@ public final class QueryBinder {
     private static BoundQuery bindSorted(QuerySyntax query, List<SortItem> ordering, Scope scope) {
         return scope.context().bindNested(() -> switch (query) {
             case SelectSyntax select -> SelectBinder.bindSelect(select, ordering, scope);
-            case WithQuery with -> bindSorted(with.body(), ordering, bindCommonTables(with.tables(), scope));
+            case WithQuery with -> bindWith(with, ordering, scope);
             case ValuesSyntax values -> sortOutput(ValuesBinder.bindValues(values, scope), ordering, scope);
             case SetOperation operation -> sortOutput(bindSetOperations(operation, scope), ordering, scope);
             case OrderedQuery ordered ->
@@ -70,18 +71,22 @@ public final class QueryBinder {
         });
     }
 
-    private static Scope bindCommonTables(List<CommonTable> tables, Scope enclosingScope) {
+    private static BoundQuery bindWith(WithQuery with, List<SortItem> ordering, Scope enclosingScope) {
+        List<LogicalPlan> ownNodes = new ArrayList<>();
         Map<String, BoundQuery> boundTables = new HashMap<>();
         Scope scope = enclosingScope.withCommonTables(boundTables);
-        for (CommonTable table : tables) {
+        for (CommonTable table : with.tables()) {
             BoundQuery query = bindQuery(table.query(), scope).withAliases(table.columnNames(), table.name());
             scope.context().getParameterUses().recordTypes(query.plan());
+            ownNodes.addAll(scope.context().listUnsharedNodes(query.plan()));
             if (boundTables.put(table.name(), query) != null) {
                 throw LockstepException.format(
                         ErrorCode.DUPLICATE_OBJECT, "WITH query name \"%s\" specified more than once", table.name());
             }
         }
-        return scope;
+        BoundQuery body = bindSorted(with.body(), ordering, scope);
+        scope.context().markOutOfScope(ownNodes);
+        return body;
     }
 
     /** Walks a chain of operations iteratively, so that its length does not count as nesting. */

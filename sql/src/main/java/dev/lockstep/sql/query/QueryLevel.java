@@ -3,7 +3,6 @@ package dev.lockstep.sql.query;
 import dev.lockstep.core.ByteWriter;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.ColumnReference;
-import dev.lockstep.expression.Expressions;
 import dev.lockstep.plan.logical.AggregateCall;
 import dev.lockstep.plan.logical.LogicalPlan;
 import dev.lockstep.plan.logical.LogicalPlanCodec;
@@ -28,9 +27,9 @@ final class QueryLevel {
     private final Map<List<Expression>, ColumnReference> groupingCalls = new LinkedHashMap<>();
     private final Map<WindowOrder, Map<WindowCall, ColumnReference>> windows = new LinkedHashMap<>();
     private final Map<String, WindowSyntax> namedWindows = new HashMap<>();
-    private final Map<Expression, Expression> unguardedSubqueries = new HashMap<>();
+    private final Map<VariableDefinition.Guarded, Expression> guardedSubqueries = new HashMap<>();
     private @Nullable Map<Object, ColumnReference> sharedVariables;
-    private @Nullable Spellings spellings;
+    private @Nullable GroupKeys groupKeys;
     private Clause clause;
     private List<SortKey> inputOrdering = List.of();
 
@@ -64,14 +63,14 @@ final class QueryLevel {
         inputOrdering = ordering;
     }
 
-    /** From now on, records how expressions are written, which several grouping sets need. */
-    void recordSpellings() {
-        spellings = new Spellings();
+    void setGroupKeys(GroupKeys keys) {
+        groupKeys = keys;
     }
 
+    /** Returns null until FROM and WHERE are bound. */
     @Nullable
-    Spellings findSpellings() {
-        return spellings;
+    GroupKeys findGroupKeys() {
+        return groupKeys;
     }
 
     /** From now on, gives equal subqueries the same variable, so that they match as keys of GROUP BY or DISTINCT. */
@@ -99,16 +98,9 @@ final class QueryLevel {
         return ByteBuffer.wrap(writer.toByteArray());
     }
 
-    /** Records that a {@link SubqueryGuard} has substituted {@code replacement} for {@code subquery}. */
-    void recordGuard(ColumnReference subquery, Expression replacement) {
-        unguardedSubqueries.putIfAbsent(removeGuards(replacement), removeGuards(subquery));
-    }
-
-    /** Returns {@code expression} with its original subquery variables, the form in which it is compared with group keys. */
-    Expression removeGuards(Expression expression) {
-        return unguardedSubqueries.isEmpty()
-                ? expression
-                : Expressions.transform(expression, node -> unguardedSubqueries.getOrDefault(node, node));
+    /** Returns the result of {@link SubqueryGuard} for each subquery and guard, so that an expression that is lowered twice joins it once. */
+    Map<VariableDefinition.Guarded, Expression> getGuardedSubqueries() {
+        return guardedSubqueries;
     }
 
     Map<AggregateCall, ColumnReference> getAggregates() {

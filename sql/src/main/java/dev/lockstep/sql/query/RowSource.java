@@ -20,6 +20,7 @@ import dev.lockstep.sql.query.VariableDefinition.Alias;
 import dev.lockstep.sql.query.VariableDefinition.Existence;
 import dev.lockstep.sql.query.VariableDefinition.Guarded;
 import dev.lockstep.sql.query.VariableDefinition.InputColumn;
+import dev.lockstep.sql.query.VariableDefinition.Subquery;
 import dev.lockstep.sql.query.VariableDefinition.SubqueryValue;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -33,7 +34,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The plan of one SELECT under construction, with the column that holds each available variable and group key. Lowering
+ * The plan of one SELECT under construction, with the column that holds each available variable. Lowering
  * an expression may append the columns of the subqueries that it needs; existing columns never move.
  */
 final class RowSource {
@@ -41,10 +42,9 @@ final class RowSource {
     private final QueryLevel level;
     private final Map<Expression, Integer> positions;
     private final Map<Expression, Expression> guardColumns = new HashMap<>();
-    /** The positions of the group keys that contain a subquery, by their form without guards. */
-    private final Map<Expression, Integer> unguardedKeyPositions = new HashMap<>();
+    /** Null before the aggregation. */
+    private final @Nullable GroupKeys groupKeys;
 
-    private final boolean isGrouped;
     private LogicalPlan plan;
     /** The plan before the subqueries joined it. */
     private LogicalPlan domainSource;
@@ -56,43 +56,24 @@ final class RowSource {
             QueryLevel level,
             LogicalPlan plan,
             Map<Expression, Integer> positions,
-            boolean isGrouped) {
+            @Nullable GroupKeys groupKeys) {
         this.context = context;
         this.level = level;
         this.plan = plan;
         this.domainSource = plan;
         this.guardSource = plan;
         this.positions = positions;
-        this.isGrouped = isGrouped;
+        this.groupKeys = groupKeys;
     }
 
     /** Returns a source whose columns hold {@code variables}. */
     static RowSource of(Scope scope, LogicalPlan plan, List<Expression> variables) {
-        return new RowSource(scope.context(), scope.level(), plan, indexValues(variables), false);
+        return new RowSource(scope.context(), scope.level(), plan, indexValues(variables), null);
     }
 
     /** Returns a source over an aggregation of this one, in which only {@code values} are available. */
-    RowSource replaceWithGroups(LogicalPlan groupedPlan, List<Expression> values) {
-        Map<Expression, Integer> groupedPositions = indexValues(values);
-        groupedPositions
-                .keySet()
-                .removeIf(value -> Variables.collect(List.of(value)).isEmpty());
-        RowSource groups = new RowSource(context, level, groupedPlan, groupedPositions, true);
-        for (int position = 0; position < values.size(); position++) {
-            Expression value = values.get(position);
-            if (Variables.collect(List.of(value)).stream().anyMatch(this::isOwnSubquery)) {
-                groups.unguardedKeyPositions.putIfAbsent(level.removeGuards(value), position);
-            }
-        }
-        return groups;
-    }
-
-    /** Returns the column that holds {@code expression}. A group key matches regardless of the guards of its subqueries. */
-    private @Nullable Integer findPosition(Expression expression) {
-        Integer position = positions.get(expression);
-        return position != null || unguardedKeyPositions.isEmpty()
-                ? position
-                : unguardedKeyPositions.get(level.removeGuards(expression));
+    RowSource replaceWithGroups(LogicalPlan groupedPlan, List<Expression> values, GroupKeys keys) {
+        return new RowSource(context, level, groupedPlan, indexValues(values), keys);
     }
 
     private static Map<Expression, Integer> indexValues(List<Expression> values) {
@@ -129,7 +110,7 @@ final class RowSource {
         int leftColumnCount = plan.getColumnCount();
         Map<Expression, Integer> combined = new HashMap<>(positions);
         right.positions.forEach((variable, position) -> combined.put(variable, position + leftColumnCount));
-        return new RowSource(context, level, joinedPlan, combined, false);
+        return new RowSource(context, level, joinedPlan, combined, null);
     }
 
     /** Prepares a join with a plan that may refer to this source's variables. */
@@ -138,67 +119,49 @@ final class RowSource {
         return new DependentJoin(plan, domainSource, positions, subplan);
     }
 
-    /** Replaces the variables that this source provides by positions. Those of other queries remain. */
+    /** Returns a bound expression over the columns of this source: resolves its group keys, then lowers its subqueries, then joins them. */
     Expression lower(Expression expression) {
-        if (expression instanceof ColumnReference variable && findPosition(variable) == null) {
-            provideVariable(variable);
-        }
-        Integer position = isGrouped || expression instanceof ColumnReference ? findPosition(expression) : null;
-        if (position != null) {
-            return new ColumnReference(position, expression.type());
-        }
-        return expression.getChildren().isEmpty()
-                ? expression
-                : expression.withChildren(lowerAll(expression.getChildren()));
+        return substituteVariables(new SubqueryLowering(context, level, null).lowerValue(resolveKeys(expression)));
     }
 
     List<Expression> lowerAll(List<Expression> expressions) {
         return expressions.stream().map(this::lower).toList();
     }
 
-    /** Keeps the rows that satisfy {@code predicate}. An EXISTS or NOT EXISTS conjunct becomes a semi or anti join. */
+    private Expression resolveKeys(Expression expression) {
+        return groupKeys == null ? expression : groupKeys.resolveKeys(expression);
+    }
+
+    /** Replaces the variables that this source provides by positions, after {@link SubqueryLowering}. Those of other queries remain. */
+    Expression substituteVariables(Expression expression) {
+        return Variables.replaceReferences(expression, variable -> {
+            provideVariable(variable);
+            Integer position = positions.get(variable);
+            return position == null ? variable : new ColumnReference(position, variable.type());
+        });
+    }
+
+    /** Keeps the rows that satisfy a bound {@code predicate}. */
     void filter(Expression predicate) {
-        Map<Boolean, List<Expression>> bySubqueryUse =
-                splitOutsideKeys(predicate).stream().collect(Collectors.partitioningBy(this::hasSubquery));
+        applyLoweredFilter(new SubqueryLowering(context, level, null).lowerFilter(resolveKeys(predicate)));
+    }
+
+    /** Applies the conjuncts without subqueries first, so that they guard the others. An EXISTS or NOT EXISTS becomes a semi or anti join. */
+    void applyLoweredFilter(Expression predicate) {
+        Map<Boolean, List<Expression>> bySubqueryUse = Expressions.splitConjuncts(predicate).stream()
+                .map(conjunct -> hasSubquery(conjunct) ? TwoValuedLogic.simplify(conjunct) : conjunct)
+                .flatMap(conjunct -> Expressions.splitConjuncts(conjunct).stream())
+                .collect(Collectors.partitioningBy(this::hasSubquery));
         filterRows(bySubqueryUse.getOrDefault(false, List.of()));
         domainSource = plan;
-        if (containsConnectiveKey(predicate)) {
-            // Simplification would merge the key with the connectives around it.
-            filterRows(bySubqueryUse.getOrDefault(true, List.of()));
-            return;
-        }
+        List<Expression> conjuncts = bySubqueryUse.getOrDefault(true, List.of());
         List<Expression> remaining = new ArrayList<>();
-        for (Expression conjunct : bySubqueryUse.getOrDefault(true, List.of())) {
-            for (Expression simplified :
-                    Expressions.splitConjuncts(TwoValuedLogic.simplify(conjunct, this::isGroupKey))) {
-                if (isGroupKey(simplified) || (!tryJoinExistence(simplified) && !tryJoinThreshold(simplified))) {
-                    remaining.add(simplified);
-                }
+        for (Expression conjunct : conjuncts) {
+            if (!tryJoinExistence(conjunct) && !tryJoinThreshold(conjunct, conjuncts.size() > 1)) {
+                remaining.add(conjunct);
             }
         }
         filterRows(remaining);
-    }
-
-    /** Returns the conjuncts of {@code predicate}. A group key stays whole, since its operands are not available by themselves. */
-    private List<Expression> splitOutsideKeys(Expression predicate) {
-        if (!containsConnectiveKey(predicate)) {
-            return Expressions.splitConjuncts(predicate);
-        }
-        return predicate instanceof Expression.And conjunction && findPosition(predicate) == null
-                ? conjunction.operands().stream()
-                        .flatMap(operand -> splitOutsideKeys(operand).stream())
-                        .toList()
-                : List.of(predicate);
-    }
-
-    private boolean containsConnectiveKey(Expression predicate) {
-        return isGrouped
-                && Expressions.containsNode(
-                        predicate, node -> node instanceof Expression.Connective && isGroupKey(node));
-    }
-
-    private boolean isGroupKey(Expression expression) {
-        return isGrouped && !(expression instanceof ColumnReference) && findPosition(expression) != null;
     }
 
     /** Returns whether lowering {@code expression} would join a subquery. */
@@ -207,19 +170,13 @@ final class RowSource {
     }
 
     boolean isPendingSubquery(ColumnReference variable) {
-        return isOwnSubquery(variable) && !hasVariable(variable);
-    }
-
-    private boolean isOwnSubquery(ColumnReference variable) {
         VariableDefinition definition = context.getDefinition(variable);
-        return definition.level() == level
-                && (definition instanceof SubqueryValue
-                        || definition instanceof Existence
-                        || definition instanceof Guarded);
+        return definition.level() == level && definition.isComputedOnDemand() && !hasVariable(variable);
     }
 
     private void filterRows(List<Expression> conjuncts) {
-        List<Expression> lowered = lowerAll(conjuncts);
+        List<Expression> lowered =
+                conjuncts.stream().map(this::substituteVariables).toList();
         removeRows(Plans.filter(
                 plan, lowered.stream().map(Negations::exposeConjuncts).toList()));
     }
@@ -242,7 +199,7 @@ final class RowSource {
     }
 
     /** An inequality with one scalar subquery becomes a semi join, whose work follows the rows that cross the threshold. */
-    private boolean tryJoinThreshold(Expression conjunct) {
+    private boolean tryJoinThreshold(Expression conjunct, boolean hasOtherConjuncts) {
         List<ColumnReference> subqueries = Variables.collect(List.of(conjunct)).stream()
                 .filter(this::isPendingSubquery)
                 .toList();
@@ -257,10 +214,11 @@ final class RowSource {
         boolean needsRow = subquery.joinKind() == JoinKind.INNER
                 || ConstantFolder.fold(substitute.apply(new Literal(null, value.type())))
                         .equals(new Literal(null, DataType.BOOLEAN));
-        boolean readsComputedGroupKey = isGrouped
-                && Expressions.containsNode(
-                        conjunct, node -> !(node instanceof ColumnReference) && findPosition(node) != null);
-        if (!needsRow || readsComputedGroupKey || Expressions.containsNow(conjunct)) {
+        boolean readsComputedKey = groupKeys != null && groupKeys.readsComputedKey(conjunct);
+        // The join would raise the error of a binding that another conjunct rejects.
+        boolean exposesError =
+                hasOtherConjuncts && new SubqueryGuard(context, level, null).canFailOnOuterValue(subquery.plan());
+        if (!needsRow || readsComputedKey || exposesError || Expressions.containsNow(conjunct)) {
             return false;
         }
         removeRows(prepareJoin(new Filter(subquery.plan(), substitute.apply(value)))
@@ -270,35 +228,42 @@ final class RowSource {
 
     /** A row whose guard is an error does not reach the subquery. Its CASE yields that error, which the query may yet hide. */
     private LogicalPlan joinGuarded(Guarded guarded) {
-        Expression guard = lower(guarded.guard());
-        Expression fails = new Call(ScalarFunction.IS_ERROR, List.of(guard), DataType.BOOLEAN);
+        Expression guard = substituteVariables(guarded.guard());
+        Expression fails = Plans.testError(guard);
         Expression isReached =
                 new Expression.Case(List.of(new Expression.When(fails, Expressions.FALSE)), guard, DataType.BOOLEAN);
-        VariableDefinition definition = context.getDefinition(guarded.subquery());
+        Subquery definition = (Subquery) context.getDefinition(guarded.subquery());
         // The guard restricts only this source's columns, so the other side of an outer join is read through aliases.
-        LogicalPlan subplan = SubqueryGuard.aliasVariables(
-                definition instanceof SubqueryValue subquery ? subquery.plan() : ((Existence) definition).plan(),
-                this::isColumnOfOtherSource,
-                context,
-                level);
-        List<Expression> bindings = lowerAll(List.copyOf(Variables.collect(subplan)));
+        LogicalPlan subplan =
+                SubqueryGuard.aliasVariables(definition.plan(), this::isColumnOfOtherSource, context, level);
+        List<Expression> bindings = Variables.collect(subplan).stream()
+                .map(this::substituteVariables)
+                .toList();
         if (!Stream.concat(Stream.of(guard), bindings.stream()).allMatch(this::isComputableFromGuardSource)) {
             guardSource = plan;
         }
         LogicalPlan markedSource = Plans.appendColumns(guardSource, List.of(isReached));
+        LogicalPlan reachingRows =
+                new Filter(markedSource, Plans.getColumns(markedSource).getLast());
+        subplan = FailingRows.withholdRows(subplan, reachingRows, context);
+        if (bindings.isEmpty()) {
+            return joinSubquery(definition, subplan);
+        }
         if (!guardColumns.containsKey(guard)) {
             plan = plan == guardSource ? markedSource : Plans.appendColumns(plan, List.of(isReached));
             guardColumns.put(guard, Plans.getColumns(plan).getLast());
         }
-        DependentJoin join = prepareJoin(subplan)
-                .restrictTo(
-                        guardColumns.get(guard),
-                        new Filter(markedSource, Plans.getColumns(markedSource).getLast()));
+        DependentJoin join = prepareJoin(subplan).restrictTo(guardColumns.get(guard), reachingRows);
         return definition instanceof SubqueryValue ? join.joinValue() : join.markExistence();
     }
 
+    private LogicalPlan joinSubquery(Subquery definition, LogicalPlan subplan) {
+        DependentJoin join = prepareJoin(subplan);
+        return definition instanceof SubqueryValue value ? join.join(value.joinKind()) : join.markExistence();
+    }
+
     private boolean isColumnOfOtherSource(ColumnReference variable) {
-        return !isGrouped
+        return groupKeys == null
                 && context.getDefinition(variable) instanceof InputColumn column
                 && column.level() == level
                 && !hasVariable(variable);
@@ -311,35 +276,38 @@ final class RowSource {
                         && ((ColumnReference) node).index() >= guardSource.getColumnCount());
     }
 
+    private void appendValue(ColumnReference variable, Expression value) {
+        appendVariables(Plans.appendColumns(plan, List.of(value)), List.of(variable));
+    }
+
     private void provideVariable(ColumnReference variable) {
         VariableDefinition definition = context.getDefinition(variable);
         if (definition.level() != level || hasVariable(variable)) {
             return;
         }
+        // A subquery that is a key may be the operand of an IN, whose plan names it directly.
+        Expression resolved = resolveKeys(variable);
+        if (!resolved.equals(variable)) {
+            positions.put(variable, positions.get(resolved));
+            return;
+        }
         switch (definition) {
-            case Alias alias -> {
-                Expression value = lower(alias.value());
-                appendVariables(Plans.appendColumns(plan, List.of(value)), List.of(variable));
-            }
-            case SubqueryValue subquery ->
-                appendVariables(prepareJoin(subquery.plan()).join(subquery.joinKind()), List.of(variable));
-            case Existence existence ->
-                appendVariables(prepareJoin(existence.plan()).markExistence(), List.of(variable));
-            case Guarded guarded
-            when isGrouped && hasVariable(guarded.subquery()) -> {
-                // The subquery is a group key, which some grouping sets may omit.
-                Expression key = lower(guarded.subquery());
-                appendVariables(Plans.appendColumns(plan, List.of(key)), List.of(variable));
-            }
+            case Alias alias -> appendValue(variable, lower(alias.value()));
+            // The operand of another IN.
+            case VariableDefinition.Quantified quantified ->
+                appendValue(variable, substituteVariables(quantified.expansion()));
+            case Subquery subquery -> appendVariables(joinSubquery(subquery, subquery.plan()), List.of(variable));
             case Guarded guarded -> appendVariables(joinGuarded(guarded), List.of(variable));
             case InputColumn column -> {
-                if (isGrouped) {
+                if (groupKeys != null) {
                     throw LockstepException.format(
                             ErrorCode.GROUPING_ERROR,
                             "column \"%s\" must appear in the GROUP BY clause or be used in an aggregate function",
                             column.name());
                 }
             }
+            case VariableDefinition.GroupKey key ->
+                throw new IllegalStateException("key=" + key.value() + " is read before the aggregation");
             case VariableDefinition.GroupResult _ ->
                 throw new LockstepException(
                         ErrorCode.GROUPING_ERROR,

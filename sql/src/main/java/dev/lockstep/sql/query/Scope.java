@@ -94,12 +94,6 @@ record Scope(
         return Coercions.coerceToBoolean(bind(syntax), "a condition");
     }
 
-    /** Binds the condition of a WHERE, HAVING or ON. */
-    Expression bindFilter(ExpressionSyntax syntax) {
-        context.getOperandGuards().exemptConjunctions(syntax, false);
-        return bindCondition(syntax);
-    }
-
     /** Binds an expression that nothing else gives a type, so that an untyped constant becomes text. */
     Expression bindTyped(ExpressionSyntax syntax) {
         return Coercions.resolveUnknown(bind(syntax));

@@ -67,18 +67,22 @@ final class SelectBinder {
         int useCountBeforeWhere = parameterUses.getUseCount();
         level.setClause(Clause.WHERE);
         if (select.where() != null) {
-            rows.filter(scope.bindFilter(select.where()));
+            rows.filter(scope.bindCondition(select.where()));
         }
         if (select.grouping() != null
                 || select.distinct()
                 || !select.distinctKeys().isEmpty()) {
             level.shareVariables();
         }
+        GroupKeys groupKeys = new GroupKeys(scope);
+        level.setGroupKeys(groupKeys);
         if (select.grouping() != null && select.grouping().sets().size() > 1) {
-            level.recordSpellings();
+            level.setClause(Clause.GROUP_BY);
+            groupKeys.declareKeys(
+                    SelectList.listKeySyntaxes(scope, select, select.grouping().keys()));
         }
         level.setClause(Clause.HAVING);
-        List<Expression> having = select.having() == null ? List.of() : List.of(scope.bindFilter(select.having()));
+        List<Expression> having = select.having() == null ? List.of() : List.of(scope.bindCondition(select.having()));
         level.setClause(Clause.SELECT_LIST);
         select.windows()
                 .forEach((name, window) ->
@@ -101,7 +105,7 @@ final class SelectBinder {
 
         if (isGrouped) {
             level.setClause(Clause.GROUP_BY);
-            rows = new GroupingPlanner(scope, select.grouping(), selectList)
+            rows = new GroupingPlanner(scope, select.grouping(), selectList, groupKeys)
                     .groupRows(
                             rows,
                             Stream.of(columns, having, listWindowOperands())

@@ -29,7 +29,10 @@ import dev.lockstep.sql.syntax.QuerySyntax.SetOperation;
 import dev.lockstep.sql.syntax.QuerySyntax.ValuesSyntax;
 import dev.lockstep.sql.syntax.QuerySyntax.WithQuery;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The output columns of one SELECT, and PostgreSQL's rules by which ORDER BY and GROUP BY refer to them. */
@@ -55,8 +58,7 @@ final class SelectList {
                     throw new LockstepException(
                             ErrorCode.SYNTAX_ERROR, "SELECT * with no tables specified is not valid");
                 }
-                columns.addAll(
-                        all.qualifier() == null ? scope.namespace().columns() : scope.getTableColumns(all.qualifier()));
+                columns.addAll(listColumns(scope, all));
                 SqlLimits.checkColumnCount(columns.size());
             } else {
                 Expression value = scope.bind(item.expression());
@@ -66,6 +68,40 @@ final class SelectList {
         SelectList selectList = new SelectList(scope, columns);
         selectList.prefersOutputs = scope.context().isSortedByOutputs(select);
         return selectList;
+    }
+
+    private static List<NamedValue> listColumns(Scope scope, AllColumns all) {
+        return all.qualifier() == null ? scope.namespace().columns() : scope.getTableColumns(all.qualifier());
+    }
+
+    /** Returns the expressions that {@link #bindGroupKey} will find for {@code keys}, except for the columns of a {@code *}. It binds none. */
+    static List<ExpressionSyntax> listKeySyntaxes(Scope scope, SelectSyntax select, List<ExpressionSyntax> keys) {
+        Map<Integer, ExpressionSyntax> outputsByPosition = new HashMap<>();
+        Map<String, ExpressionSyntax> outputsByName = new HashMap<>();
+        int columnCount = 0;
+        for (SelectItem item : select.items()) {
+            if (item.expression() instanceof AllColumns all) {
+                columnCount += listColumns(scope, all).size();
+            } else {
+                outputsByPosition.put(++columnCount, item.expression());
+                outputsByName.putIfAbsent(getName(item), item.expression());
+            }
+        }
+        return keys.stream()
+                .flatMap(key -> Stream.ofNullable(
+                        switch (key) {
+                            case NumberConstant number -> outputsByPosition.get(Ints.tryParse(number.text()));
+                            case ColumnName column
+                            when mayNameOutput(scope, column) -> outputsByName.getOrDefault(column.name(), key);
+                            default -> key;
+                        }))
+                .toList();
+    }
+
+    /** In GROUP BY, the name of an input column hides the same output name. */
+    private static boolean mayNameOutput(Scope scope, ColumnName column) {
+        return column.qualifier() == null
+                && Namespace.findUnique(scope.namespace().columns(), column.name()) == null;
     }
 
     /** Returns whether COLLATE has made a key mean an input column although an output has its name. */
@@ -95,12 +131,10 @@ final class SelectList {
                 .toList();
     }
 
-    /** Binds a key of GROUP BY, where the name of an input column hides the same output name. */
     Expression bindGroupKey(ExpressionSyntax syntax) {
-        boolean isInputColumn = syntax instanceof ColumnName column
-                && column.qualifier() == null
-                && Namespace.findUnique(scope.namespace().columns(), column.name()) != null;
-        return isInputColumn ? scope.bind(syntax) : bindSortKey(syntax);
+        return syntax instanceof ColumnName column && !mayNameOutput(scope, column)
+                ? scope.bind(syntax)
+                : bindSortKey(syntax);
     }
 
     /** Returns whether {@code syntax} is the position or first name of an output whose value an earlier output has too. */
@@ -108,9 +142,7 @@ final class SelectList {
         int index = switch (syntax) {
             case NumberConstant number -> Integer.parseInt(number.text()) - 1;
             case ColumnName column
-            when column.qualifier() == null
-                    && Namespace.findUnique(scope.namespace().columns(), column.name()) == null ->
-                getNames().indexOf(column.name());
+            when mayNameOutput(scope, column) -> getNames().indexOf(column.name());
             default -> -1;
         };
         return index >= 0 && getValues().indexOf(columns.get(index).value()) < index;

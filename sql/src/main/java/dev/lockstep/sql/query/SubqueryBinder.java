@@ -40,7 +40,6 @@ final class SubqueryBinder {
 
     SubqueryBinder(Scope scope) {
         scope.level().getClause().checkAllowsSubqueries();
-        scope.context().getOperandGuards().recordSubquery();
         this.scope = scope;
     }
 
@@ -83,7 +82,10 @@ final class SubqueryBinder {
                 ? testNullOperands(operand.getFirst(), plan)
                 : createExistence(new Filter(plan, Calls.bind(ScalarFunction.IS_NULL, comparison)));
         Expression any = new Or(List.of(hasMatch, new And(List.of(hasNull, new Literal(null, DataType.BOOLEAN)))));
-        return syntax.isAll() ? Expressions.not(any) : any;
+        return scope.context()
+                .createVariable(
+                        new VariableDefinition.Quantified(scope.level(), syntax.isAll() ? Expressions.not(any) : any),
+                        DataType.BOOLEAN);
     }
 
     /** A scalar comparison is NULL only if an operand is. Testing each side by itself avoids a join of all pairs. */

@@ -11,11 +11,11 @@ import dev.lockstep.expression.binding.LenientBinding;
 import dev.lockstep.plan.logical.JoinKind;
 import dev.lockstep.plan.logical.LogicalPlan;
 import dev.lockstep.plan.logical.LogicalPlans;
-import dev.lockstep.sql.decorrelation.Plans;
 import dev.lockstep.sql.decorrelation.Variables;
 import dev.lockstep.sql.query.VariableDefinition.Alias;
 import dev.lockstep.sql.query.VariableDefinition.Existence;
 import dev.lockstep.sql.query.VariableDefinition.Guarded;
+import dev.lockstep.sql.query.VariableDefinition.Subquery;
 import dev.lockstep.sql.query.VariableDefinition.SubqueryValue;
 import java.util.HashMap;
 import java.util.List;
@@ -23,123 +23,99 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the guard of a CASE or FILTER effective for the subqueries below it. A subquery is joined with every row, also
- * with those that do not reach its branch, so one that can fail is replaced by a {@link Guarded} variable, or gets
- * {@link DeferredErrors} if it is uncorrelated.
+ * Keeps a subquery from raising errors for the rows that do not reach it, although it is joined with all rows. One that can fail becomes a
+ * {@link Guarded} variable, or gets {@link DeferredErrors} where it has no bindings for the guard to restrict.
  */
 final class SubqueryGuard {
-    private final Scope scope;
-    private final Supplier<Expression> guard;
+    /** The outer join whose condition has the subqueries. A variable over both sides makes it a lateral join, which a FULL join cannot be. */
+    record OuterJoin(JoinKind kind, Predicate<ColumnReference> readsBothSides) {}
 
-    /** An inner guard repeats the variables of earlier conditions, so replacing each occurrence would create exponentially many. */
-    private final Map<ColumnReference, Expression> replacements = new HashMap<>();
+    private final BindingContext context;
+    private final QueryLevel level;
+    private final @Nullable OuterJoin join;
 
-    private SubqueryGuard(Scope scope, Supplier<Expression> guard) {
-        this.scope = scope;
-        this.guard = guard;
+    SubqueryGuard(BindingContext context, QueryLevel level, @Nullable OuterJoin join) {
+        this.context = context;
+        this.level = level;
+        this.join = join;
     }
 
-    /** Guards an expression that is evaluated only if none of {@code precedingBranches} applies. */
-    static Expression guardAfter(List<When> precedingBranches, Expression expression, Scope scope) {
-        return precedingBranches.isEmpty()
-                ? expression
-                : guardResult(precedingBranches, Expressions.TRUE, expression, scope);
-    }
-
-    /** Guards the result of the branch that follows {@code precedingBranches} and has {@code condition}. */
-    static Expression guardResult(List<When> precedingBranches, Expression condition, Expression result, Scope scope) {
-        Supplier<Expression> isReached = () -> precedingBranches.isEmpty()
-                ? condition
-                : new Case(
-                        precedingBranches.stream()
-                                .map(branch -> new When(branch.condition(), Expressions.FALSE))
-                                .toList(),
-                        condition,
-                        DataType.BOOLEAN);
-        return guardExpression(isReached, result, scope);
-    }
-
-    /** Guards an expression that is evaluated only where {@code guard} is true. */
-    static Expression guardExpression(Supplier<Expression> guard, Expression expression, Scope scope) {
-        return Variables.replaceReferences(expression, new SubqueryGuard(scope, guard)::guardVariable);
-    }
-
-    private Expression guardVariable(ColumnReference reference) {
-        if (!isOwnVariable(reference)) {
-            return reference;
+    /** Returns an expression that equals {@code variable} for the rows that satisfy {@code guard}. */
+    Expression guardVariable(ColumnReference variable, Expression guard) {
+        if (!(context.getDefinition(variable) instanceof Subquery subquery)
+                || (LenientBinding.hasReducedGuards() && !canFailOnOuterValue(subquery.plan()))) {
+            return variable;
         }
-        Expression replacement = replacements.get(reference);
-        if (replacement == null) {
-            replacement = createReplacement(reference);
-            replacements.put(reference, replacement);
-            if (!replacement.equals(reference)) {
-                scope.level().recordGuard(reference, replacement);
-            }
+        Expression guarded = level.getGuardedSubqueries()
+                .computeIfAbsent(new Guarded(level, guard, variable), _ -> guardSubquery(variable, guard));
+        if (!guarded.equals(variable)) {
+            context.recordGuardedSubquery();
         }
-        return replacement;
+        return guarded;
     }
 
-    private Expression createReplacement(ColumnReference reference) {
-        return switch (scope.context().getDefinition(reference)) {
-            case SubqueryValue subquery ->
-                guardSubquery(
-                        reference,
-                        subquery.plan(),
-                        plan -> new SubqueryValue(scope.level(), subquery.joinKind(), plan));
-            case Existence existence ->
-                guardSubquery(reference, existence.plan(), plan -> new Existence(scope.level(), plan));
-            case Guarded inner ->
-                createGuarded(
-                        Plans.restrict(guard.get(), Variables.replaceReferences(inner.guard(), this::guardVariable)),
-                        inner.subquery());
-            default -> reference;
-        };
-    }
-
-    private Expression guardSubquery(
-            ColumnReference reference, LogicalPlan plan, Function<LogicalPlan, VariableDefinition> define) {
-        if (LenientBinding.hasReducedGuards() && !canFailOnOuterValue(plan)) {
-            return reference;
-        }
+    private Expression guardSubquery(ColumnReference variable, Expression guard) {
+        LogicalPlan plan = getSubquery(variable).plan();
         if (Variables.collect(plan).isEmpty()) {
-            return deferErrors(
-                    reference, plan, rows -> scope.context().createVariable(define.apply(rows), reference.type()));
+            return deferErrors(plan, guard, rows -> guardFailingRows(replacePlan(variable, rows), guard));
         }
         // The subquery of an IN is evaluated for all its rows, whatever the operand is.
         if (plan instanceof LogicalPlan.Filter(LogicalPlan input, Expression.Call comparison)
                 && comparison.function() == ScalarFunction.EQUAL
                 && Variables.collect(input).isEmpty()) {
-            Expression deferred = deferErrors(reference, input, rows -> {
-                LogicalPlan matches = new LogicalPlan.Filter(rows, comparison);
-                return guardCorrelated(
-                        scope.context().createVariable(define.apply(matches), reference.type()), matches, define);
-            });
-            if (!deferred.equals(reference)) {
-                return deferred;
-            }
+            return deferErrors(
+                    input,
+                    guard,
+                    rows -> guardCorrelated(
+                            replacePlan(variable, LogicalPlans.replaceInputs(plan, List.of(rows))), guard));
         }
-        return guardCorrelated(reference, plan, define);
+        return guardCorrelated(variable, guard);
+    }
+
+    /** An uncorrelated subquery depends on its guard only if {@link FailingRows} has rows to withhold. */
+    private Expression guardFailingRows(ColumnReference variable, Expression guard) {
+        if (!FailingRows.isApplicable(getSubquery(variable).plan(), context)) {
+            return variable;
+        }
+        ColumnReference guarded = createGuarded(guard, variable);
+        return join != null && join.readsBothSides().test(guarded) ? variable : guarded;
     }
 
     /** The guard restricts only the bindings of this level, so the subquery reads the variables of enclosing ones through aliases. */
-    private Expression guardCorrelated(
-            ColumnReference reference, LogicalPlan plan, Function<LogicalPlan, VariableDefinition> define) {
-        Set<ColumnReference> variables = Variables.collect(plan);
+    private Expression guardCorrelated(ColumnReference variable, Expression guard) {
+        LogicalPlan plan = getSubquery(variable).plan();
         // The guard would give a correlated WITH query other bindings, and so a second plan.
-        if (!canFail(plan, variables)
+        if (!canFail(plan, Variables.collect(plan))
                 || LogicalPlans.listNodes(plan).stream().anyMatch(this::breaksTiesOfEnclosingQuery)) {
-            return reference;
+            return variable;
         }
-        if (variables.stream().allMatch(this::isOwnVariable)) {
-            return createGuarded(guard.get(), reference);
+        ColumnReference guarded = createGuarded(
+                guard, replacePlan(variable, aliasVariables(plan, outer -> !isOwnVariable(outer), context, level)));
+        return join != null
+                        && join.kind() == JoinKind.FULL
+                        && join.readsBothSides().test(guarded)
+                ? deferErrors(plan, guard, rows -> replacePlan(variable, rows))
+                : guarded;
+    }
+
+    private Subquery getSubquery(ColumnReference variable) {
+        return (Subquery) context.getDefinition(variable);
+    }
+
+    private ColumnReference replacePlan(ColumnReference variable, LogicalPlan plan) {
+        Subquery subquery = getSubquery(variable);
+        if (plan == subquery.plan()) {
+            return variable;
         }
-        LogicalPlan aliased =
-                aliasVariables(plan, variable -> !isOwnVariable(variable), scope.context(), scope.level());
-        return createGuarded(guard.get(), scope.context().createVariable(define.apply(aliased), reference.type()));
+        return context.createVariable(
+                subquery instanceof SubqueryValue value
+                        ? new SubqueryValue(level, value.joinKind(), plan)
+                        : new Existence(level, plan),
+                variable.type());
     }
 
     /** Returns {@code plan} with an {@link Alias} of {@code level} for each variable that {@code needsAlias} accepts. */
@@ -162,37 +138,40 @@ final class SubqueryGuard {
                                 expression, variable -> aliases.getOrDefault(variable, variable))));
     }
 
-    /** Returns the value of an uncorrelated subquery, which is an error value if one of its conditions fails. {@code bindValue} gets its other rows. */
-    private Expression deferErrors(
-            ColumnReference reference, LogicalPlan plan, Function<LogicalPlan, Expression> bindValue) {
-        DeferredErrors subquery = new DeferredErrors(plan, scope.context());
-        if (subquery.getErrors().isEmpty()) {
-            return reference;
+    /** Returns the value of a subquery, which is an error value if one of its conditions fails. {@code bindValue} gets its other rows. */
+    private Expression deferErrors(LogicalPlan plan, Expression guard, Function<LogicalPlan, Expression> bindValue) {
+        DeferredErrors subquery = new DeferredErrors(plan, context);
+        if (subquery.getErrors().isEmpty() || subquery.getErrors().stream().anyMatch(this::copiesTieBreaker)) {
+            return bindValue.apply(plan);
         }
         Expression value = bindValue.apply(subquery.getRows());
         List<When> checks = subquery.getErrors().stream()
-                .map(error -> new When(
-                        scope.context()
-                                .createVariable(
-                                        new SubqueryValue(scope.level(), JoinKind.INNER, error), DataType.BOOLEAN),
-                        value))
+                .map(error -> context.createVariable(new SubqueryValue(level, JoinKind.INNER, error), DataType.BOOLEAN))
+                .map(error -> new When(guardFailingRows(error, guard), value))
                 .toList();
-        return new Case(checks, value, reference.type());
+        return new Case(checks, value, value.type());
+    }
+
+    /** Returns whether {@link FailingRows} copies a top-k or window. The rows and the errors of a subquery could then break ties differently. */
+    private boolean copiesTieBreaker(LogicalPlan plan) {
+        return LogicalPlans.listNodes(plan).stream()
+                .anyMatch(node -> (node instanceof LogicalPlan.TopK || node instanceof LogicalPlan.Window)
+                        && FailingRows.isApplicable(node, context));
     }
 
     private boolean breaksTiesOfEnclosingQuery(LogicalPlan node) {
-        return scope.context().breaksSharedTies(node)
+        return context.breaksSharedTies(node)
                 && Variables.collect(node).stream().anyMatch(variable -> !isOwnVariable(variable));
     }
 
-    private Expression createGuarded(Expression condition, ColumnReference subquery) {
-        return scope.context().createVariable(new Guarded(scope.level(), condition, subquery), subquery.type());
+    private ColumnReference createGuarded(Expression condition, ColumnReference subquery) {
+        return context.createVariable(new Guarded(level, condition, subquery), subquery.type());
     }
 
     /** Returns whether {@code plan} may raise an error for some values of the outer query. A final projection only yields one. */
     private boolean canFail(LogicalPlan plan, Set<ColumnReference> variables) {
         Stream<Expression> aliasedValues = variables.stream()
-                .map(scope.context()::getDefinition)
+                .map(context::getDefinition)
                 .flatMap(definition -> definition instanceof Alias alias ? Stream.of(alias.value()) : Stream.empty());
         Stream<Expression> expressions =
                 LogicalPlans.listNodes(plan instanceof LogicalPlan.Project project ? project.input() : plan).stream()
@@ -200,18 +179,18 @@ final class SubqueryGuard {
         return Stream.concat(aliasedValues, expressions).anyMatch(Expressions::isFallible);
     }
 
-    private boolean canFailOnOuterValue(LogicalPlan plan) {
+    boolean canFailOnOuterValue(LogicalPlan plan) {
         return LogicalPlans.listNodes(plan).stream()
                 .flatMap(node -> LogicalPlans.getExpressions(node).stream())
                 .anyMatch(expression -> Variables.collect(List.of(expression)).stream()
                         .filter(this::isOwnVariable)
                         .anyMatch(variable -> Expressions.isFallible(expression)
-                                || (scope.context().getDefinition(variable) instanceof Alias alias
+                                || (context.getDefinition(variable) instanceof Alias alias
                                         && Expressions.isFallible(alias.value()))));
     }
 
     private boolean isOwnVariable(ColumnReference reference) {
         return Variables.isVariable(reference)
-                && scope.context().getDefinition(reference).level() == scope.level();
+                && context.getDefinition(reference).level() == level;
     }
 }

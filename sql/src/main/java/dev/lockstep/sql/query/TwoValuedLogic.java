@@ -9,34 +9,21 @@ import dev.lockstep.expression.Expressions;
 import dev.lockstep.expression.ScalarFunction;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Predicate;
 
 /**
  * Simplifies a predicate of which only "true or not" matters. This removes the branches through which IN and ALL
  * subqueries yield NULL, and exposes their EXISTS tests as conjuncts.
  */
 final class TwoValuedLogic {
-    private final Predicate<Expression> isGroupKey;
-
-    private TwoValuedLogic(Predicate<Expression> isGroupKey) {
-        this.isGroupKey = isGroupKey;
-    }
+    private TwoValuedLogic() {}
 
     /** Returns a predicate that is true exactly when {@code predicate} is. */
     static Expression simplify(Expression predicate) {
-        return simplify(predicate, _ -> false);
+        return simplify(predicate, false);
     }
 
-    /** Like {@link #simplify(Expression)}, but a negation that satisfies {@code isGroupKey} stays whole. */
-    static Expression simplify(Expression predicate, Predicate<Expression> isGroupKey) {
-        return new TwoValuedLogic(isGroupKey).simplify(predicate, false);
-    }
-
-    private Expression simplify(Expression predicate, boolean negated) {
+    private static Expression simplify(Expression predicate, boolean negated) {
         return switch (predicate) {
-            case Call call
-            when call.function() == ScalarFunction.NOT && isGroupKey.test(call) ->
-                negated ? new Call(ScalarFunction.NOT, List.of(call), call.type()) : call;
             case Call call
             when call.function() == ScalarFunction.NOT ->
                 simplify(call.arguments().getFirst(), !negated);
@@ -47,7 +34,7 @@ final class TwoValuedLogic {
         };
     }
 
-    private Expression combine(List<Expression> operands, boolean negated, boolean isConjunction) {
+    private static Expression combine(List<Expression> operands, boolean negated, boolean isConjunction) {
         Expression neutral = isConjunction ? Expressions.TRUE : Expressions.FALSE;
         Expression absorbing = isConjunction ? Expressions.FALSE : Expressions.TRUE;
         List<Expression> simplified = operands.stream()

@@ -20,6 +20,9 @@ sealed interface VariableDefinition {
      */
     record InputColumn(QueryLevel level, String name, List<Expression> determinants) implements VariableDefinition {}
 
+    /** A computed group key, which the level's aggregation provides. {@code value} is over the input rows. */
+    record GroupKey(QueryLevel level, Expression value) implements VariableDefinition {}
+
     /** An aggregate or GROUPING call, which the level's aggregation provides. */
     record GroupResult(QueryLevel level) implements VariableDefinition {}
 
@@ -29,11 +32,19 @@ sealed interface VariableDefinition {
     /** A name for an expression, through which a subquery can refer to it. */
     record Alias(QueryLevel level, Expression value) implements VariableDefinition {}
 
+    /** A value that a join with {@code plan} provides. */
+    sealed interface Subquery extends VariableDefinition {
+        LogicalPlan plan();
+    }
+
     /** The only column of {@code plan}, which has exactly one row for an INNER join and at most one for a LEFT join. */
-    record SubqueryValue(QueryLevel level, JoinKind joinKind, LogicalPlan plan) implements VariableDefinition {}
+    record SubqueryValue(QueryLevel level, JoinKind joinKind, LogicalPlan plan) implements Subquery {}
 
     /** Whether {@code plan} has a row. */
-    record Existence(QueryLevel level, LogicalPlan plan) implements VariableDefinition {}
+    record Existence(QueryLevel level, LogicalPlan plan) implements Subquery {}
+
+    /** An IN, ANY or ALL subquery. {@link SubqueryLowering} replaces it by {@code expansion}, a predicate over {@link Existence} variables. */
+    record Quantified(QueryLevel level, Expression expansion) implements VariableDefinition {}
 
     /** The value of {@code subquery}, which is evaluated only for the rows that satisfy {@code guard}; arbitrary for the others. */
     record Guarded(QueryLevel level, Expression guard, ColumnReference subquery) implements VariableDefinition {}
@@ -42,18 +53,18 @@ sealed interface VariableDefinition {
     default Set<ColumnReference> getDependencies() {
         return switch (this) {
             case Alias alias -> Variables.collect(List.of(alias.value()));
-            case SubqueryValue subquery -> Variables.collect(subquery.plan());
-            case Existence existence -> Variables.collect(existence.plan());
+            case Subquery subquery -> Variables.collect(subquery.plan());
             case Guarded guarded -> Variables.collect(List.of(guarded.guard(), guarded.subquery()));
-            case InputColumn _, GroupResult _, WindowResult _ -> Set.of();
+            case Quantified quantified -> Variables.collect(List.of(quantified.expansion()));
+            case InputColumn _, GroupKey _, GroupResult _, WindowResult _ -> Set.of();
         };
     }
 
     /** Returns whether the variable is computed when an expression first needs it. */
     default boolean isComputedOnDemand() {
         return this instanceof Alias
-                || this instanceof SubqueryValue
-                || this instanceof Existence
+                || this instanceof Subquery
+                || this instanceof Quantified
                 || this instanceof Guarded;
     }
 }

@@ -91,7 +91,6 @@ final class WindowBinder {
                             call,
                             Aggregates.bindArguments(call, scope),
                             filter,
-                            scope,
                             (function, arguments, type) ->
                                     createCall(WindowFunction.valueOf(function.name()), arguments, frame, type))
                     .expand();

@@ -38,7 +38,12 @@ public sealed interface ExpressionSyntax {
 
     record Disjunction(List<ExpressionSyntax> operands) implements ExpressionSyntax {}
 
-    record Negation(ExpressionSyntax operand) implements ExpressionSyntax {}
+    /** @param isPartOfOperator whether PostgreSQL has one node for the negated test, as for NOT BETWEEN, so that {@code operand} is no subexpression */
+    record Negation(ExpressionSyntax operand, boolean isPartOfOperator) implements ExpressionSyntax {
+        public Negation(ExpressionSyntax operand) {
+            this(operand, false);
+        }
+    }
 
     /** IS NULL or IS NOT NULL, which are not each other's negation for a row. */
     record NullTest(ExpressionSyntax operand, boolean negated) implements ExpressionSyntax {}

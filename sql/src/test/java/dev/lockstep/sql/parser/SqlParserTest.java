@@ -26,7 +26,7 @@ class SqlParserTest {
             a = b IS NULL => (a = b) IS NULL
             NOT a = b AND c OR d => ((NOT (a = b)) AND c) OR d
             a BETWEEN b AND c AND d => (a BETWEEN b AND c) AND d
-            a = b NOT IN (c) => a = (NOT (b IN (c)))
+            a = b NOT IN (c) => a = (b NOT IN (c))
             a*-b => a * (-b)
             a != b => a <> b
             a /* x /* y */ z */ + B -- comment => a + b
