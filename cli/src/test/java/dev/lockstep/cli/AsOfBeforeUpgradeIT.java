@@ -23,7 +23,8 @@ final class AsOfBeforeUpgradeIT {
                 .asLong();
         try (var _ = ReleasedArchives.lockPorts()) {
             try {
-                Database lockstep = new RunningCluster(directory.resolve("cluster")).getDatabase();
+                Database lockstep = ReleasedArchives.startCluster(directory.resolve("cluster"))
+                        .getDatabase();
                 waitUntil(() -> assertThat(lockstep.queryRows("TABLE corrected_function"))
                         .isNotEmpty());
                 waitUntil(() -> assertThat(lockstep.queryRows("SELECT * FROM category_totals AS OF " + timestamp))

@@ -10,8 +10,12 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Runs a {@code lockstep} launcher as a user would. */
-record LockstepCommand(Path launcher, String javaOptions) {
+/**
+ * Runs a {@code lockstep} launcher as a user would.
+ *
+ * @param environment further variables, each as {@code NAME=VALUE}
+ */
+record LockstepCommand(Path launcher, String javaOptions, List<String> environment) {
     static final Path PROJECT_DIRECTORY = Path.of("..").toAbsolutePath().normalize();
     static final LockstepCommand CHECKOUT = new LockstepCommand(PROJECT_DIRECTORY.resolve("bin/lockstep"));
 
@@ -19,10 +23,15 @@ record LockstepCommand(Path launcher, String javaOptions) {
         this(launcher, "");
     }
 
+    LockstepCommand(Path launcher, String javaOptions) {
+        this(launcher, javaOptions, List.of());
+    }
+
     /** Returns the standard output of a command that must succeed. The arguments are separated by spaces. */
     String run(String arguments) throws IOException, InterruptedException {
-        List<String> command =
-                new ArrayList<>(List.of("env", "LOCKSTEP_JAVA_OPTIONS=" + javaOptions, launcher.toString()));
+        List<String> command = new ArrayList<>(List.of("env", "LOCKSTEP_JAVA_OPTIONS=" + javaOptions));
+        command.addAll(environment);
+        command.add(launcher.toString());
         command.addAll(List.of(arguments.split(" ")));
         return runProgram(command);
     }

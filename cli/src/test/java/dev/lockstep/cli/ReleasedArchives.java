@@ -4,13 +4,17 @@ import static dev.lockstep.cli.LockstepCommand.runProgram;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The data directories that earlier builds wrote. */
 final class ReleasedArchives {
     static final Path DIRECTORY = Path.of("src/test/released");
+    private static final Duration OUTAGE = Duration.ofHours(2);
 
     private ReleasedArchives() {}
 
@@ -22,6 +26,30 @@ final class ReleasedArchives {
                 StandardOpenOption.WRITE);
         channel.lock();
         return channel;
+    }
+
+    /**
+     * Starts the extracted cluster with its clocks at {@link #OUTAGE} after its last write. With the real time, the catch-up would
+     * grow with the archive's age.
+     */
+    static RunningCluster startCluster(Path clusterDirectory) throws Exception {
+        long lastWriteMillis;
+        try (Stream<Path> paths = Files.walk(clusterDirectory)) {
+            lastWriteMillis = paths.filter(Files::isRegularFile)
+                    .mapToLong(path -> path.toFile().lastModified())
+                    .max()
+                    .orElseThrow();
+        }
+        Duration clockOffset = OUTAGE.plusMillis(lastWriteMillis - System.currentTimeMillis());
+        List<String> environment = List.of(
+                "LD_PRELOAD="
+                        + runProgram(List.of("faketime", "-m", "now", "printenv", "LD_PRELOAD"))
+                                .strip(),
+                "FAKETIME=%+d".formatted(clockOffset.toSeconds()),
+                "FAKETIME_DONT_FAKE_MONOTONIC=1",
+                "FAKETIME_FORCE_MONOTONIC_FIX=0");
+        return new RunningCluster(
+                clusterDirectory, new LockstepCommand(LockstepCommand.CHECKOUT.launcher(), "", environment), "");
     }
 
     static void extractArchive(String fileName, Path outputDirectory) throws Exception {

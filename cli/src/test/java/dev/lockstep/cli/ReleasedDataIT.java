@@ -69,7 +69,7 @@ final class ReleasedDataIT {
         ReleasedArchives.extractArchive(release + ".tar.xz", directory);
         postgres = PostgresServer.startFromCopy(directory.resolve("postgres"), 9432);
         broker = new KafkaBroker(directory.resolve("kafka"), 9433, 9434);
-        cluster = new RunningCluster(directory.resolve("cluster"));
+        cluster = ReleasedArchives.startCluster(directory.resolve("cluster"));
         lockstep = cluster.getDatabase();
     }
 

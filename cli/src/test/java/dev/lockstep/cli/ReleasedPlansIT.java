@@ -30,7 +30,7 @@ final class ReleasedPlansIT {
         directory = temporaryDirectory;
         portLock = ReleasedArchives.lockPorts();
         ReleasedArchives.extractArchive("wrong-plans.tar.xz", directory);
-        lockstep = new RunningCluster(directory.resolve("cluster")).getDatabase();
+        lockstep = ReleasedArchives.startCluster(directory.resolve("cluster")).getDatabase();
         lockstep.waitForRows("TABLE colliding", List.of("3"));
     }
 
