@@ -395,6 +395,21 @@
   </build>
 
   <profiles>
+    <!-- With -Dlockstep.testedModule=NAME, the other modules of the reactor only supply their classes. -->
+    <profile>
+      <id>untested-module</id>
+      <activation>
+        <property>
+          <name>lockstep.testedModule</name>
+        </property>
+        <file>
+          <missing>${basedir}/src/test/java/dev/lockstep/${lockstep.testedModule}</missing>
+        </file>
+      </activation>
+      <properties>
+        <maven.test.skip>true</maven.test.skip>
+      </properties>
+    </profile>
     <!-- Error Prone on all code and NullAway on the source; warnings fail the build. -->
     <profile>
       <id>lint</id>

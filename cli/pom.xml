@@ -89,9 +89,11 @@
             <id>fixed-ports</id>
             <goals>
               <goal>integration-test</goal>
+              <goal>verify</goal>
             </goals>
             <configuration>
               <groups>fixed-ports</groups>
+              <summaryFile>${project.build.directory}/failsafe-reports/fixed-ports-summary.xml</summaryFile>
             </configuration>
           </execution>
         </executions>

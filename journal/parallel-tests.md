@@ -1,0 +1,20 @@
+# Running the test suites side by side
+
+**Problem.** `bin/test` took 24 minutes on 32 cores. Maven starts a module only when its dependencies have passed their tests, so the suites of
+`dataflow` (69 s), `worker` (163 s), `gateway` (145 s), `connectors` (410 s) and `cli` (409 s) ran in a chain, and the console's followed.
+
+| Option | Verdict |
+|---|---|
+| More Maven threads | Not tried: the chain is the limit. |
+| More JVMs for each module | Not enough alone: a module still lasts as long as its slowest class, which was 204 s in `connectors` and 110 s in `cli`. |
+| `mvn install`, then test each module alone | Two checkouts would overwrite each other's artifacts in the local repository. |
+| Select a module's tests by package name | A test in another package would silently not run. |
+| Build once, then one Maven run for each module, in which the other modules only supply classes | Chosen: `bin/run-test-suites`. |
+
+**Result.** 11 minutes in one run while other builds shared the machine: 143 s to lint and build, 423 s for the suites, bounded by `connectors`, and 95 s
+for the archives of released clusters. Those run last and alone, since any other local cluster could take one of their fixed ports.
+
+**A test that depended on the date.** The run before this change failed in `AsOfBeforeUpgradeIT`, with unchanged product code. An archive's age is an outage,
+which the cluster crosses at about 10 s a day, and that counts against the window of `AS OF`. At an age of 32 hours, the timestamp stayed readable for 7 s after
+the start. The other archive tests would have met their timeouts within weeks. All now run the cluster under libfaketime, two hours after the archive's last
+write, with the same assertions. Long outages have their own tests on a simulated clock.
