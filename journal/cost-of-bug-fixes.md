@@ -1,6 +1,6 @@
 # The cost of the bug fixes
 
-Build 5d6bf181 precedes the fixes in `bug-*.md`. It was compared with f6cf41e4, 5e148831 and last b3e8a74b, in three alternating runs for each
+Build 5d6bf181 precedes the fixes in `bugs/`. It was compared with f6cf41e4, 5e148831 and last b3e8a74b, in three alternating runs for each
 benchmark. Fixes after b3e8a74b are not measured.
 
 Up to 5e148831 all ranges overlapped. Commit b3e8a74b was slower in every pair: in the two on a quiet host, by 7 and 11 ms of visible p99, and by 20% and 9% of the
@@ -88,3 +88,13 @@ The rate of 5d6bf181 alone ranges from 615 to 4,231 across the two series, so on
 ## A Kafka backlog
 
 With the fixes, a Kafka source drained a backlog at about half its former rate. That was one noisy comparison, and it was not repeated for 5e148831.
+
+## SQL transfers before the fixes
+
+Transactions/s of `benchmarks/transfers.sh` on [earlier commits](measured-commits.md), which lack the quorum read and the seal that each awaited write waits for:
+
+| Case | Release 0.1.0, which checked nothing | With the vote |
+|---|---|---|
+| `KILL_ROLES="worker log sequencer"` | 2,503 to 2,705 | 2,769 to 2,949 |
+| Everything on 4 cores (`taskset -c 0-3`), after a warm-up of 10 s | 2,554 to 2,843 | **1,456 to 1,921** |
+| `CONNECTIONS=1`, 2 s after a warm-up of 3 s | 48 | **35 to 50** |

@@ -166,3 +166,37 @@ each period's maximum, averaged over a role's nodes. A worker holds two layouts 
 
 **No one-hour run has passed yet.** This one refused 3 cursors of 10 to 11 minutes with the wrong error, and a second one, of
 commit 2638ef7, put healthy new views in error after a slow recovery and was stopped after 54 minutes. Both defects are fixed.
+
+## Runs up to build 2bbc5462
+
+Each of these runs had a local cluster on one 8-core machine. Stalls include the downtime and the start of new JVMs, so they are no
+measure of speed; the longest was 30.9 s. The runs used different commits after 0.1.0, and the last row 0688aad. All of them
+precede the bug fixes that `bugs/` records.
+
+| Workload | Faults | Millions of transactions | Violations |
+|---|---|---|---|
+| `telecom`, three runs | 24, 18, 20 | 1.75, 1.83, 1.50 | 0 |
+| `freight`, two runs | 14, 11 | 2.27, 2.16 | 0 |
+| `freight`, with `--node-option memory-budget=8MB` | 28 | 1.70 | 0 |
+| `freight`, with `resize` and `restore` | 12 | 1.48 | 0 |
+| `freight` | 10 | 0.75 | 0 |
+
+On 12 separate machines with TLS, commit 808f9fc ran `telecom` at 3,000 transactions/s for 5 minutes. The faults were a partition and
+power loss of a worker, of all sequencers, of all log nodes, and twice of all machines. Its 852,564 transactions and 133 oracle
+samples had no violation, and the longest stall was 16.1 s.
+
+These runs have most of those fixes, and used one 32-core machine that other tests overloaded:
+
+| Commit | Options | Faults | Millions of transactions | Oracle samples | Longest stall | Violations |
+|---|---|---|---|---|---|---|
+| e4f386b5 | The one-hour soak test of [Usage](#usage), at 4,929 transactions/s | 51 | 17.9 | 1,650 | 27.3 s | 0 |
+| 563b0363 | The same on 6 cores, at 4,675 transactions/s | 49 | 17.2 | 1,239 | 42.3 s | 0 |
+| b3e8a74b | The same on 4 cores, at 4,081 transactions/s | 44 | 14.9 | 1,394 | 63.5 s | 0 |
+| e4f386b5 | 200 processes: `--workers 190 --log-nodes 5 --rate 1000 --faults kill,group_loss,old_disk --recovery-timeout 5m` | 5 | 0.17 | 83 | 13.8 s | 0 |
+| b32ce126 | The same, with `--duration 3m` | 7 | 0.21 | 79 | 16.0 s | 0 |
+
+The soak test of commit 9f4a3f72, confined to 4 cores, failed after 49 minutes and 12.8 million transactions: growth from 4 to 6 workers did not end within
+360 s. It reported no wrong result. A shorter run repeated that timeout, because only the added workers had a lower priority, which is
+[fixed](bugs/H63-added-local-workers-starve.md).
+
+Runs with the treasury views and with a Kafka source have not been repeated since 0.1.0; [the journal](verification.md#runs-up-to-release-010) has them.
