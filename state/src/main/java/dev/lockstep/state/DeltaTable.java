@@ -205,10 +205,13 @@ public final class DeltaTable {
         int[] leafRows = rowBuffer.toIntArray();
         long[] positions =
                 Arrays.stream(leafRows).mapToLong(this::computePosition).toArray();
-        long groupStart = RowPositions.getGroupStart(hashGroupKey(groupKey));
+        int groupHash = hashGroupKey(groupKey);
+OffloadedRows runs = requireNonNull(offloaded);
+runs.countLookup(groupHash);
+long groupStart = RowPositions.getGroupStart(groupHash);
         long end = Math.min(leaf.getPositionLimit(), groupStart + RowPositions.GROUP_SPAN);
         for (long from = Math.max(leaf.fromPosition, groupStart), to; from < end; from = to) {
-            RunReader.RangeRead read = requireNonNull(offloaded).openPrefix(from, end);
+            RunReader.RangeRead read = runs.openPrefix(from, end);
             to = read.getToPosition();
             rowBuffer.clear();
             for (int index = 0; index < leafRows.length; index++) {
@@ -245,9 +248,9 @@ public final class DeltaTable {
     public int prefetchGroups(long[][] keyColumns, int from, int to) {
         int count = Math.min(PREFETCHED_GROUP_COUNT, to - from);
         int[] leafIndexes = hashGroupKeys(keyColumns, from, count);
-        if (offloaded != null && !isLoadDue()) {
+        if (offloaded != null) {
             IntArrayList groupHashes = new IntArrayList(leafIndexes, 0, count);
-            groupHashes.removeIf((int hash) -> !findFirstLeaf(hash).isOffloaded);
+            groupHashes.removeIf((int hash) -> !findFirstLeaf(hash).isOffloaded || isLoadDue(hash));
             offloaded.prefetchGroups(groupHashes);
         }
         for (int index = 0; index < count; index++) {
@@ -263,14 +266,15 @@ public final class DeltaTable {
 
     /** Returns whether the group's bucket has been scanned often enough to repay {@link #splitBucket}. */
     public boolean isSplitDue(long[] groupKey) {
-        Bucket bucket = findFirstLeaf(hashGroupKey(groupKey));
-        return (bucket.isOffloaded && isLoadDue()) || isScannedOften(bucket);
+        int groupHash = hashGroupKey(groupKey);
+Bucket bucket = findFirstLeaf(groupHash);
+return (bucket.isOffloaded && isLoadDue(groupHash)) || isScannedOften(bucket);
     }
 
     /** Makes later lookups of this group, and of those near it, read no runs and scan fewer rows. */
     public void splitBucket(long[] groupKey) {
         int groupHash = hashGroupKey(groupKey);
-        if (offloaded != null && findFirstLeaf(groupHash).isOffloaded && isLoadDue()) {
+        if (offloaded != null && findFirstLeaf(groupHash).isOffloaded && isLoadDue(groupHash)) {
             loadRange(offloaded, RowPositions.getGroupStart(groupHash));
         }
         Bucket bucket = findFirstLeaf(groupHash);
@@ -288,8 +292,8 @@ public final class DeltaTable {
                 && getBudget().getHeap().hasBucketRoom();
     }
 
-    private boolean isLoadDue() {
-        return lookupRate.isExceeded() && hasCacheCapacity();
+    private boolean isLoadDue(int groupHash) {
+return lookupRate.isExceeded() && requireNonNull(offloaded).isLookedUpOften(groupHash) && hasCacheCapacity();
     }
 
     private boolean hasCacheCapacity() {

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The rows of a {@link DeltaTable} that are in the runs of a checkpoint. */
 final class OffloadedRows {
-    /** The rows that one read loads back into memory, at about twice the cost of a lookup. */
+    /** The rows that one read loads back into memory. */
     private static final int LOAD_ROW_COUNT = 4096;
 
     /** A range with this many blocks, apart from those at the ends of each run, holds a large group. */
@@ -23,12 +23,21 @@ final class OffloadedRows {
     /** A lookup holds at most this many blocks of each run at once. */
     private static final int MAX_LOOKUP_BLOCK_COUNT = 8;
 
+    /** A range is loaded once this many lookups have read it, which cost about as much as loading it does. */
+    private static final int LOOKUPS_PER_LOAD = 4;
+
+    private static final int MAX_COUNTER_COUNT = 1 << 20;
+
     private final RunSet runSet;
     private final List<Run> runs;
     private final long rowCount;
     private final long sizeBytes;
     private final RunReader reader;
     private final HashRange ownHashes;
+
+    /** For each range of about {@link #LOAD_ROW_COUNT} rows, the lookups so far, up to {@link #LOOKUPS_PER_LOAD}. */
+    private final byte[] lookupCounts;
+
     private final Map<Long, RunReader.RangeRead> prefetchedReadsByPosition = new HashMap<>();
 
     OffloadedRows(RunSet runSet, RunReader reader, HashRange ownHashes) {
@@ -37,6 +46,7 @@ final class OffloadedRows {
         this.rowCount = runs.stream().mapToLong(Run::getRowCount).sum();
         this.sizeBytes = Part.sumBytes(runSet.listParts());
         this.ownHashes = ownHashes;
+this.lookupCounts = new byte[Math.clamp(rowCount / LOAD_ROW_COUNT, 1, MAX_COUNTER_COUNT)];
         this.reader = reader;
     }
 
@@ -50,6 +60,22 @@ final class OffloadedRows {
 
     long getSizeBytes() {
         return sizeBytes;
+    }
+
+    void countLookup(int groupHash) {
+        if (!isLookedUpOften(groupHash)) {
+            lookupCounts[getCounterIndex(groupHash)]++;
+        }
+    }
+
+    /** Returns whether loading the range around {@code groupHash} is likely to be repaid. */
+    boolean isLookedUpOften(int groupHash) {
+        return lookupCounts[getCounterIndex(groupHash)] >= LOOKUPS_PER_LOAD;
+    }
+
+    private int getCounterIndex(int groupHash) {
+        long offset = Integer.toUnsignedLong(groupHash) - ownHashes.fromPrefix();
+        return Math.clamp(offset * lookupCounts.length / ownHashes.getLength(), 0, lookupCounts.length - 1);
     }
 
     /** Starts the first read of each of {@code groupHashes}, and abandons those of the last call. */

@@ -237,7 +237,7 @@ public final class ShardReader {
                 position < limit;
                 position = table.seekChunk(position + 1, filter)) {
             // A page ends early rather than keep the shard waiting for a stored part.
-            if (page.isFull() || !table.prefetchChunk(position, request.timestamp())) {
+            if (page.isFull() || !prefetchChunk(table, position, request.timestamp())) {
                 snapshots.renewLease(request.timestamp(), Map.of());
                 return position;
             }
@@ -247,6 +247,14 @@ public final class ShardReader {
             page.tryAddRows(selector.apply(rows), Long.MAX_VALUE);
         }
         return ReadPage.END;
+    }
+
+    private boolean prefetchChunk(KeylessTable table, long position, long timestamp) {
+        boolean isReadable = table.prefetchChunk(position, timestamp);
+        if (!isReadable && store.getPartSource().hasFailingPoll()) {
+            throw LockstepException.format(ErrorCode.UNAVAILABLE, "the older rows of table \"%s\" cannot be read from the log nodes", table.getDefinition().name());
+        }
+        return isReadable;
     }
 
     /** A position is an index into the request's keys. */

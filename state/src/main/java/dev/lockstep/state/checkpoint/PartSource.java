@@ -41,6 +41,11 @@ public interface PartSource {
     /** Returns the size in memory from which one shard's chunk log or delta table is offloaded. */
     long getMinOffloadBytes();
 
+    /** Returns whether a read that is being polled has failed for several seconds. */
+    default boolean hasFailingPoll() {
+        return false;
+    }
+
     /** Starts reading a range of {@code part}. Bytes that fail {@code isValid}, which any thread may call, are never returned. */
     Read startRead(Part part, int offset, int length, Predicate<byte[]> isValid);
 }

@@ -37,6 +37,8 @@ public final class PartAccess implements PartSource, AutoCloseable {
     private static final int MIN_BULK_READ_BYTES = 32 << 10;
 
     private static final long POLLED_RETRY_DELAY_NANOS = 100_000_000;
+    private static final long FAILING_POLL_NANOS = 3_000_000_000L;
+    private static final long FAILING_POLL_VALIDITY_NANOS = 1_000_000_000;
 
     private final Environment environment;
     private final ObjectClient objects;
@@ -46,12 +48,14 @@ public final class PartAccess implements PartSource, AutoCloseable {
     private final Counter missedBytes;
     private final CompletableFuture<Void> closure = new CompletableFuture<>();
     private boolean isCaching;
+private volatile long failingPollExpiryNanos = Long.MIN_VALUE;
 
     /** A read on a shard's thread. A failed one is repeated only while that polls or waits, because it may have been abandoned. */
     private final class RangeRead implements Read {
         final ObjectRange range;
         CompletableFuture<byte[]> result;
-        long retryNanos = environment.getClock().getNanos();
+        long retryNanos = Long.MIN_VALUE;
+long failingNanos = Long.MAX_VALUE;
 
         RangeRead(ObjectRange range, @Nullable CompletableFuture<byte[]> bufferedRead) {
             this.range = range;
@@ -60,11 +64,20 @@ public final class PartAccess implements PartSource, AutoCloseable {
 
         @Override
         public boolean isDone() {
-            if (result.isCompletedExceptionally() && environment.getClock().getNanos() >= retryNanos) {
-                retryNanos = environment.getClock().getNanos() + POLLED_RETRY_DELAY_NANOS;
+            if (result.state() == Future.State.SUCCESS) {
+                return true;
+            }
+            long nowNanos = environment.getClock().getNanos();
+            if (result.isCompletedExceptionally() && nowNanos >= retryNanos) {
+                boolean isFirstFailure = nowNanos > retryNanos + FAILING_POLL_NANOS;
+                failingNanos = isFirstFailure ? nowNanos + FAILING_POLL_NANOS : failingNanos;
+                retryNanos = nowNanos + POLLED_RETRY_DELAY_NANOS;
                 result = submitRead(false);
             }
-            return result.state() == Future.State.SUCCESS;
+            if (nowNanos >= failingNanos) {
+                failingPollExpiryNanos = nowNanos + FAILING_POLL_VALIDITY_NANOS;
+            }
+            return false;
         }
 
         @Override
@@ -120,7 +133,12 @@ public final class PartAccess implements PartSource, AutoCloseable {
 
     /** Returns whether a read that something waits for has failed for several seconds, as it does if its part has been deleted. */
     public boolean hasFailingRead() {
-        return objects.hasFailingRead();
+        return objects.hasFailingRead() || hasFailingPoll();
+    }
+
+    @Override
+    public boolean hasFailingPoll() {
+        return environment.getClock().getNanos() < failingPollExpiryNanos;
     }
 
     /** Sets whether the replica has timestamps to catch up on, which then take priority over filling the cache. */
