@@ -206,9 +206,9 @@ public final class DeltaTable {
         long[] positions =
                 Arrays.stream(leafRows).mapToLong(this::computePosition).toArray();
         int groupHash = hashGroupKey(groupKey);
-OffloadedRows runs = requireNonNull(offloaded);
-runs.countLookup(groupHash);
-long groupStart = RowPositions.getGroupStart(groupHash);
+        OffloadedRows runs = requireNonNull(offloaded);
+        runs.countLookup(groupHash);
+        long groupStart = RowPositions.getGroupStart(groupHash);
         long end = Math.min(leaf.getPositionLimit(), groupStart + RowPositions.GROUP_SPAN);
         for (long from = Math.max(leaf.fromPosition, groupStart), to; from < end; from = to) {
             RunReader.RangeRead read = runs.openPrefix(from, end);
@@ -267,8 +267,8 @@ long groupStart = RowPositions.getGroupStart(groupHash);
     /** Returns whether the group's bucket has been scanned often enough to repay {@link #splitBucket}. */
     public boolean isSplitDue(long[] groupKey) {
         int groupHash = hashGroupKey(groupKey);
-Bucket bucket = findFirstLeaf(groupHash);
-return (bucket.isOffloaded && isLoadDue(groupHash)) || isScannedOften(bucket);
+        Bucket bucket = findFirstLeaf(groupHash);
+        return (bucket.isOffloaded && isLoadDue(groupHash)) || isScannedOften(bucket);
     }
 
     /** Makes later lookups of this group, and of those near it, read no runs and scan fewer rows. */
@@ -293,7 +293,7 @@ return (bucket.isOffloaded && isLoadDue(groupHash)) || isScannedOften(bucket);
     }
 
     private boolean isLoadDue(int groupHash) {
-return lookupRate.isExceeded() && requireNonNull(offloaded).isLookedUpOften(groupHash) && hasCacheCapacity();
+        return lookupRate.isExceeded() && requireNonNull(offloaded).isLookedUpOften(groupHash) && hasCacheCapacity();
     }
 
     private boolean hasCacheCapacity() {

@@ -46,7 +46,7 @@ final class OffloadedRows {
         this.rowCount = runs.stream().mapToLong(Run::getRowCount).sum();
         this.sizeBytes = Part.sumBytes(runSet.listParts());
         this.ownHashes = ownHashes;
-this.lookupCounts = new byte[Math.clamp(rowCount / LOAD_ROW_COUNT, 1, MAX_COUNTER_COUNT)];
+        this.lookupCounts = new byte[Math.clamp(rowCount / LOAD_ROW_COUNT, 1, MAX_COUNTER_COUNT)];
         this.reader = reader;
     }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
 import dev.lockstep.state.checkpoint.CheckpointManifest;
+import dev.lockstep.state.checkpoint.CheckpointManifest.ChunkRun;
 import dev.lockstep.state.checkpoint.CheckpointRestorer;
 import dev.lockstep.state.checkpoint.CheckpointWriter;
 import dev.lockstep.state.checkpoint.ShardRange;
@@ -126,6 +127,44 @@ final class ChunkLogTest {
 
             passHistoryWindow(store);
             assertThat(store.getLeasedTimestamp()).isEqualTo(ChunkLog.NO_LEASE);
+        }
+    }
+
+    @Test
+    void countsRescalesAndSummarizesTheRunsOfAnOlderFormat() {
+        try (StateStore store = parts.createStore(WHOLE, Long.MAX_VALUE)) {
+            store.beginStep(1);
+            LongStream.rangeClosed(1, 10).forEach(number -> openLog(store).append(createChunk(number, 1 << 20)));
+            List<ChunkRun> runs = writeCheckpoint(store).logs().getFirst().runs().stream()
+                    .map(run -> new ChunkRun(
+                            run.fromSequence(), run.toSequence(), run.minSortKey(), 0, ColumnBounds.NONE, run.part()))
+                    .toList();
+            checkpoints.put(
+                    1L,
+                    new CheckpointManifest(
+                            1,
+                            WHOLE,
+                            List.of(),
+                            List.of(),
+                            List.of(new CheckpointManifest.Log("log", 10, 10, runs)),
+                            new byte[0]));
+        }
+        for (ShardRange range : List.of(new ShardRange(0, 2), new ShardRange(1, 2))) {
+            try (StateStore half =
+                    parts.restoreCheckpoint(parts.createStore(range, 1), range, List.of(checkpoints.get(1L)))) {
+                assertThat(openLog(half).getRowCount())
+                        .isPositive()
+                        .isEqualTo(scanNumbers(openLog(half), 1, 1).size());
+            }
+        }
+        try (StateStore store =
+                parts.restoreCheckpoint(parts.createStore(WHOLE, 1), WHOLE, List.of(checkpoints.get(1L)))) {
+            ChunkLog log = openLog(store);
+            store.beginStep(2);
+            store.confirmCheckpoint(writeCheckpoint(store));
+
+            assertThat(parts.getParts()).hasSize(10);
+            assertThat(log.seekChunk(0, bounds -> bounds.getMaximum(0) >= 8)).isEqualTo(7);
         }
     }
 

@@ -21,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -173,7 +174,7 @@ final class DeltaTableTest {
                 replica.getTable().findRows(new long[] {1}, new IntArrayList(), _ -> {});
                 replica.getTable().clearFoundRows();
             }
-            replica.addContent(new HashMap<>());
+            IntStream.range(0, 5).forEach(_ -> replica.addContent(new HashMap<>()));
             int readCount = parts.getReadCount();
             content.clear();
             replica.addContent(content);
@@ -326,6 +327,32 @@ final class DeltaTableTest {
 
             assertThatThrownBy(() -> writeCheckpoint(replica, new ShardRange(0, 1), base))
                     .hasMessageContaining("has changed digest=");
+        }
+    }
+
+    @Test
+    void convertsAChainToRunsAfterAnAbandonedAttempt() {
+        ShardRange range = new ShardRange(0, 1);
+        Map<Key, Long> expected = new HashMap<>();
+        CheckpointManifest chain;
+        minOffloadBytes = Long.MAX_VALUE;
+        try (Replica replica = new Replica()) {
+            applyWideStep(replica, expected, new Random(1), 50_000);
+            chain = writeCheckpoint(replica, range, null);
+        }
+        minOffloadBytes = 1 << 20;
+        try (Replica replica = new Replica()) {
+            parts.restoreCheckpoint(replica.store, range, List.of(chain));
+            replica.applyStep(Map.of());
+            try (CheckpointWriter abandoned = new CheckpointWriter(replica.store, range, chain, new byte[0])) {
+                abandoned.writeSlice();
+            }
+            applyWideStep(replica, expected, new Random(2), 1_000);
+            CheckpointManifest converted = writeCheckpoint(replica, range, chain);
+            parts.retainParts(List.of(converted));
+
+            assertThat(converted.listRunParts()).isNotEmpty();
+            assertThat(readCheckpoint(converted, 1).equals(expected)).isTrue();
         }
     }
 

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.change.ChangeShape;
 import dev.lockstep.core.DataType;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TextWords;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.ScalarFunction;
@@ -112,6 +114,28 @@ class OffloadedStateTest {
         cluster.waitForState(added, WorkerClusterStatus.State.SERVING);
         cluster.runForSeconds(12);
 
+        verifyNotes();
+    }
+
+    @Test
+    void refusesAScanWhileItsRunsAreUnreachable() {
+        insertNotes("");
+        cluster.runForSeconds(12);
+        cluster.getWorkers().forEach(node -> cluster.restartWorker(node, WORKER.withStorage(new StorageOptions(1, 0))));
+        cluster.runForSeconds(8);
+        List<SimulatedNode> logNodes = cluster.simulation.getNodes().stream()
+                .filter(node -> node.getAddress().host().startsWith("log"))
+                .toList();
+        cluster.getClient().stopTraffic();
+        cluster.runForSeconds(1);
+        logNodes.forEach(SimulatedNode::kill);
+
+        CompletableFuture<?> scan = cluster.getClient().scanPairs("notes");
+        cluster.simulation.runUntil(scan::isDone, TestCluster.TIMEOUT);
+
+        assertThat(LockstepException.from(scan.exceptionNow()).getCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+        logNodes.forEach(SimulatedNode::start);
+        cluster.runForSeconds(10);
         verifyNotes();
     }
 

@@ -252,7 +252,10 @@ public final class ShardReader {
     private boolean prefetchChunk(KeylessTable table, long position, long timestamp) {
         boolean isReadable = table.prefetchChunk(position, timestamp);
         if (!isReadable && store.getPartSource().hasFailingPoll()) {
-            throw LockstepException.format(ErrorCode.UNAVAILABLE, "the older rows of table \"%s\" cannot be read from the log nodes", table.getDefinition().name());
+            throw LockstepException.format(
+                    ErrorCode.UNAVAILABLE,
+                    "the older rows of table \"%s\" cannot be read from the log nodes",
+                    table.getDefinition().name());
         }
         return isReadable;
     }

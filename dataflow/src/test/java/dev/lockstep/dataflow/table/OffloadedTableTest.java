@@ -17,13 +17,19 @@ import dev.lockstep.dataflow.StepInput;
 import dev.lockstep.dataflow.TestPartSource;
 import dev.lockstep.dataflow.read.ReadPage;
 import dev.lockstep.dataflow.read.ReadRequest;
+import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expressions;
+import dev.lockstep.expression.ScalarFunction;
+import dev.lockstep.expression.binding.Calls;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.plan.catalog.TableRetention;
 import dev.lockstep.state.checkpoint.CheckpointManifest;
 import dev.lockstep.state.checkpoint.CheckpointWriter;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -103,6 +109,25 @@ class OffloadedTableTest {
         assertThat(countRows()).isEqualTo(ROW_COUNT);
     }
 
+    @Test
+    void readsOnlyTheRunsThatADeleteOrAScanCanMatch() {
+        builder.addChange(ChangeShape.forDeleteWhere(TABLE, compareTime(ScalarFunction.EQUAL, 4)));
+        runStep(500, null);
+        assertThat(source.getAwaitedReadCount()).isOne();
+
+        assertThat(countRows(compareTime(ScalarFunction.GREATER, 8))).isEqualTo(2);
+        assertThat(source.getAwaitedReadCount()).isEqualTo(3);
+        assertThat(countRows()).isEqualTo(ROW_COUNT - 1);
+    }
+
+    private static Expression compareTime(ScalarFunction comparison, long timeMillis) {
+        return Calls.bind(
+                comparison,
+                new Expression.ColumnReference(0, DataType.TIMESTAMP),
+                new Expression.Literal(
+                        LocalDateTime.ofInstant(Instant.ofEpochMilli(timeMillis), ZoneOffset.UTC), DataType.TIMESTAMP));
+    }
+
     private void insertRow(long timeMillis, String body) {
         builder.addChange(
                 ChangeShape.forInsert(TABLE), timeMillis * 1000, TextWords.fromString(body, builder.getPool()));
@@ -120,10 +145,13 @@ class OffloadedTableTest {
     }
 
     private int countRows() {
+        return countRows(Expressions.TRUE);
+    }
+
+    private int countRows(Expression filter) {
         int rowCount = 0;
         for (long position = ReadRequest.START; position != ReadPage.END; ) {
-            ReadPage page = shard.read(
-                    new ReadRequest(TABLE.id(), shard.getTimestamp(), Expressions.TRUE, List.of(0), position));
+            ReadPage page = shard.read(new ReadRequest(TABLE.id(), shard.getTimestamp(), filter, List.of(0), position));
             rowCount += page.rowCount();
             position = page.nextPosition();
         }

@@ -48,14 +48,14 @@ public final class PartAccess implements PartSource, AutoCloseable {
     private final Counter missedBytes;
     private final CompletableFuture<Void> closure = new CompletableFuture<>();
     private boolean isCaching;
-private volatile long failingPollExpiryNanos = Long.MIN_VALUE;
+    private volatile long failingPollExpiryNanos = Long.MIN_VALUE;
 
     /** A read on a shard's thread. A failed one is repeated only while that polls or waits, because it may have been abandoned. */
     private final class RangeRead implements Read {
         final ObjectRange range;
         CompletableFuture<byte[]> result;
         long retryNanos = Long.MIN_VALUE;
-long failingNanos = Long.MAX_VALUE;
+        long failingNanos = Long.MAX_VALUE;
 
         RangeRead(ObjectRange range, @Nullable CompletableFuture<byte[]> bufferedRead) {
             this.range = range;
