@@ -13,6 +13,10 @@ its slot since the copy was taken looks like no original, so the docs still say 
 
 **Test.** `DroppedSourceSlotTest.keepsAnInactiveSlotThatAnotherClusterHasUsed`.
 
-**Still open.** The expected failures in `DroppedSourceSlotTest` are `keepsTheSlotOfADisconnectedOriginal` (a source without an attempt), `keepsASlotThatTheOriginalHasNotAdvanced` and
+**What that left.** The expected failures in `DroppedSourceSlotTest` are `keepsTheSlotOfADisconnectedOriginal` (a source without an attempt), `keepsASlotThatTheOriginalHasNotAdvanced` and
 `dropsASlotThatADiscardedHistoryHasAdvanced`. The last two give the source the same input as `dropsTheSlotOfASourceThatCouldNotLogIn` and `keepsAnInactiveSlotThatAnotherClusterHasUsed`, which need the opposite results.
 So no fix is possible unless an operator says whether the cluster is a copy.
+
+**Closed.** That fix and its tests are deleted. A restored or copied cluster is a new incarnation with paused connectors, and the names of a source's slots and sessions include the incarnation. So neither a resumed source
+nor its [tombstone](../dropped-source-tombstones.md) can reach the original's. `RESUME` takes a snapshot; adopting the slot would save it, but an idle original looks like none. A new `instance_id` at `RESUME` was the first plan.
+It was dropped because the source could then no longer find the original's slot and warn that it retains WAL. The test is `IncarnationSlotTest`.

@@ -31,9 +31,26 @@ public record PostgresDatabase(ConnectorContext context) {
         T readRow(ResultSet row) throws SQLException;
     }
 
-    /** Returns a name that no other connector of any cluster has, for sessions and replication slots. */
-    public String getInstanceName() {
+    /** Returns a name that no other connector of any cluster has, except this connector in other incarnations. */
+    public String getInstancePrefix() {
         return "lockstep_" + context.getOption("instance_id");
+    }
+
+    /** Returns the incarnation of the cluster in which the connector was created or last resumed. */
+    public long getIncarnationId() {
+        return Long.parseLong(context.getDefinition().options().getOrDefault("incarnation_id", "0"));
+    }
+
+    /**
+     * Returns the name of sessions and replication slots. A source's differs in each incarnation; 32 bits of its id leave 13 digits
+     * of a slot's name for the generation.
+     */
+    public String getInstanceName() {
+        long incarnationId = getIncarnationId();
+        return incarnationId == 0 || !context.getDefinition().isMirror()
+                ? getInstancePrefix()
+                : getInstancePrefix() + "i"
+                        + Integer.toUnsignedString(Long.hashCode(incarnationId), Character.MAX_RADIX);
     }
 
     public String qualifyName(String tableName) {

@@ -77,6 +77,10 @@ record InitialSnapshot(
         }
     }
 
+    boolean isRequired() {
+        return state.isSnapshotRequired() || hasForeignSlot();
+    }
+
     void copyTables(ReplicationSlots slots) throws SQLException {
         // A wrong definition fails here, before it hides the tables or leaves a slot behind.
         try {
@@ -128,6 +132,7 @@ record InitialSnapshot(
         writer.removePosition(Positions.VERIFIED_START_TIME);
         writer.removePosition(Positions.VERIFIED_DATABASE_XID);
         writer.removePosition(Positions.MARKER_GENERATION);
+        writer.putPosition(Positions.INCARNATION_ID, database.getIncarnationId());
         writer.putPosition(Positions.LAST_COMMIT_LSN, 0);
         writer.putPosition(SourceFreshness.POSITION_NAME, startTimestamp);
         writer.commitTransaction(Positions.LSN, lsn);
@@ -146,6 +151,11 @@ record InitialSnapshot(
                 queryRows(connection, LOCKED_TABLES_QUERY, row -> row.getLong(1), source.name()));
     }
 
+    /** Returns whether the source was resumed in a restored or copied cluster, whose original may still use the slot. */
+    private boolean hasForeignSlot() {
+        return Positions.getValue(writer, Positions.INCARNATION_ID) != database.getIncarnationId();
+    }
+
     /** Returns whether the snapshot replaces copied rows without an operator's request. They may be the only copy. */
     private boolean isAutomatic() {
         return Positions.getValue(writer, Positions.LSN) != 0 && !state.isSnapshotRequested();
@@ -161,7 +171,9 @@ record InitialSnapshot(
                 HistoryVerifier.checkIdentity(writer, systemIdentifier);
                 HistoryVerifier.checkDatabase(writer, databaseOid, HistoryVerifier.fetchDatabaseXid(connection));
                 HistoryVerifier.checkLogEnd(Positions.getValue(writer, Positions.LSN), Probe.fetchProbe(connection));
-                HistoryVerifier.checkNotRestored(writer, slots, startTime);
+                if (!hasForeignSlot()) {
+                    HistoryVerifier.checkNotRestored(writer, slots, startTime);
+                }
             }
             if (writer.getPosition(Positions.VERIFIED_START_TIME) != null) {
                 writer.putPosition(Positions.VERIFIED_START_TIME, startTime);

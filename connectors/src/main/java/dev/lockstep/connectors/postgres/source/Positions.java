@@ -18,6 +18,9 @@ final class Positions {
     /** The LSN through which every transaction is applied, or 0 before a snapshot. */
     static final String LSN = "lsn";
 
+    /** The incarnation of the cluster that has completed the last snapshot, and so owns its slot. */
+    static final String INCARNATION_ID = "incarnation_id";
+
     static final String SLOT_GENERATION = "slot_generation";
     static final String SYSTEM_IDENTIFIER = "system_identifier";
     static final String DATABASE_OID = "database_oid";

@@ -97,8 +97,15 @@ public final class PostgresSource implements Connector {
     private void mirrorTables(Connection connection, SourceWriter writer, SourceState state) throws SQLException {
         ReplicationSlots slots = new ReplicationSlots(connection, database.getInstanceName());
         Publication publication = new Publication(context, connection);
-        if (state.isSnapshotRequired()) {
-            new InitialSnapshot(database, connection, publication, writer, state).copyTables(slots);
+        InitialSnapshot snapshot = new InitialSnapshot(database, connection, publication, writer, state);
+        List<String> foreignSlotNames = slots.listIdleForeignSlots(database.getInstancePrefix());
+        if (!foreignSlotNames.isEmpty()) {
+            context.reportWarning(
+                    "the unused replication slots %s of another incarnation of this cluster retain WAL; if it will not run again, drop them with pg_drop_replication_slot"
+                            .formatted(foreignSlotNames));
+        }
+        if (snapshot.isRequired()) {
+            snapshot.copyTables(slots);
         }
         long generation = Positions.getValue(writer, Positions.SLOT_GENERATION);
         HistoryVerifier history = null;

@@ -94,6 +94,14 @@ record ReplicationSlots(Connection connection, String instanceName) {
                 WHERE generation IS NOT NULL""", row -> row.getLong(1), "^" + instanceName + "_(\\d+)$");
     }
 
+    /** Returns the slots of other incarnations that retain WAL, and that no session uses. */
+    List<String> listIdleForeignSlots(String instancePrefix) throws SQLException {
+        return queryRows(connection, """
+                SELECT slot_name FROM pg_replication_slots
+                WHERE starts_with(slot_name, ?) AND NOT starts_with(slot_name, ?) AND NOT active AND restart_lsn IS NOT NULL
+                ORDER BY 1""", row -> row.getString(1), instancePrefix, instanceName + "_");
+    }
+
     /** Creates a snapshot's slot. It first drops those of expendableGenerations only if the server has no free slot. */
     ReplicationSlotInfo createLogicalSlot(Connection replication, long generation, List<Long> expendableGenerations)
             throws SQLException {

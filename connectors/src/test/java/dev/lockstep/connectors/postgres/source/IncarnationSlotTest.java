@@ -1,0 +1,47 @@
+package dev.lockstep.connectors.postgres.source;
+
+import static dev.lockstep.connectors.ConnectorCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lockstep.connectors.runtime.ConnectorContext;
+import dev.lockstep.connectors.runtime.ConnectorTask;
+import dev.lockstep.plan.catalog.CatalogConnector;
+import java.util.HashMap;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+final class IncarnationSlotTest extends MirrorFixture {
+    private static final String IDLE_SLOTS_QUERY =
+            "SELECT slot_name, confirmed_flush_lsn FROM pg_replication_slots WHERE database = '$t' AND NOT active";
+
+    @Test
+    void takesASnapshotWithItsOwnSlotAndReportsThatOfTheOriginal() throws Exception {
+        createTables(KEYED_TABLE, "INSERT INTO $t VALUES (1, 5)");
+        createSource();
+        waitForStreaming();
+        CatalogConnector original = CLUSTER.getCatalog().findConnector(name);
+        Map<String, String> options = new HashMap<>(original.options());
+        options.put("incarnation_id", "7");
+        CatalogConnector resumed = original.withOptions(options);
+        disconnectSource();
+        waitUntil(() -> assertThat(queryUpstream(IDLE_SLOTS_QUERY)).hasSize(1));
+        String originalSlot = queryUpstream(IDLE_SLOTS_QUERY).getFirst();
+        String originalSlotName = listSlots().getFirst();
+        ConnectorContext context = new ConnectorContext(
+                CLUSTER.getAccess(),
+                resumed,
+                new ConnectorContext.Status(ConnectorContext.State.STARTING, null, null, 0));
+
+        ConnectorTask task = ConnectorTask.start(context, new PostgresSource(context), () -> {});
+        try {
+            assertEqualityAtMarker(101);
+            assertEqualityAtMarker(102);
+
+            assertThat(listSlots()).hasSize(2);
+            assertThat(queryUpstream(IDLE_SLOTS_QUERY)).contains(originalSlot);
+            assertThat(task.getStatus().lastError()).contains(originalSlotName, "retain WAL");
+        } finally {
+            task.stop();
+        }
+    }
+}
