@@ -1,5 +1,8 @@
 package dev.lockstep.query;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import org.junit.jupiter.params.provider.CsvSource;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -20,7 +23,6 @@ final class InterpretedStackDepthTest {
     private static final long LARGE_STACK_BYTES = 16 << 20;
 
     @Test
-    @KnownBug(id = "R94", failure = "the output of the interpreted JVM.*outcome=(54000|stack overflow)")
     void acceptsAnExpressionWithinTheLimitsBeforeCompilation() throws IOException {
         assertThat(runDeepWrite(Thread.ofPlatform().stackSize(LARGE_STACK_BYTES)))
                 .isEqualTo("ok");
@@ -40,7 +42,22 @@ final class InterpretedStackDepthTest {
                 .contains("outcome=ok");
     }
 
-    static void main() {
+    @ParameterizedTest
+@CsvSource(delimiter = ';', value = {"DELETE FROM items WHERE %s < 0; 400", "SELECT %1$s FROM (SELECT %1$s AS id FROM items UNION ALL SELECT 1) s; 200"})
+void refusesADeeperExpressionWhateverTheStackHolds(String statement, int callDepth) {
+try (EmbeddedBackend backend = new EmbeddedBackend(1)) {
+SqlSession session = backend.openSession();
+Scripts.runScript(session, "CREATE TABLE items (id integer PRIMARY KEY)");
+Scripts.runScript(session, statement.formatted(formatExpression(callDepth - 10)));
+assertThatThrownBy(() -> Scripts.runScript(session, statement.formatted(formatExpression(callDepth)))).hasMessage("expression depth 401 exceeds the limit of 400");
+}
+}
+
+private static String formatExpression(int callDepth) {
+return "greatest(".repeat(callDepth / 10) + "id" + (", id".repeat(10) + ")").repeat(callDepth / 10);
+}
+
+static void main() {
         IO.println("outcome=" + runDeepWrite(Thread.ofVirtual()));
     }
 
@@ -48,7 +65,10 @@ final class InterpretedStackDepthTest {
         String arguments = IntStream.range(0, ARGUMENT_COUNT)
                 .mapToObj(index -> "id + " + index)
                 .collect(joining(", "));
-        String write = "DELETE FROM items WHERE id > 0 AND greatest(%s) / 2 < 0".formatted(arguments);
+        String write = """
+    CREATE MATERIALIZED VIEW totals AS SELECT %2$s AS key, sum(%2$s) FROM items WHERE %2$s / 2 > 0 GROUP BY 1; COMMIT;
+    SELECT %2$s FROM items WHERE %2$s / 2 > 0 GROUP BY 1 ORDER BY 1;
+    DELETE FROM items WHERE id > 0 AND greatest(%1$s) / %2$s < 0""".formatted(arguments, formatExpression(390));
         try (EmbeddedBackend backend = new EmbeddedBackend(1)) {
             SqlSession session = backend.openSession();
             Scripts.runScript(session, "CREATE TABLE items (id integer PRIMARY KEY); INSERT INTO items VALUES (1)");

@@ -25,9 +25,9 @@ public final class SqlLimits {
 
     private SqlLimits() {}
 
-    /** Returns {@code expression} unless it is too large. Constructs that repeat an operand can grow it exponentially. */
+    /** Returns {@code expression} unless it is too large or too deep. Constructs that repeat an operand can grow it exponentially. */
     public static Expression checkExpressionSize(Expression expression) {
-        countNodes(expression, 0);
+        countNodes(expression, 0, 1);
         return expression;
     }
 
@@ -53,11 +53,12 @@ public final class SqlLimits {
         }
     }
 
-    private static int countNodes(Expression expression, int precedingCount) {
+    private static int countNodes(Expression expression, int precedingCount, int depth) {
+ExpressionDepths.checkDepth(depth);
         int count = precedingCount + 1;
         checkLimit("expression node count", count, MAX_EXPRESSION_NODE_COUNT);
         for (Expression child : expression.getChildren()) {
-            count = countNodes(child, count);
+            count = countNodes(child, count, depth + 1);
         }
         return count;
     }

@@ -1,5 +1,6 @@
 package dev.lockstep.expression.binding;
 
+import java.util.function.BinaryOperator;
 import com.google.common.collect.Lists;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.ErrorCode;
@@ -32,7 +33,9 @@ import java.util.stream.Stream;
 public final class Calls {
     private static final Literal EMPTY_TEXT = new Literal("", DataType.TEXT);
 
-    private Calls() {}
+    private static final int MAX_CHAIN_LENGTH = 100;
+
+private Calls() {}
 
     /** Binds a scalar function by its lower-case name, including coalesce, nullif, concat and now. */
     public static Expression bindFunction(String name, List<Expression> arguments) {
@@ -268,12 +271,19 @@ public final class Calls {
     }
 
     private static Expression bindExtremum(ScalarFunction function, List<Expression> operands) {
-        return Coercions.unify(operands, function.name()).stream()
-                .reduce((left, right) -> selectExtremum(function, left, right))
-                .orElseThrow(() -> OverloadResolver.createUndefinedError(function.getDisplayName(), List.of()));
-    }
+        if (operands.isEmpty()) {
+throw OverloadResolver.createUndefinedError(function.getDisplayName(), List.of());
+}
+return reduceOperands(Coercions.unify(operands, function.name()), (left, right) -> selectExtremum(function, left, right));
+}
 
-    private static Expression selectExtremum(ScalarFunction function, Expression left, Expression right) {
+/** Combines nonempty {@code operands} with an associative {@code operator}, in chains of bounded length so that the tree stays shallow. */
+private static Expression reduceOperands(List<Expression> operands, BinaryOperator<Expression> operator) {
+List<Expression> chains = Lists.partition(operands, MAX_CHAIN_LENGTH).stream().map(chain -> chain.stream().reduce(operator).orElseThrow()).toList();
+return chains.size() == 1 ? chains.getFirst() : reduceOperands(chains, operator);
+}
+
+private static Expression selectExtremum(ScalarFunction function, Expression left, Expression right) {
         if (!left.type().isPaddedText()) {
             return ConstantFolder.foldNode(new Call(function, List.of(left, right), left.type()));
         }
@@ -320,19 +330,18 @@ public final class Calls {
 
     /** Concatenates the operands that are not NULL, each after {@code prefix}. */
     private static Expression bindConcat(List<Expression> operands, Expression prefix) {
-        Expression result = EMPTY_TEXT;
+        List<Expression> items = new ArrayList<>();
         for (Expression operand : operands) {
             Expression text = Coercions.coerceToKind(Coercions.keepPadding(operand), TypeKind.TEXT);
             if (operand.type().kind() == TypeKind.BOOLEAN) {
                 text = bind(ScalarFunction.LEFT, text, new Literal(1, DataType.INTEGER));
             }
-            Expression item = bindCoalesce(List.of(concatenate(prefix, text), EMPTY_TEXT));
-            result = concatenate(result, item);
-        }
-        return result;
-    }
+            items.add(bindCoalesce(List.of(concatenate(prefix, text), EMPTY_TEXT)));
+}
+return reduceOperands(items, Calls::concatenate);
+}
 
-    private static Expression bindConcatWithSeparator(List<Expression> arguments) {
+private static Expression bindConcatWithSeparator(List<Expression> arguments) {
         Expression separator = Coercions.coerce(arguments.getFirst(), DataType.TEXT, CoercionContext.IMPLICIT);
         Expression start =
                 bind(ScalarFunction.ADD, bind(ScalarFunction.LENGTH, separator), new Literal(1, DataType.INTEGER));

@@ -1,5 +1,6 @@
 package dev.lockstep.sql.query;
 
+import dev.lockstep.sql.ExpressionDepths;
 import com.google.common.collect.Sets;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.ErrorCode;
@@ -150,7 +151,9 @@ public final class BindingContext {
     /** Returns a completely bound plan with each expression in its final form. */
     public LogicalPlan finish(LogicalPlan plan) {
         SqlLimits.checkPlanSize(plan);
-        return LogicalPlans.transform(plan, node -> LogicalPlans.mapExpressions(node, this::finish));
+        LogicalPlan finished = LogicalPlans.transform(plan, node -> LogicalPlans.mapExpressions(node, this::finish));
+ExpressionDepths.checkInlinedDepths(finished);
+return finished;
     }
 
     /**
