@@ -9,8 +9,10 @@
 **Fix.** `OperandGuards` applies it to their later operands. An earlier operand that is an error does not skip the subquery, whose value may discard that error. The outermost conjunction of a filter is exempt,
 so its subqueries remain semi joins. A guarded subquery that is a group key reads that key, also below a `CASE`, which used to evaluate it again.
 
-**Still open.** A statement that is refused with these guards is bound without them, so that the binder refuses nothing that it accepted before. Such are a plan beyond the limit of depth, and a `FULL JOIN` whose guard makes a subquery read both sides.
-`NestedGuardTest.guardsASubqueryByTheOtherSideOfAFullJoin` is the expected failure. The limits of [R27](R27-guard-of-subquery-fails.md) apply too, and so does the rule that a join cannot guard its own key, which the output column of a correlated `IN` subquery is.
+**Later fix.** `SubqueryLowering` has replaced `OperandGuards`; see [group keys and guards](../group-keys-and-guards.md). A subquery whose guard is on the other side of a `FULL JOIN` yields the errors of its `WHERE` as its value, except those of a comparison of columns.
+`NOT (a = 0 OR subquery)` had lost its guard because the conjuncts were sorted before the `NOT` was distributed; the order is now the reverse.
+
+**Still open.** A statement that exceeds a limit with these guards is bound without them. The limits of [R27](R27-guard-of-subquery-fails.md) apply too, and so does the rule that a join cannot guard its own key, which the output column of an `IN` subquery is.
 
 **Cost.** That of a `CASE`, for a subquery that can fail: a correlated one joins its distinct bindings, and an uncorrelated one reads its input twice. The upgrade rebuilds such views.
 

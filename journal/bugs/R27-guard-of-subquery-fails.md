@@ -20,8 +20,10 @@ collects their error, which becomes the subquery's value.
 The subquery of an `IN` is treated alike, although its comparison with the operand makes it correlated: PostgreSQL and the join evaluate all its rows, whatever the operand is. A `WHERE` over a plain
 subquery is merged with that subquery's, so that one still hides the other's errors.
 
-Still open: its join conditions and bounds of `now()`, which could no longer be indexed in that form, its partition keys, and a `WHERE` below a join, or below
-another `WHERE` with which it cannot be merged. Those may hide its errors, so collecting them all would put views in error that are right today. An uncorrelated part of a correlated subquery is not guarded either.
+`FailingRows` covers its join conditions, keys, bounds of `now()` and nested conditions, and the uncorrelated parts of a correlated subquery; see [group keys and guards](../group-keys-and-guards.md).
+
+Still open for those: a `CASE` that is itself in a correlated subquery, where each input would be copied for each binding; one operation on columns of both sides of a join, which no input row fails by itself;
+and anything below the `LIMIT` or window of a plain view or enclosing `WITH` query, whose copy could break ties differently.
 
 **Cost.** A guarded, uncorrelated subquery whose condition can fail reads its input twice.
 

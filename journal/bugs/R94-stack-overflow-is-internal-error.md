@@ -8,8 +8,11 @@
 
 **Fix.** The session reports every overflow so. A larger stack for sessions was rejected: a worker must be able to plan whatever a gateway accepts, and that rests on its stack being 16 times as large.
 
-**Cost.** None. Near the limit, a new gateway may still refuse what an older one accepts.
+**Fixed limit.** In a JVM with `-Xint`, writes, queries and views passed at 500 levels, and queries overflowed at 750, in the generated `equals` of a record. `ExpressionDepths` now refuses more than 400, counting inlined columns.
+The arguments of `greatest`, `least` and `concat` are combined in chains of 100, so 985 of them need 109 levels. A balanced tree would have changed the stored plans of short lists too.
+
+**Cost.** New statements of 401 to 1,000 levels are refused. Stored views are exempt, but a query that inlines such a plain view is not.
 
 **Test.** `StackOverflowTest`.
 
-**Still open.** `InterpretedStackDepthTest` is expected to fail. It runs the statement in a JVM without the JIT compiler.
+`InterpretedStackDepthTest`, which failed before, runs statements near the limit in a JVM without the JIT compiler.

@@ -15,7 +15,7 @@ bindings compete by their traces, so a view whose plan this release corrects, an
 
 **Test.** `ViewUpgradeTest.infersAZoneThatDecidedOnlyAFoldedCondition`.
 
-**Still open.** The expected failure of the refused view is `ViewUpgradeTest.rebuildsACorrectedViewWhoseZoneDecidedAFoldedCondition`.
+**The refusal is correct.** Its message was only "feature not supported". The failing plan now has the code `view_zone_unknown` or `view_query_refused`, whose text names the cause and the remedy (`ViewUpgradeTest.explainsTheRefusalOfAViewWhoseZoneDecidedAFoldedCondition`).
 
 **No complete fix is possible.** Take `rate::real = ANY (ARRAY[0.3, CASE WHEN timestamptz '2026-01-04 23:00+00' >= '2026-01-05' THEN 0.1 ELSE 0.10000000149011612 END])`. Build 5d6bf181 rounds both
 branches to one `real` (W64), and its `EXPLAIN` is identical in UTC and in `Europe/Rome`, whereas PostgreSQL selects a rate of 0.1 only in UTC. The same text and plan thus need different rows, and only a refusal is never wrong.

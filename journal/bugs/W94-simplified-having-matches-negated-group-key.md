@@ -7,9 +7,8 @@ With `ROLLUP (a, NOT (a IN (0, 2)))` and `HAVING NOT (a IN (0, 2) OR ...)`, it r
 
 **Cause.** From reading the code: `TwoValuedLogic.simplify` distributes the `NOT` before the predicate is compared with the group keys. The resulting `NOT (a IS NULL)` equals the key, which is NULL in a subtotal.
 
-**Not fixed.** No fix has been attempted. Group keys could be resolved before the simplification.
+**Fix.** Keys become opaque variables before any rewrite; see [group keys and guards](../group-keys-and-guards.md). Binding revision 4 rebuilds the stored views whose plan changes.
 
-**Test.** `NegatedGroupKeyTest.keepsTheSubtotalOfANegatedDisjunctionWithASubquery` is an expected failure.
+**Tests.** `NegatedGroupKeyTest.keepsTheSubtotalOfANegatedDisjunctionWithASubquery`, which failed before, and `RandomSubqueryTest`.
 
-**Similar differences, not reduced.** The same comparison saw extra subtotals for `ROLLUP (a, NOT (a IN (0, 2)))` with `HAVING NOT (a IN (0, 2) OR subquery)`, and other rows under
-`ROLLUP` or `CUBE` for an `OR` key with `EXISTS` that is repeated as the left operand of another `OR`. Build 5d6bf181 also differs from PostgreSQL 18 there.
+**Relatives.** An `OR` or `AND` key was matched as the left operand of the same connective, which the fix also ends. The extra subtotals of `ROLLUP (a, NOT (a IN (0, 2)))` are correct: PostgreSQL returns them for the same condition outside the grouped subquery.

@@ -3,6 +3,7 @@ package dev.lockstep.conformance;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.conformance.database.ViewComparison;
+import dev.lockstep.testing.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -136,6 +137,26 @@ class NestedGuardTest {
         compareView("""
                 SELECT a.id FROM t a FULL JOIN t b
                 ON a.id = b.id AND (a.divisor = 0 OR EXISTS (SELECT FROM t c WHERE c.id / b.divisor > 0))""");
+    }
+
+    @Test
+    @KnownBug(id = "R27", failure = "expected Succeeded.*actual Failed\\[sqlState=22012")
+    void guardsAnUncorrelatedJoinWithinACorrelatedSubquery() {
+        compareGuardedView(
+                "(SELECT max(CASE WHEN b.id > 2 THEN (SELECT count(*) FROM t c JOIN t d ON d.id = c.id / c.divisor) END) FROM t b WHERE b.id = t.id)");
+    }
+
+    @Test
+    @KnownBug(id = "R27", failure = "expected Succeeded.*actual Failed\\[sqlState=22012")
+    void guardsAConditionBelowTheLimitOfAnEnclosingWithQuery() {
+        compareView(
+                "WITH c AS (SELECT id FROM t WHERE id / divisor > 0 ORDER BY id LIMIT 1) SELECT CASE WHEN id > 2 THEN (SELECT id FROM c) END FROM t");
+    }
+
+    @Test
+    @KnownBug(id = "R27", failure = "expected Succeeded.*actual Failed\\[sqlState=22012")
+    void guardsAnOperationOnBothSidesOfAJoin() {
+        compareGuardedView("CASE WHEN id > 2 THEN (SELECT count(*) FROM t c JOIN t d ON d.id / c.divisor > 0) END");
     }
 
     private static void compareGuardedView(String expression) {

@@ -51,6 +51,17 @@ final class HavingGuardTest {
     }
 
     @Test
+    void guardsAnInSubqueryOfANegatedDisjunction() {
+        String condition =
+                "NOT (quantity = 0 OR quantity + 1 IN (SELECT price FROM offers WHERE price < 6 / quantity))";
+        assertThat(runScript(
+                        session,
+                        "SELECT quantity FROM orders WHERE %1$s; SELECT quantity FROM orders GROUP BY 1 HAVING %1$s"
+                                .formatted(condition)))
+                .containsExactly("1", "1");
+    }
+
+    @Test
     void guardsTheNegatedDisjunctionWithAColumnKey() {
         assertThat(runScript(session, DISJUNCTION_QUERY.formatted("is_cancelled")))
                 .containsExactly("1");

@@ -1,13 +1,10 @@
 package dev.lockstep.query;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import org.junit.jupiter.params.provider.CsvSource;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.lockstep.testing.KnownBug;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
@@ -16,6 +13,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A new gateway interprets its code, whose stack frames are larger. A child JVM with {@code -Xint} stays in that state. */
 final class InterpretedStackDepthTest {
@@ -43,21 +42,27 @@ final class InterpretedStackDepthTest {
     }
 
     @ParameterizedTest
-@CsvSource(delimiter = ';', value = {"DELETE FROM items WHERE %s < 0; 400", "SELECT %1$s FROM (SELECT %1$s AS id FROM items UNION ALL SELECT 1) s; 200"})
-void refusesADeeperExpressionWhateverTheStackHolds(String statement, int callDepth) {
-try (EmbeddedBackend backend = new EmbeddedBackend(1)) {
-SqlSession session = backend.openSession();
-Scripts.runScript(session, "CREATE TABLE items (id integer PRIMARY KEY)");
-Scripts.runScript(session, statement.formatted(formatExpression(callDepth - 10)));
-assertThatThrownBy(() -> Scripts.runScript(session, statement.formatted(formatExpression(callDepth)))).hasMessage("expression depth 401 exceeds the limit of 400");
-}
-}
+    @CsvSource(
+            delimiter = ';',
+            value = {
+                "DELETE FROM items WHERE %s < 0; 400",
+                "SELECT %1$s FROM (SELECT %1$s AS id FROM items UNION ALL SELECT 1) s; 200"
+            })
+    void refusesADeeperExpressionWhateverTheStackHolds(String statement, int callDepth) {
+        try (EmbeddedBackend backend = new EmbeddedBackend(1)) {
+            SqlSession session = backend.openSession();
+            Scripts.runScript(session, "CREATE TABLE items (id integer PRIMARY KEY)");
+            Scripts.runScript(session, statement.formatted(formatExpression(callDepth - 10)));
+            assertThatThrownBy(() -> Scripts.runScript(session, statement.formatted(formatExpression(callDepth))))
+                    .hasMessage("expression depth 401 exceeds the limit of 400");
+        }
+    }
 
-private static String formatExpression(int callDepth) {
-return "greatest(".repeat(callDepth / 10) + "id" + (", id".repeat(10) + ")").repeat(callDepth / 10);
-}
+    private static String formatExpression(int callDepth) {
+        return "greatest(".repeat(callDepth / 10) + "id" + (", id".repeat(10) + ")").repeat(callDepth / 10);
+    }
 
-static void main() {
+    static void main() {
         IO.println("outcome=" + runDeepWrite(Thread.ofVirtual()));
     }
 

@@ -152,7 +152,7 @@ final class ViewUpgradeTest {
         runScript(session, "CREATE MATERIALIZED VIEW v AS SELECT id FROM t");
         storeOldView("v", "SELECT missing FROM t");
         upgradeViews();
-        storeOldView("v", "SELECT id FROM t WHERE to_timestamp(id) >= '1970-01-01 00:30'", 3);
+        storeOldView("v", "SELECT id FROM t WHERE extract(hour FROM to_timestamp(id)) = 1", 3);
         upgradeViews();
         assertThatThrownBy(() -> runScript(session, "TABLE v"))
                 .hasFieldOrPropertyWithValue("code", ErrorCode.VIEW_ZONE_UNKNOWN);

@@ -1,15 +1,17 @@
 package dev.lockstep.sql;
 
-import java.util.List;
-import dev.lockstep.expression.binding.LenientBinding;
-import java.util.Collections;
-import dev.lockstep.plan.logical.LogicalPlans;
-import java.util.ArrayList;
+import static java.util.Objects.requireNonNull;
+
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.ColumnReference;
-import java.util.IdentityHashMap;
+import dev.lockstep.expression.binding.LenientBinding;
 import dev.lockstep.plan.logical.LogicalPlan;
-import static java.util.Objects.requireNonNull;
+import dev.lockstep.plan.logical.LogicalPlans;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.List;
+
 /**
  * Bounds the depth of expressions by a fixed limit. Without one, the outcome would depend on the JIT compiler: a session's stack holds
  * between 500 and 750 levels of interpreted {@code equals} and {@code hashCode}, and more once they are compiled.
@@ -32,15 +34,20 @@ public final class ExpressionDepths {
         for (LogicalPlan node : LogicalPlans.listNodes(plan)) {
             List<Integer> inputDepths = new ArrayList<>();
             node.getInputs().forEach(input -> inputDepths.addAll(requireNonNull(columnDepths.get(input))));
-            List<Integer> expressionDepths = LogicalPlans.getExpressions(node).stream().map(expression -> computeDepth(expression, inputDepths)).toList();
+            List<Integer> expressionDepths = LogicalPlans.getExpressions(node).stream()
+                    .map(expression -> computeDepth(expression, inputDepths))
+                    .toList();
             expressionDepths.forEach(ExpressionDepths::checkDepth);
             List<Integer> sourceDepths = switch (node) {
                 case LogicalPlan.Project _ -> expressionDepths;
-                case LogicalPlan.Aggregate aggregate -> expressionDepths.subList(0, aggregate.groupKeys().size());
+                case LogicalPlan.Aggregate aggregate ->
+                    expressionDepths.subList(0, aggregate.groupKeys().size());
                 default -> inputDepths;
             };
             List<Integer> depths = new ArrayList<>(Collections.nCopies(node.getColumnCount(), 1));
-            int sourceCount = node instanceof LogicalPlan.UnionAll ? sourceDepths.size() : Math.min(sourceDepths.size(), depths.size());
+            int sourceCount = node instanceof LogicalPlan.UnionAll
+                    ? sourceDepths.size()
+                    : Math.min(sourceDepths.size(), depths.size());
             for (int index = 0; index < sourceCount; index++) {
                 int column = index % depths.size();
                 depths.set(column, Math.max(depths.get(column), sourceDepths.get(index)));

@@ -54,7 +54,7 @@ public final class SqlLimits {
     }
 
     private static int countNodes(Expression expression, int precedingCount, int depth) {
-ExpressionDepths.checkDepth(depth);
+        ExpressionDepths.checkDepth(depth);
         int count = precedingCount + 1;
         checkLimit("expression node count", count, MAX_EXPRESSION_NODE_COUNT);
         for (Expression child : expression.getChildren()) {

@@ -1,6 +1,5 @@
 package dev.lockstep.expression.binding;
 
-import java.util.function.BinaryOperator;
 import com.google.common.collect.Lists;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.ErrorCode;
@@ -23,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BinaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -35,7 +35,7 @@ public final class Calls {
 
     private static final int MAX_CHAIN_LENGTH = 100;
 
-private Calls() {}
+    private Calls() {}
 
     /** Binds a scalar function by its lower-case name, including coalesce, nullif, concat and now. */
     public static Expression bindFunction(String name, List<Expression> arguments) {
@@ -272,18 +272,21 @@ private Calls() {}
 
     private static Expression bindExtremum(ScalarFunction function, List<Expression> operands) {
         if (operands.isEmpty()) {
-throw OverloadResolver.createUndefinedError(function.getDisplayName(), List.of());
-}
-return reduceOperands(Coercions.unify(operands, function.name()), (left, right) -> selectExtremum(function, left, right));
-}
+            throw OverloadResolver.createUndefinedError(function.getDisplayName(), List.of());
+        }
+        return reduceOperands(
+                Coercions.unify(operands, function.name()), (left, right) -> selectExtremum(function, left, right));
+    }
 
-/** Combines nonempty {@code operands} with an associative {@code operator}, in chains of bounded length so that the tree stays shallow. */
-private static Expression reduceOperands(List<Expression> operands, BinaryOperator<Expression> operator) {
-List<Expression> chains = Lists.partition(operands, MAX_CHAIN_LENGTH).stream().map(chain -> chain.stream().reduce(operator).orElseThrow()).toList();
-return chains.size() == 1 ? chains.getFirst() : reduceOperands(chains, operator);
-}
+    /** Combines nonempty {@code operands} with an associative {@code operator}, in chains of bounded length so that the tree stays shallow. */
+    private static Expression reduceOperands(List<Expression> operands, BinaryOperator<Expression> operator) {
+        List<Expression> chains = Lists.partition(operands, MAX_CHAIN_LENGTH).stream()
+                .map(chain -> chain.stream().reduce(operator).orElseThrow())
+                .toList();
+        return chains.size() == 1 ? chains.getFirst() : reduceOperands(chains, operator);
+    }
 
-private static Expression selectExtremum(ScalarFunction function, Expression left, Expression right) {
+    private static Expression selectExtremum(ScalarFunction function, Expression left, Expression right) {
         if (!left.type().isPaddedText()) {
             return ConstantFolder.foldNode(new Call(function, List.of(left, right), left.type()));
         }
@@ -337,11 +340,11 @@ private static Expression selectExtremum(ScalarFunction function, Expression lef
                 text = bind(ScalarFunction.LEFT, text, new Literal(1, DataType.INTEGER));
             }
             items.add(bindCoalesce(List.of(concatenate(prefix, text), EMPTY_TEXT)));
-}
-return reduceOperands(items, Calls::concatenate);
-}
+        }
+        return reduceOperands(items, Calls::concatenate);
+    }
 
-private static Expression bindConcatWithSeparator(List<Expression> arguments) {
+    private static Expression bindConcatWithSeparator(List<Expression> arguments) {
         Expression separator = Coercions.coerce(arguments.getFirst(), DataType.TEXT, CoercionContext.IMPLICIT);
         Expression start =
                 bind(ScalarFunction.ADD, bind(ScalarFunction.LENGTH, separator), new Literal(1, DataType.INTEGER));

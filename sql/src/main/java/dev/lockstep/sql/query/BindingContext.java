@@ -1,6 +1,5 @@
 package dev.lockstep.sql.query;
 
-import dev.lockstep.sql.ExpressionDepths;
 import com.google.common.collect.Sets;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.ErrorCode;
@@ -23,6 +22,7 @@ import dev.lockstep.plan.catalog.CatalogRelation;
 import dev.lockstep.plan.catalog.CatalogView;
 import dev.lockstep.plan.logical.LogicalPlan;
 import dev.lockstep.plan.logical.LogicalPlans;
+import dev.lockstep.sql.ExpressionDepths;
 import dev.lockstep.sql.SqlErrors;
 import dev.lockstep.sql.SqlLimits;
 import dev.lockstep.sql.decorrelation.Variables;
@@ -152,8 +152,8 @@ public final class BindingContext {
     public LogicalPlan finish(LogicalPlan plan) {
         SqlLimits.checkPlanSize(plan);
         LogicalPlan finished = LogicalPlans.transform(plan, node -> LogicalPlans.mapExpressions(node, this::finish));
-ExpressionDepths.checkInlinedDepths(finished);
-return finished;
+        ExpressionDepths.checkInlinedDepths(finished);
+        return finished;
     }
 
     /**
