@@ -100,3 +100,16 @@ fuses each family into one loop.
    only text keys could share one finer partial sum.
 2. A cheaper left side for joins whose right side almost never changes. Appending and consolidating it is a sixth of the time.
 3. Top-k operators and sinks that read an upstream aggregate's state, as joins do.
+
+## Page faults count
+
+The benchmark used to make the memory by which the state would grow resident before it started its timer. Neither the peer nor a worker does that, so the
+published ratios of 3.1 (1 thread) and 2.8 (8 threads) were too high. An independent model-run measurement of build 2bbc5462, at scale 1 with 15,000 transactions
+per timestamp on a busy Xeon, in thousands of transactions/s:
+
+| Threads | Differential dataflow | With the prefault | Without |
+|---|---|---|---|
+| 1 | 53 | 124 | 111 |
+| 8 | 251, 241, 248 | 651, 610, 649 | 636, 507, 596 |
+
+So the prefault explains about a tenth, and the other machine and build the rest. It is deleted, with the surplus pages and the `mremap` call that only it used.

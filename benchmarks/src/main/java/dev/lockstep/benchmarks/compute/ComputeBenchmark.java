@@ -6,7 +6,6 @@ import dev.lockstep.dataflow.LocalEngine;
 import dev.lockstep.dataflow.Shard;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.query.EmbeddedBackend;
-import dev.lockstep.state.memory.MemoryBudget;
 import java.io.PrintStream;
 import java.time.Duration;
 import java.util.Arrays;
@@ -66,7 +65,9 @@ public final class ComputeBenchmark {
         log.printf(
                 "Running up to %d timestamps of %d transactions on %d threads%n",
                 steps.size(), options.transactionsPerTimestamp(), options.threadCount());
-        int firstMeasuredIndex = warmUp(steps.subList(0, warmUpStepCount));
+        int firstMeasuredIndex = runSteps(
+                        steps.subList(0, warmUpStepCount), options.maxDuration().dividedBy(2))
+                .length;
         log.println("Measuring after the warm-up");
         measureSteps(steps.subList(firstMeasuredIndex, firstMeasuredIndex + options.getMeasuredStepCount()), checker);
 
@@ -83,20 +84,6 @@ public final class ComputeBenchmark {
         input.generateLoad(backend.getTimestamp(), this::runStep);
         figures.put("load_seconds", roundToHundredths((System.nanoTime() - startNanos) / 1e9));
         figures.put("loaded_state_bytes", getStateBytes());
-    }
-
-    /**
-     * Returns the number of steps that it ran. Also makes the memory resident by which the state will grow. A hypervisor that supplies pages on their first touch
-     * would otherwise set the pace.
-     */
-    private int warmUp(List<InputGenerator.Step> steps) {
-        long startBytes = getStateBytes();
-        int stepCount = runSteps(steps, options.maxDuration().dividedBy(2)).length;
-        long expectedGrowthBytes =
-                Math.max(0, getStateBytes() - startBytes) / Math.max(1, stepCount) * options.getMeasuredStepCount();
-        MemoryBudget.prefault(expectedGrowthBytes);
-        figures.put("prefaulted_bytes", expectedGrowthBytes);
-        return stepCount;
     }
 
     private void measureSteps(List<InputGenerator.Step> steps, OutputChecker checker) {

@@ -4,7 +4,6 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.IntStream;
 
 /**
  * The process's reserve of single huge pages that are already resident. It grows with demand, so a process with little
@@ -34,22 +33,6 @@ final class HugePagePool {
             Prefaulter.submit(0, HugePagePool::addPage);
         }
         return address == null ? AddressSpace.reserveRange(Libc.HUGE_PAGE_BYTES) : address;
-    }
-
-    /** Adds {@code pageCount} pages beyond the reserve, and returns when they are resident. */
-    static void addSurplusPages(int pageCount) {
-        RESERVE_COUNT.addAndGet(pageCount);
-        IntStream.range(0, pageCount).parallel().forEach(_ -> addPage());
-    }
-
-    /** Replaces the unused page at {@code address} by a surplus one if there is any, and returns whether it did. */
-    static boolean tryMoveSurplusPageTo(long address) {
-        Long page = Libc.IS_LINUX && RESERVE_COUNT.get() > MAX_RESERVE_COUNT ? RESIDENT_PAGES.poll() : null;
-        if (page != null) {
-            RESERVE_COUNT.decrementAndGet();
-            Libc.movePages(page, address, Libc.HUGE_PAGE_BYTES);
-        }
-        return page != null;
     }
 
     private static void addPage() {

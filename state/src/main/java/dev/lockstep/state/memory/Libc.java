@@ -24,7 +24,6 @@ final class Libc {
     private static final int MAP_SHARED_FIXED = 0x1 | MAP_FIXED;
     private static final int MAP_PRIVATE_ANONYMOUS = 0x2 | (IS_LINUX ? 0x20 | 0x4000 : 0x1000);
     private static final long MAP_FAILED = -1;
-    private static final int MREMAP_MAYMOVE_FIXED = 0x1 | 0x2;
     private static final int MADV_RANDOM = 1;
     private static final int MADV_WILLNEED = 3;
     private static final int MADV_DONTNEED = 4;
@@ -46,14 +45,6 @@ final class Libc {
     private static final MethodHandle CLOSE = link("close", FunctionDescriptor.ofVoid(JAVA_INT));
 
     private Libc() {}
-
-    /** Linked on first use, because only Linux has the function. */
-    private static final class Remap {
-        static final MethodHandle MREMAP = link(
-                "mremap",
-                FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_INT, JAVA_LONG),
-                Linker.Option.firstVariadicArg(4));
-    }
 
     /** Linked on first use, because only Linux's system calls are used. */
     private static final class Kernel {
@@ -143,15 +134,6 @@ final class Libc {
             advise(address, sizeBytes, MADV_DONTNEED);
         } else {
             remapZeroed(address, sizeBytes);
-        }
-    }
-
-    /** Moves a mapping, with its resident pages, over the one at {@code targetAddress}. */
-    static void movePages(long sourceAddress, long targetAddress, long sizeBytes) {
-        long result = call(() -> (long)
-                Remap.MREMAP.invokeExact(sourceAddress, sizeBytes, sizeBytes, MREMAP_MAYMOVE_FIXED, targetAddress));
-        if (result == MAP_FAILED) {
-            throw new OutOfMemoryError("mremap failed for sizeBytes=" + sizeBytes);
         }
     }
 

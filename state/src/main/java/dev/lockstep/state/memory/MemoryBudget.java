@@ -88,14 +88,6 @@ public final class MemoryBudget implements AutoCloseable {
         return heap;
     }
 
-    /**
-     * Makes {@code sizeBytes} of memory resident now, so that the state of this process can grow by as much without
-     * faults.
-     */
-    public static void prefault(long sizeBytes) {
-        HugePagePool.addSurplusPages(Math.toIntExact(sizeBytes / Libc.HUGE_PAGE_BYTES));
-    }
-
     /** Returns the bytes of state that are held in memory, page cache aside. */
     public long getResidentBytes() {
         return residentBytes.get();

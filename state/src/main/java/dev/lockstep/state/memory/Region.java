@@ -57,8 +57,7 @@ public final class Region {
             extents.add(extent);
             AddressChecker.setSize(address, getCommittedBytes());
             countPage(extent, 1);
-            if (extent == null
-                    && (capacityBytes == Libc.HUGE_PAGE_BYTES || !HugePagePool.tryMoveSurplusPageTo(pageAddress))) {
+            if (extent == null) {
                 placement.submitPrefault(() -> touchPage(pageAddress));
             }
         }
