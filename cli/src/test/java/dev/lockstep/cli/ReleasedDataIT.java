@@ -118,9 +118,10 @@ final class ReleasedDataIT {
     @Test
     @Order(2)
     void continuesAProducersSequence() throws Exception {
-        assertThat(submitIncrement(3, 1)).isEqualTo(readExpected("reply").getFirst());
-        assertThat(submitIncrement(3, 2)).contains("sequence_conflict");
-        assertThat(submitIncrement(4, 10)).contains("timestamp");
+        String epoch = openEpoch(3);
+        assertThat(submitIncrement(epoch, 3, 1)).isEqualTo(readExpected("reply").getFirst());
+        assertThat(submitIncrement(epoch, 4, 10)).contains("timestamp");
+        assertThat(submitIncrement(epoch, 3, 2)).contains("sequence_conflict");
         assertThat(lockstep.queryRows("SELECT value FROM counters")).containsExactly("13");
     }
 
@@ -216,10 +217,22 @@ final class ReleasedDataIT {
         return new ObjectMapper().readTree(data.toString());
     }
 
-    private static String submitIncrement(int sequence, int amount) throws Exception {
+    private static String openEpoch(int firstSequence) throws Exception {
+        HttpRequest request = createRequest("/v1/producers/teller/epochs")
+                .POST(HttpRequest.BodyPublishers.ofString("{\"first_sequence\":%d}".formatted(firstSequence)))
+                .build();
+        return new ObjectMapper()
+                .readTree(
+                        HTTP.send(request, HttpResponse.BodyHandlers.ofString()).body())
+                .required("producer_epoch")
+                .asText();
+    }
+
+    private static String submitIncrement(String epoch, int sequence, int amount) throws Exception {
         String transaction = """
                 {"changes":[{"op":"update","table":"counters","key":{"name":"produced"},"add":{"value":%d}}]}""".formatted(amount);
-        HttpRequest request = createRequest("/v1/transactions?producer=teller&sequence=" + sequence)
+        HttpRequest request = createRequest(
+                        "/v1/transactions?producer=teller&producer_epoch=%s&sequence=%d".formatted(epoch, sequence))
                 .header("Content-Type", "application/json")
                 .POST(HttpRequest.BodyPublishers.ofString(transaction))
                 .build();

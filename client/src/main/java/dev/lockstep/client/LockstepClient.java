@@ -125,16 +125,22 @@ public final class LockstepClient implements AutoCloseable {
     }
 
     /**
-     * Creates a producer that continues after the last transaction that was applied under producerId. It ends with
-     * {@code SEQUENCE_CONFLICT} if another producer with that id applies a transaction.
+     * Creates a producer that continues after the last transaction that was applied under producerId. It returns once all
+     * earlier producers with that id are fenced, and ends with {@code PRODUCER_FENCED} itself if a later one is created.
      */
     public Producer createProducer(String producerId) {
-        return startProducer(producerId, getLastSequence(producerId) + 1, false);
+        connector.checkMayBlock("opening a producer's epoch");
+        ProducerChannel channel = openChannel(producerId, null);
+        channel.awaitEpoch(requestTimeout);
+        return new Producer(channel, this::getDefaults, requestTimeout);
     }
 
-    /** Creates a producer that numbers its transactions from firstSequence, and so may repeat applied ones. */
+    /**
+     * Creates a producer that numbers its transactions from firstSequence, and so may repeat applied ones. It returns at
+     * once, and fences the other producers with that id before it sends a transaction.
+     */
     public Producer createProducer(String producerId, long firstSequence) {
-        return startProducer(producerId, firstSequence, true);
+        return new Producer(openChannel(producerId, firstSequence), this::getDefaults, requestTimeout);
     }
 
     /** Starts a feed on a connection of its own, and returns at once. */
@@ -148,13 +154,9 @@ public final class LockstepClient implements AutoCloseable {
         connector.close();
     }
 
-    private Producer startProducer(String producerId, long firstSequence, boolean isReplaying) {
+    private ProducerChannel openChannel(String producerId, @Nullable Long replayFirstSequence) {
         Utf8Text.checkEncodable("producerId", producerId);
-        return new Producer(
-                new ProducerChannel(
-                        connector, producerId, firstSequence, isReplaying, connector.getHistory()::recordTimestamp),
-                this::getDefaults,
-                requestTimeout);
+        return new ProducerChannel(connector, producerId, replayFirstSequence, connector.getHistory()::recordTimestamp);
     }
 
     private Message.TableDescription describeTable(String tableName) {

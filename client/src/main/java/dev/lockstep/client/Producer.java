@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * across gateway failures. Threads take turns: {@link #beginTransaction} blocks while another thread's transaction is
  * open, and while 32 MiB are unacknowledged.
  *
- * <p>A refusal by the cluster, such as a missing grant or a dropped table, ends the producer and fails every
+ * <p>A refusal by the cluster, such as a missing grant or a newer instance, ends the producer and fails every
  * unacknowledged commit. The applied transactions are always a prefix of the committed ones. A failed commit is not
  * applied, unless its code is {@code ALREADY_APPLIED}, after which the producer continues, or {@code OUTCOME_UNKNOWN}.
  */

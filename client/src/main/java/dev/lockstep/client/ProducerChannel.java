@@ -9,11 +9,13 @@ import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TableDefinition;
 import io.netty.channel.EventLoop;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Runs a {@link ProducerProtocol} on an event loop and a connection, and blocks its callers while it keeps too much. */
 final class ProducerChannel implements Connection.Handler, ProducerProtocol.Listener {
@@ -32,6 +34,7 @@ final class ProducerChannel implements Connection.Handler, ProducerProtocol.List
     private final ProducerProtocol protocol;
     private final Object capacityMonitor = new Object();
     private final CompletableFuture<LockstepException> end = new CompletableFuture<>();
+    private final CompletableFuture<Void> epochOpening = new CompletableFuture<>();
     private long lastSendNanos = System.nanoTime();
     private boolean isSendScheduled;
 
@@ -43,21 +46,34 @@ final class ProducerChannel implements Connection.Handler, ProducerProtocol.List
     ProducerChannel(
             Connector connector,
             String producerId,
-            long firstSequence,
-            boolean isReplaying,
+            @Nullable Long replayFirstSequence,
             LongConsumer timestampObserver) {
         this.connector = connector;
         this.producerId = producerId;
         this.timestampObserver = timestampObserver;
         this.eventLoop = connector.selectEventLoop();
-        this.protocol =
-                new ProducerProtocol(producerId, firstSequence, RANDOM.nextLong(1, Long.MAX_VALUE), isReplaying, this);
+        this.protocol = new ProducerProtocol(producerId, replayFirstSequence, RANDOM, this);
         this.connection = new Connection(connector, eventLoop, this);
         connection.start();
     }
 
     boolean isIdle() {
         return unacknowledgedBytes == 0;
+    }
+
+    /** Blocks until the epoch is open. Throws if the producer ends before that, as it does after timeout. */
+    void awaitEpoch(Duration timeout) {
+        boolean isOpen = LockstepClient.awaitResult(epochOpening
+                .thenApply(_ -> true)
+                .completeOnTimeout(false, TimeUnit.NANOSECONDS.convert(timeout), TimeUnit.NANOSECONDS));
+        if (!isOpen) {
+            close();
+            throw LockstepException.format(
+                    ErrorCode.UNAVAILABLE,
+                    "no gateway opened an epoch of producer=%s within requestTimeout=%s",
+                    producerId,
+                    timeout);
+        }
     }
 
     /** Returns a future of the failure that ends the producer. */
@@ -170,6 +186,11 @@ final class ProducerChannel implements Connection.Handler, ProducerProtocol.List
     }
 
     @Override
+    public void handleEpochOpen(long firstSequence) {
+        epochOpening.complete(null);
+    }
+
+    @Override
     public void releaseBytes(long sizeBytes) {
         synchronized (capacityMonitor) {
             unacknowledgedBytes -= sizeBytes;
@@ -181,6 +202,7 @@ final class ProducerChannel implements Connection.Handler, ProducerProtocol.List
     public void handleEnd(LockstepException cause) {
         connection.close();
         end.complete(cause);
+        epochOpening.completeExceptionally(cause);
         releaseBytes(0);
     }
 

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import com.google.common.base.Suppliers;
 import dev.lockstep.connectors.runtime.GatewayAccess;
 import dev.lockstep.connectors.runtime.IntervalTimer;
-import dev.lockstep.gateway.FenceAnnouncer;
 import dev.lockstep.gateway.Gateway;
 import dev.lockstep.gateway.RequestTickets;
 import dev.lockstep.gateway.server.GatewayOptions;
@@ -66,7 +65,6 @@ public final class ConnectorCluster {
     private final NodeEnvironment gatewayEnvironment;
     private final GatewayAccess access;
     private final Map<NodeEnvironment, RequestTickets> tickets = new ConcurrentHashMap<>();
-    private final Map<NodeEnvironment, FenceAnnouncer> fences = new ConcurrentHashMap<>();
     private final GatewayServer server;
     private final HttpClient http = HttpClient.newHttpClient();
 
@@ -99,8 +97,7 @@ public final class ConnectorCluster {
                 access.gateway(),
                 new GatewayOptions(address, address, null, List.of(), 100, 1),
                 _ -> CompletableFuture.completedFuture(""),
-                tickets.get(gatewayEnvironment),
-                fences.get(gatewayEnvironment));
+                tickets.get(gatewayEnvironment));
     }
 
     public static ConnectorCluster getShared() {
@@ -173,7 +170,6 @@ public final class ConnectorCluster {
         GatewayAccess started = startNode(environment, messenger -> {
             SequencerClient sequencer = new SequencerClient(messenger, addresses, descriptor);
             WorkerClient workers = new WorkerClient(messenger, sequencer);
-            fences.put(environment, new FenceAnnouncer(messenger, sequencer));
             tickets.put(environment, new RequestTickets(messenger, sequencer));
             return new GatewayAccess(
                     environment, new Gateway(environment, sequencer, workers, PASSWORD), workers.getCoordinator());

@@ -74,6 +74,8 @@ public enum ErrorCode {
     TIMESTAMP_COMPACTED(305, "72000", Category.INPUT),
     PRODUCER_RETIRED(310, "55000", Category.INPUT),
     HISTORY_MISMATCH(311, "55000", Category.INPUT),
+    PRODUCER_FENCED(312, "55000", Category.INPUT),
+    PRODUCER_EPOCH_REQUIRED(313, "55000", Category.INPUT),
 
     // Conditions that a retry can fix.
     UNAVAILABLE(400, "57P03", Category.RETRYABLE),

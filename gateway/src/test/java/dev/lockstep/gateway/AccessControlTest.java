@@ -111,9 +111,7 @@ class AccessControlTest {
 
         execute("GRANT READ ON %3$s TO %1$s; GRANT WRITE ON %2$s TO %1$s");
 
-        assertThat(http.post("/v1/transactions?producer=" + table + "&sequence=1", insert)
-                        .status())
-                .isEqualTo(200);
+        assertThat(http.post(http.openEpoch(table, 1) + 1, insert).status()).isEqualTo(200);
         assertThat(http.post("/v1/query", query).status()).isEqualTo(200);
         assertThat(administrator
                         .get("/v1/producers/" + table)

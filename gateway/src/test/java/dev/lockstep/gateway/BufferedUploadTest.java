@@ -3,7 +3,6 @@ package dev.lockstep.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.client.protocol.Sockets;
-import dev.lockstep.gateway.connection.BacklogMonitor;
 import dev.lockstep.gateway.connection.ConnectionContext;
 import dev.lockstep.gateway.http.HttpService;
 import io.netty.bootstrap.ServerBootstrap;
@@ -66,17 +65,14 @@ class BufferedUploadTest {
     /** Returns the listener's port. */
     private int bindListener(EventLoopGroup eventLoops) {
         Gateway gateway = cluster.gateways.getFirst();
-        FenceAnnouncer fences = TestCluster.FENCES.get(gateway);
         HttpService service = new HttpService(
                 new ConnectionContext(gateway),
                 List.of(),
                 _ -> CompletableFuture.completedFuture(""),
-                TestCluster.TICKETS.get(gateway),
-                fences);
+                TestCluster.TICKETS.get(gateway));
         Channel listener = new ServerBootstrap()
                 .group(eventLoops)
                 .channel(Sockets.getServerChannelClass())
-                .handler(new BacklogMonitor(gateway, fences))
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {

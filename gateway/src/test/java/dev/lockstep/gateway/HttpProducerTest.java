@@ -6,16 +6,13 @@ import dev.lockstep.change.ChangeSegmentBuilder;
 import dev.lockstep.change.ChangeShape;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
-import dev.lockstep.core.MemoryAccount;
 import dev.lockstep.gateway.ingest.CommitListener;
-import dev.lockstep.gateway.ingest.IngestMemory;
 import dev.lockstep.gateway.ingest.IngestStream;
+import dev.lockstep.gateway.ingest.ProducerEpochs;
 import dev.lockstep.gateway.ingest.ProducerIds;
-import dev.lockstep.gateway.ingest.RequestAttempt;
 import dev.lockstep.gateway.ingest.ValidSegment;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.query.SqlSession;
-import dev.lockstep.testing.KnownBug;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -38,12 +35,14 @@ class HttpProducerTest {
     private final TestHttpClient http = cluster.createHttpClient(0);
     private final String table = cluster.createAccounts();
 
+    private String epochPath = http.openEpoch(table, 1);
+
     private String createLine(int id) {
         return "{'changes':[{'op':'insert','table':'%s','row':{'id':%d,'balance':1}}]}\n".formatted(table, id);
     }
 
     private String createPath(long sequence) {
-        return "/v1/transactions?producer=%s&sequence=%d".formatted(table, sequence);
+        return epochPath + sequence;
     }
 
     private List<Object> readIds() {
@@ -189,7 +188,7 @@ class HttpProducerTest {
 
             connection.sendRequest(createPath(2), createLine(2));
             connection.readUntil("timestamp");
-            connection.sendRequest(createPath(3), createLine(4), CLOSE_HEADER);
+            connection.sendRequest(http.openEpoch(table, 3) + 3, createLine(4), CLOSE_HEADER);
 
             assertThat(connection.readRemaining()).contains("timestamp");
         }
@@ -204,23 +203,25 @@ class HttpProducerTest {
             connection.readUntil("sequence_conflict");
 
             connection.sendRequest(createPath(3), createLine(4), CLOSE_HEADER);
-            assertThat(connection.readRemaining()).contains("HTTP/1.1 503", "outcome_unknown");
+            assertThat(connection.readRemaining()).contains("HTTP/1.1 409", "producer_fenced");
         }
         assertThat(readIds()).containsExactly(1L, 2L);
-        assertThat(http.post(createPath(3), createLine(4)).status()).isEqualTo(200);
+        assertThat(http.post(http.openEpoch(table, 3) + 3, createLine(4)).status())
+                .isEqualTo(200);
     }
 
     @Test
-    @KnownBug(id = "W27", failure = "the successor of the refused line is applied.*\\[1L, 3L]")
     void appliesNoRequestWhosePredecessorIsRefusedOnAnotherConnection() throws IOException {
         http.post(createPath(1), createLine(1));
+        epochPath = http.openEpoch(table, 1);
         try (HttpSocket first = new HttpSocket(http);
                 HttpSocket second = new HttpSocket(http)) {
             first.sendRequest(createPath(1), createLine(2), CLOSE_HEADER);
             second.sendRequest(createPath(2), createLine(3), CLOSE_HEADER);
 
-            assertThat(first.readRemaining()).contains("sequence_conflict");
-            second.readRemaining();
+            // The refusal that is committed first ends the epoch.
+            assertThat(first.readRemaining()).containsAnyOf("sequence_conflict", "producer_fenced");
+            assertThat(second.readRemaining()).containsAnyOf("sequence_gap", "producer_fenced");
         }
         assertThat(readIds()).as("the successor of the refused line is applied").containsExactly(1L);
     }
@@ -235,34 +236,12 @@ class HttpProducerTest {
         }
     }
 
-    @Test
-    void doesNotApplyARequestWhoseClientHasClosedTheConnection() throws IOException {
-        IngestMemory memory = cluster.gateways.getFirst().getIngest().getMemory();
-        String line = createLine(1);
-        try (MemoryAccount.Reservation otherUploads = memory.openReservation()) {
-            // The upload waits for the growth permit, as it would wait in a paused gateway, until its client has left.
-            IngestMemory.UserShare share = memory.getUserShare(Gateway.SUPERUSER_NAME);
-            otherUploads.setSizeBytes(memory.getLimitBytes() / 2 + 1);
-            assertThat(share.acquireGrowthPermit()).isTrue();
-            try (HttpSocket abandoned = new HttpSocket(http)) {
-                abandoned.sendRequest(createPath(1), " ".repeat(100_000) + line);
-                TestCluster.waitUntil(share::hasWaitingUpload);
-            } finally {
-                // The gateway has one I/O thread, so it has seen the close when it answers a later request.
-                http.get("/health");
-                share.releaseGrowthPermit();
-            }
-        }
-        TestCluster.waitUntil(() -> memory.getUsedBytes() == 0);
-
-        assertThat(http.post(createPath(1), createLine(2)).status()).isEqualTo(200);
-        assertThat(readIds()).containsExactly(2L);
-    }
-
-    /** Returns the client of a new user without grants. */
+    /** Returns the client of a new user without grants, and opens its epoch. */
     private TestHttpClient createUser() {
         cluster.administrator.execute("CREATE USER %s PASSWORD 'secret'".formatted(table));
-        return http.withUser(table, "secret");
+        TestHttpClient client = http.withUser(table, "secret");
+        epochPath = client.openEpoch(table, 1);
+        return client;
     }
 
     /** Returns a connection that the gateway has already served. */
@@ -287,11 +266,11 @@ class HttpProducerTest {
             grantWrite();
 
             delayed.sendRequest(createPath(1), createLine(1));
-            assertThat(delayed.readRemaining()).contains("outcome_unknown");
+            assertThat(delayed.readRemaining()).contains("producer_fenced");
         }
         assertThat(readIds()).isEmpty();
         try (HttpSocket repeated = new HttpSocket(producer)) {
-            repeated.sendRequest(createPath(1), createLine(1), CLOSE_HEADER);
+            repeated.sendRequest(producer.openEpoch(table, 1) + 1, createLine(1), CLOSE_HEADER);
             assertThat(repeated.readRemaining()).contains("timestamp");
         }
     }
@@ -304,12 +283,12 @@ class HttpProducerTest {
             assertThat(producer.post(createPath(1), lines).getError()).isEqualTo("403 permission_denied");
             grantWrite();
             try (HttpSocket repeated = new HttpSocket(producer)) {
-                repeated.sendRequest(createPath(1), createLine(1), CLOSE_HEADER);
+                repeated.sendRequest(producer.openEpoch(table, 1) + 1, createLine(1), CLOSE_HEADER);
                 assertThat(repeated.readRemaining()).contains("timestamp");
             }
 
             delayed.sendRequest(createPath(1), lines, CLOSE_HEADER);
-            assertThat(delayed.readRemaining()).contains("outcome_unknown");
+            assertThat(delayed.readRemaining()).contains("producer_fenced");
         }
         assertThat(readIds()).containsExactly(1L);
     }
@@ -337,7 +316,7 @@ class HttpProducerTest {
             resumption.complete(null);
 
             for (HttpSocket copy : copies) {
-                assertThat(copy.readRemaining()).contains("outcome_unknown");
+                assertThat(copy.readRemaining()).contains("producer_fenced");
             }
         } finally {
             resumption.complete(null);
@@ -359,7 +338,7 @@ class HttpProducerTest {
             connection.readUntil("undefined_table");
             cluster.administrator.execute("CREATE TABLE %s_new (id bigint, balance int)".formatted(table));
 
-            connection.sendRequest(createPath(2), line, CLOSE_HEADER);
+            connection.sendRequest(http.openEpoch(table, 2) + 2, line, CLOSE_HEADER);
 
             assertThat(connection.readRemaining()).contains("timestamp").doesNotContain("outcome_unknown");
         }
@@ -374,6 +353,7 @@ class HttpProducerTest {
                     .isEqualTo("403 permission_denied");
             grantWrite();
 
+            epochPath = producer.openEpoch(table, sequence);
             try (HttpSocket corrected =
                     new HttpSocket(cluster.createHttpClient(gatewayIndex).withUser(table, "secret"))) {
                 corrected.sendRequest(createPath(sequence), createLine(sequence), CLOSE_HEADER);
@@ -387,10 +367,15 @@ class HttpProducerTest {
     void doesNotApplyADelayedSubmissionWhoseRetryGotASequenceGap() {
         Gateway gateway = cluster.gateways.get(1);
         Catalog catalog = gateway.fetchCatalog().join();
+        long epochId = ProducerEpochs.parseId(epochPath.split("[=&]", -1)[3]);
         CompletableFuture<String> outcome = new CompletableFuture<>();
         IngestStream stream = gateway.getIngest()
                 .openProducer(
-                        ProducerIds.qualify(catalog.findUser(Gateway.SUPERUSER_NAME), table), 2, new CommitListener() {
+                        ProducerIds.qualify(catalog.findUser(Gateway.SUPERUSER_NAME), table),
+                        epochId,
+                        2,
+                        null,
+                        new CommitListener() {
                             @Override
                             public void handleCommit(int transactionCount, long timestamp, int firstIndex) {
                                 outcome.complete("applied");
@@ -398,39 +383,35 @@ class HttpProducerTest {
 
                             @Override
                             public void handleFailure(LockstepException failure) {
-                                outcome.complete(failure.getMessage());
+                                outcome.complete(failure.getCode().getWireName());
                             }
                         });
         CompletableFuture<Void> pause = new CompletableFuture<>();
         CompletableFuture<Void> resumption = new CompletableFuture<>();
-        long timestamp = gateway.getSeenTimestamp();
-        // The gateway is paused right after it has found the client connected, and the client leaves meanwhile.
-        stream.setAttempt(new RequestAttempt(timestamp, timestamp, catalog.getVersion(), _ -> resumption, _ -> {
-            if (!pause.complete(null)) {
-                return CompletableFuture.failedFuture(
-                        new LockstepException(ErrorCode.UNAVAILABLE, "the client has left"));
-            }
-            resumption.join();
-            return resumption;
-        }));
         ChangeSegmentBuilder builder = new ChangeSegmentBuilder();
         builder.addChange(ChangeShape.forDelete(catalog.getTable(table).definition()), 1);
         builder.commitTransaction();
         try {
-            stream.appendSegment(ValidSegment.validate(builder.buildSegment(), catalog, Gateway.SUPERUSER_NAME));
+            // The gateway pauses in the last check before the submission.
+            stream.appendSegment(ValidSegment.validate(builder.buildSegment(), catalog, Gateway.SUPERUSER_NAME)
+                    .withCatalogCheck(_ -> {
+                        pause.complete(null);
+                        resumption.join();
+                    }));
             pause.join();
             assertThat(http.post(createPath(2), createLine(2)).getError()).isEqualTo("409 sequence_gap");
-            assertThat(http.post(createPath(1), createLine(1)).status()).isEqualTo(200);
+            assertThat(http.post(http.openEpoch(table, 1) + 1, createLine(1)).status())
+                    .isEqualTo(200);
         } finally {
             resumption.complete(null);
         }
 
-        assertThat(outcome.join()).contains("the client has left");
+        assertThat(outcome.join()).isEqualTo("producer_fenced");
         assertThat(readIds()).containsExactly(1L);
     }
 
     @Test
-    void appliesTheLinesOfAnOpenUploadPastANumberThatGotASequenceGap() throws IOException {
+    void fencesAnOpenUploadAfterASequenceGapOnAnotherConnection() throws IOException {
         try (HttpSocket upload = new HttpSocket(http)) {
             upload.sendHead(createPath(1), 3 * createLine(1).length(), CLOSE_HEADER);
             upload.sendText(createLine(1));
@@ -439,9 +420,9 @@ class HttpProducerTest {
 
             upload.sendText(createLine(2) + createLine(3));
 
-            assertThat(upload.readRemaining()).doesNotContain("error");
+            assertThat(upload.readRemaining()).contains("producer_fenced");
         }
-        assertThat(readIds()).containsExactly(1L, 2L, 3L);
+        assertThat(readIds()).containsExactly(1L);
     }
 
     @Test
@@ -454,10 +435,9 @@ class HttpProducerTest {
             reused.readUntil("results");
 
             delayed.sendRequest(createPath(1), line, CLOSE_HEADER);
-            assertThat(delayed.readRemaining()).contains("outcome_unknown");
+            assertThat(delayed.readRemaining()).contains("producer_fenced");
 
-            // This connection has had a response since the refusal.
-            reused.sendRequest(createPath(1), line, CLOSE_HEADER);
+            reused.sendRequest(http.openEpoch(table, 1) + 1, line, CLOSE_HEADER);
             assertThat(reused.readRemaining()).contains("index");
         }
     }
@@ -469,14 +449,13 @@ class HttpProducerTest {
                             .status())
                     .isEqualTo(400);
 
-            pooled.sendRequest(createPath(1), createLine(1), CLOSE_HEADER);
+            pooled.sendRequest(http.openEpoch(table, 1) + 1, createLine(1), CLOSE_HEADER);
 
             assertThat(pooled.readRemaining()).contains("timestamp");
         }
     }
 
     @Test
-    @KnownBug(id = "W11", failure = "the refused transaction is applied")
     void doesNotApplyACopyThatAProxyForwardsOnANewConnection() throws IOException {
         TestHttpClient producer = createUser();
         assertThat(producer.post(createPath(1), createLine(1)).getError()).isEqualTo("403 permission_denied");
@@ -490,11 +469,11 @@ class HttpProducerTest {
     }
 
     @Test
-    @KnownBug(id = "W11", failure = "the refused transaction is applied")
     void doesNotApplyACopyOnAnOpenConnectionAfterASequenceGap() throws IOException {
         try (HttpSocket delayed = openAcceptedSocket(http)) {
             assertThat(http.post(createPath(2), createLine(2)).getError()).isEqualTo("409 sequence_gap");
-            assertThat(http.post(createPath(1), createLine(1)).status()).isEqualTo(200);
+            assertThat(http.post(http.openEpoch(table, 1) + 1, createLine(1)).status())
+                    .isEqualTo(200);
 
             delayed.sendRequest(createPath(2), createLine(2), CLOSE_HEADER);
             delayed.readRemaining();
@@ -503,7 +482,6 @@ class HttpProducerTest {
     }
 
     @Test
-    @KnownBug(id = "W11", failure = "the refused transaction is applied")
     void doesNotApplyACopyThatAProxyForwardsOnARecentlyUsedConnection() throws IOException {
         TestHttpClient producer = createUser();
         assertThat(producer.post(createPath(1), createLine(1)).getError()).isEqualTo("403 permission_denied");
@@ -518,7 +496,6 @@ class HttpProducerTest {
 
     /** The relay stands for a partition: it has the first attempt before the retry, and connects to the gateway afterward. */
     @Test
-    @KnownBug(id = "W11", failure = "the refused transaction is applied")
     void doesNotApplyAFirstAttemptWhoseHandshakeIsDelayed() throws IOException {
         TestHttpClient producer = createUser();
         InetAddress loopback = InetAddress.getLoopbackAddress();

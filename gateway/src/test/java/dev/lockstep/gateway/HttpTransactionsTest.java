@@ -24,7 +24,7 @@ class HttpTransactionsTest {
     private final TestHttpClient first = cluster.createHttpClient(0);
     private final TestHttpClient second = cluster.createHttpClient(1);
     private final String table = cluster.createAccounts();
-    private final String producerPath = "/v1/transactions?producer=" + table + "&sequence=";
+    private final String producerPath = first.openEpoch(table, 1);
 
     private String createInsert(int id) {
         return "{'op':'insert','table':'%s','row':{'id':%d,'balance':'1.00'}}".formatted(table, id);
@@ -94,7 +94,8 @@ class HttpTransactionsTest {
                         .get("last_sequence")
                         .asInt())
                 .isEqualTo(1);
-        assertThat(first.post(producerPath + 2, createAdd("true")).getError()).isEqualTo("400 datatype_mismatch");
+        assertThat(first.post(first.openEpoch(table, 2) + 2, createAdd("true")).getError())
+                .isEqualTo("400 datatype_mismatch");
         assertThat(queryTotal()).isEqualTo("[1,'1.00']");
     }
 
@@ -120,7 +121,8 @@ class HttpTransactionsTest {
 
         assertThat(conflict.getLines()).hasSize(2);
         assertThat(conflict.getError()).isEqualTo("200 sequence_conflict");
-        assertThat(second.post(producerPath + 4, createAdd("100")).getError()).isEqualTo("409 sequence_gap");
+        assertThat(second.post(second.openEpoch(table, 3) + 4, createAdd("100")).getError())
+                .isEqualTo("409 sequence_gap");
         assertThat(queryTotal()).isEqualTo("[1,'11.00']");
     }
 
@@ -186,7 +188,7 @@ class HttpTransactionsTest {
 
     @Test
     void refusesAMisspeltOrIncompleteProducer() {
-        assertThat(first.post("/v1/transactions?producer=a", createTransaction(1))
+        assertThat(first.post(producerPath.replace("&sequence=", ""), createTransaction(1))
                         .getError())
                 .isEqualTo("400 invalid_request");
         assertThat(first.post("/v1/transactions?producr=a&seq=1", createTransaction(1))

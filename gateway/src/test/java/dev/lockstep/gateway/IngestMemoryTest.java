@@ -27,7 +27,7 @@ class IngestMemoryTest {
 
     @Test
     void refusesWhatExceedsTheLimitRetryablyAndReleasesEverything() {
-        String path = "/v1/transactions?sequence=1&producer=" + table;
+        String path = http.openEpoch(table, 1) + 1;
         String[] lines = {createLine(1, 10), createLine(2, 3 << 20), createLine(3, 10)};
         Producer producer = cluster.administrator.createProducer(table + "_java");
         CompletableFuture<Commit> commit;

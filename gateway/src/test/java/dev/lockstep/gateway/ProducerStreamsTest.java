@@ -123,7 +123,7 @@ class ProducerStreamsTest {
                         .toList();
                 proxy.resume();
 
-                assertThat(commits).map(ProducerStreamsTest::getOutcome).containsOnly("sequence_conflict");
+                assertThat(commits).map(ProducerStreamsTest::getOutcome).containsOnly("producer_fenced");
             }
         }
         assertThat(readNotes(table)).isEmpty();
@@ -136,12 +136,12 @@ class ProducerStreamsTest {
             insertNote(winner, table, "fee");
         }
 
-        assertThat(getOutcome(insertNote(loser, table, "fee"))).isEqualTo("sequence_conflict");
+        assertThat(getOutcome(insertNote(loser, table, "fee"))).isEqualTo("producer_fenced");
         assertThat(readNotes(table)).containsExactly("fee");
     }
 
     @ParameterizedTest
-    @CsvSource({"false, sequence_conflict", "true, outcome_unknown"})
+    @CsvSource({"false, producer_fenced", "true, outcome_unknown"})
     void doesNotAcknowledgeAnEqualTransactionOfAnEarlierCompetitor(boolean isResent, String expectedOutcome)
             throws IOException {
         Producer superseded = client.createProducer(name);
@@ -159,16 +159,15 @@ class ProducerStreamsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"true, permission_denied", "false, outcome_unknown"})
-    void reportsARefusalAfterAFailoverAsFinalOnlyIfItIsFenced(boolean hasState, String expectedOutcome)
-            throws IOException {
+    @ValueSource(booleans = {false, true})
+    void reportsARefusalAfterAFailoverAsFinal(boolean hasState) throws IOException {
         Producer producer = client.createProducer(name);
         if (hasState) {
             insertNote(producer, otherTable, "first").join();
         }
         administrator.execute(REVOKE.formatted(name));
 
-        assertThat(getOutcome(insertNoteAfterLoss(producer, true))).isEqualTo(expectedOutcome);
+        assertThat(getOutcome(insertNoteAfterLoss(producer, true))).isEqualTo("permission_denied");
     }
 
     /** Commits a note, whose first copy never arrives if isLost. */
@@ -185,15 +184,17 @@ class ProducerStreamsTest {
 
     @Test
     void givesARecreatedUserItsOwnProducers() {
-        String path = "/v1/transactions?producer=batch-1&sequence=1";
+
         TestHttpClient http = cluster.createHttpClient(0).withUser(name, "secret");
         TestHttpClient superuser = cluster.createHttpClient(0);
-        http.post(path, createLine(table, "fee", 1));
+        http.post(http.openEpoch("batch-1", 1) + 1, createLine(table, "fee", 1));
         administrator.execute(
                 "DROP USER %1$s; CREATE USER %1$s PASSWORD 'secret'; GRANT ALL ON %1$s TO %1$s".formatted(name));
 
         assertThat(http.get("/v1/producers").getJson().get("count").asInt()).isZero();
-        assertThat(http.post(path, createLine(table, "fee", 1)).status()).isEqualTo(200);
+        assertThat(http.post(http.openEpoch("batch-1", 1) + 1, createLine(table, "fee", 1))
+                        .status())
+                .isEqualTo(200);
         assertThat(readNotes(table)).containsExactly("fee", "fee");
 
         administrator.execute("DROP USER " + name);
@@ -261,7 +262,7 @@ class ProducerStreamsTest {
         REDEFINE + ", 400 undefined_column"
     })
     void answersAnHttpRetryWithTheOriginalReply(String statements, String expectedNewOutcome) {
-        String path = "/v1/transactions?producer=a&sequence=";
+        String path = cluster.createHttpClient(0).withUser(name, "secret").openEpoch("a", 1);
         String small = createLine(table, "first", 1);
         String chunked = createLine(table, "large", 10_000);
         String other = createLine(otherTable, "second", 1);
@@ -276,8 +277,10 @@ class ProducerStreamsTest {
         assertThat(readNotes(otherTable)).containsExactly("second", "third");
         assertThat(http.post(path + 1, createLine(table, "changed", 1)).getError())
                 .isEqualTo("409 sequence_conflict");
-        assertThat(http.post(path + 1, "{'changes':7}").getError()).isEqualTo("409 sequence_conflict");
-        assertThat(http.post(path + 5, small).getError().strip()).isEqualTo(expectedNewOutcome);
+        assertThat(http.post(http.openEpoch("a", 5) + 1, "{'changes':7}").getError())
+                .isEqualTo("409 sequence_conflict");
+        assertThat(http.post(http.openEpoch("a", 5) + 5, small).getError().strip())
+                .isEqualTo(expectedNewOutcome);
     }
 
     private static String createLine(TableDefinition target, String note, int rowCount) {
@@ -341,8 +344,10 @@ class ProducerStreamsTest {
     @Test
     void neverAppliesATransactionOfARetiredProducerAgain() {
         TestHttpClient http = cluster.createHttpClient(0).withUser(name, "secret");
-        for (String id : List.of("batch-1", "batch-2", "live")) {
-            http.post("/v1/transactions?sequence=1&producer=" + id, createLine(table, id, 1));
+        String path = http.openEpoch("batch-1", 1) + 1;
+        http.post(path, createLine(table, "batch-1", 1));
+        for (String id : List.of("batch-2", "live")) {
+            http.post(http.openEpoch(id, 1) + 1, createLine(table, id, 1));
         }
         assertThat(http.post("/v1/retired-producers?prefix=a&user=lockstep").getError())
                 .isEqualTo("403 permission_denied");
@@ -355,9 +360,8 @@ class ProducerStreamsTest {
 
         assertThat(http.get("/v1/producers").getJson())
                 .isEqualTo(TestHttpClient.parseQuoted("{'count':1,'last_sequences':{'live':1}}"));
-        assertThat(http.post("/v1/transactions?sequence=1&producer=batch-1", createLine(table, "batch-1", 1))
-                        .getError())
-                .isEqualTo("409 producer_retired");
+        assertThat(http.post(path, createLine(table, "batch-1", 1)).getError()).isEqualTo("409 producer_retired");
+        assertThat(http.requestEpoch("batch-3", 1).getError()).isEqualTo("409 producer_retired");
         assertThatThrownBy(() -> client.createProducer("batch-2")).hasMessageContaining("retired");
         assertThat(readNotes(table)).containsExactly("batch-1", "batch-2", "live");
     }

@@ -56,7 +56,6 @@ final class TestCluster {
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
     private static final AtomicInteger NAME_COUNTER = new AtomicInteger();
     static final Map<Gateway, RequestTickets> TICKETS = new ConcurrentHashMap<>();
-    static final Map<Gateway, FenceAnnouncer> FENCES = new ConcurrentHashMap<>();
     private static final Map<Gateway, NodeEnvironment> ENVIRONMENTS = new ConcurrentHashMap<>();
     private static TestCluster shared;
 
@@ -142,8 +141,7 @@ final class TestCluster {
                 gateway,
                 new GatewayOptions(address, address, sslContext, List.of(ALLOWED_ORIGIN), maxConnectionCount, 1),
                 _ -> CompletableFuture.completedFuture(""),
-                TICKETS.get(gateway),
-                FENCES.get(gateway));
+                TICKETS.get(gateway));
     }
 
     static LockstepClient connect(String userName, String password, int... ports) {
@@ -161,7 +159,6 @@ final class TestCluster {
             SequencerClient client = new SequencerClient(messenger, sequencers, describeNode(name, NodeRole.GATEWAY));
             Gateway started =
                     new Gateway(messenger.getEnvironment(), client, new WorkerClient(messenger, client), PASSWORD);
-            FENCES.put(started, new FenceAnnouncer(messenger, client));
             TICKETS.put(started, new RequestTickets(messenger, client));
             return started;
         });

@@ -118,6 +118,21 @@ record TestHttpClient(int port, Map<String, String> headers) {
         return send("POST", path, String.join("\n", lines).replace('\'', '"'));
     }
 
+    Reply requestEpoch(String producerId, long firstSequence) {
+        return post("/v1/producers/%s/epochs".formatted(producerId), "{'first_sequence':%d}".formatted(firstSequence));
+    }
+
+    /** Opens an epoch, and returns the path of its requests, which lacks only the sequence number. */
+    String openEpoch(String producerId, long firstSequence) {
+        return "/v1/transactions?producer=%s&producer_epoch=%s&sequence="
+                .formatted(
+                        producerId,
+                        requestEpoch(producerId, firstSequence)
+                                .getJson()
+                                .required("producer_epoch")
+                                .asText());
+    }
+
     Reply send(String method, String path, String body) {
         HttpResponse<String> response = CLIENT.sendAsync(
                         createRequest(method, path, body), HttpResponse.BodyHandlers.ofString())

@@ -17,9 +17,10 @@ import org.jspecify.annotations.Nullable;
  * @param chunks the change segments: one, or several for a single large transaction
  * @param streamId identifies the sender's ordered stream, or is 0; the admitted entry does not keep it
  * @param isChained whether the entry may only follow an entry of its own stream, whose outcome the sender does not know
- * @param sentAfterTimestamp a timestamp that precedes the entry's HTTP request, if any; the admitted entry does not keep it
- * @param checkedAfterTimestamp exceeds only the timestamps of gap fences that were set before the gateway found the client of the
- *     entry's HTTP request, if any, connected; the admitted entry does not keep it
+ * @param sentAfterTimestamp null, except in the logs of build 2bbc5462 and earlier, whose request fences check it
+ * @param checkedAfterTimestamp the same for their gap fences
+ * @param epochId the {@link ProducerEpoch} that must be open, or 0 for a producer that has none, such as a source; the
+ *     admitted entry does not keep it
  */
 public record InputEntry(
         @Nullable String producer,
@@ -30,7 +31,8 @@ public record InputEntry(
         @Tag(6) long streamId,
         @Tag(7) boolean isChained,
         @Tag(8) @Nullable Long sentAfterTimestamp,
-        @Tag(9) @Nullable Long checkedAfterTimestamp) {
+        @Tag(9) @Nullable Long checkedAfterTimestamp,
+        @Tag(100) long epochId) {
     public InputEntry {
         checkArgument(
                 skipCount >= 0 && skipCount < transactionCount,
@@ -45,11 +47,11 @@ public record InputEntry(
             int transactionCount,
             int skipCount,
             List<BlobSlice> chunks) {
-        this(producer, firstSequence, transactionCount, skipCount, chunks, 0, false, null, null);
+        this(producer, firstSequence, transactionCount, skipCount, chunks, 0, false, null, null, ProducerEpoch.NO_ID);
     }
 
-    /** Returns this entry in another stream, without a request. */
-    public InputEntry withStream(long newStreamId, boolean isChainedToStream) {
+    /** Returns this entry in another epoch and stream. */
+    public InputEntry withStream(long newEpochId, long newStreamId, boolean isChainedToStream) {
         return new InputEntry(
                 producer,
                 firstSequence,
@@ -59,7 +61,8 @@ public record InputEntry(
                 newStreamId,
                 isChainedToStream,
                 null,
-                null);
+                null,
+                newEpochId);
     }
 
     public long getFirstAppliedSequence() {

@@ -154,31 +154,20 @@ public final class SequencerClient {
         return readProducerPages(new ProducerRequest(producer, fromSequence, toSequence), new ArrayList<>());
     }
 
-    /** Returns true if the stream can never apply sequence, and false if that is applied or no fence can be kept. */
-    public CompletableFuture<Boolean> fenceSequence(String producer, long streamId, long sequence) {
-        return channel.call(
-                        SequencerProtocol.FENCE_SEQUENCE,
-                        () -> new Command.FenceSequence(producer, streamId, sequence),
-                        Policy.WRITE)
+    /** Commits opening, and returns the producer afterward, whose epoch shows whether it took effect. */
+    public CompletableFuture<ProducerHistory> openProducerEpoch(Command.OpenProducerEpoch opening) {
+        return channel.call(SequencerProtocol.OPEN_PRODUCER_EPOCH, () -> opening, Policy.WRITE);
+    }
+
+    /** Commits match. Returns false if it must be repeated after those of lower sequence numbers. */
+    public CompletableFuture<Boolean> matchSequences(Command.MatchSequences match) {
+        return channel.call(SequencerProtocol.MATCH_SEQUENCES, () -> match, Policy.WRITE)
                 .thenApply(SequencerProtocol.CommandResponse::isApplied);
     }
 
-    /**
-     * Returns the fence's timestamp, or nothing if sequence is applied. No request that was sent before this call then applies
-     * sequence or a later number under a catalog after catalogVersion.
-     */
-    public CompletableFuture<OptionalLong> fenceRequests(String producer, long sequence, long catalogVersion) {
-        return channel.call(
-                        SequencerProtocol.FENCE_REQUESTS,
-                        () -> new Command.FenceRequests(producer, sequence, catalogVersion),
-                        Policy.WRITE)
-                .thenApply(response ->
-                        response.isApplied() ? OptionalLong.of(response.fenceTimestamp()) : OptionalLong.empty());
-    }
-
-    /** Returns false if sequence skips no number. Otherwise no HTTP request's entry that is already submitted applies it. */
-    public CompletableFuture<Boolean> fenceGap(String producer, long sequence) {
-        return channel.call(SequencerProtocol.FENCE_GAP, () -> new Command.FenceGap(producer, sequence), Policy.WRITE)
+    /** Commits end. Returns false if it had no effect because the refused sequence number is applied. */
+    public CompletableFuture<Boolean> endProducerEpoch(Command.EndProducerEpoch end) {
+        return channel.call(SequencerProtocol.END_PRODUCER_EPOCH, () -> end, Policy.WRITE)
                 .thenApply(SequencerProtocol.CommandResponse::isApplied);
     }
 

@@ -220,13 +220,12 @@ public final class SequencerNode {
     }
 
     private void registerWriteHandlers() {
-        serve(SequencerProtocol.FENCE_SEQUENCE, Leadership::commitCommand);
-        serve(SequencerProtocol.FENCE_GAP, Leadership::commitCommand);
         serve(
-                SequencerProtocol.FENCE_REQUESTS,
-                (leader, fence) -> leader.commitCommand(fence)
-                        .thenApply(response -> new SequencerProtocol.RequestFenceResponse(
-                                response.isApplied(), state.getFenceTimestamp(fence.producer()))));
+                SequencerProtocol.OPEN_PRODUCER_EPOCH,
+                (leader, opening) ->
+                        leader.commitCommand(opening).thenApply(_ -> state.readOpenedProducer(opening.producer())));
+        serve(SequencerProtocol.MATCH_SEQUENCES, Leadership::commitCommand);
+        serve(SequencerProtocol.END_PRODUCER_EPOCH, Leadership::commitCommand);
         serve(
                 SequencerProtocol.RETIRE_PRODUCERS,
                 (leader, request) -> leader.commitCommand(new Command.RetireProducers(request.prefix())));

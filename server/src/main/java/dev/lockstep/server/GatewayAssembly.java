@@ -3,7 +3,6 @@ package dev.lockstep.server;
 import dev.lockstep.connectors.ConnectorSupervisor;
 import dev.lockstep.connectors.runtime.GatewayAccess;
 import dev.lockstep.core.HeapBudget;
-import dev.lockstep.gateway.FenceAnnouncer;
 import dev.lockstep.gateway.Gateway;
 import dev.lockstep.gateway.RequestTickets;
 import dev.lockstep.gateway.server.GatewayOptions;
@@ -32,12 +31,7 @@ import java.util.Map;
 
 /** Starts a gateway's core, its connectors and the servers on its three client ports. */
 final class GatewayAssembly {
-    private record Components(
-            Gateway gateway,
-            WorkerClient workers,
-            NodeMetrics metrics,
-            RequestTickets tickets,
-            FenceAnnouncer fences) {}
+    private record Components(Gateway gateway, WorkerClient workers, NodeMetrics metrics, RequestTickets tickets) {}
 
     private GatewayAssembly() {}
 
@@ -58,8 +52,7 @@ final class GatewayAssembly {
                             new Gateway(environment, sequencer, workers, settings.initialPassword()),
                             workers,
                             new NodeMetrics(messenger, sequencer, metrics),
-                            new RequestTickets(messenger, sequencer),
-                            new FenceAnnouncer(messenger, sequencer));
+                            new RequestTickets(messenger, sequencer));
                 })
                 .join();
         registerQueryMetrics(metrics);
@@ -88,8 +81,7 @@ final class GatewayAssembly {
                         settings.maxConnectionCount(),
                         settings.threadCount()),
                 components.metrics(),
-                components.tickets(),
-                components.fences());
+                components.tickets());
         return gateway;
     }
 

@@ -15,6 +15,8 @@ public enum Invariant {
     STREAM_PREFIX,
     /** Every commit of an ended producer has a reply, and no reply contradicts whether its transaction is applied. */
     TRUTHFUL_REPLY,
+    /** A producer instance applies nothing once a later one has opened its epoch, and is fenced by nothing else. */
+    EPOCH_FENCING,
     /** After a restore, exactly the cursors, timestamps and clients of the discarded history are refused. */
     SINGLE_HISTORY,
     /** A blob that is read has the bytes that were written. */

@@ -53,6 +53,22 @@ public sealed interface Message {
 
     record ProducerState(long requestId, long lastSequence) implements Message {}
 
+    /**
+     * Client: opens a producer epoch if the newest one has expectedEpochId, so that a delayed copy fences nothing.
+     *
+     * @param epochId a random number other than 0
+     * @param firstSequence null to continue after the last applied transaction
+     */
+    record OpenEpoch(
+            long requestId,
+            String producerId,
+            long epochId,
+            long expectedEpochId,
+            @Nullable Long firstSequence) implements Message {}
+
+    /** Gateway: the producer's newest epoch after an {@link OpenEpoch}, and the last sequence number from before that epoch. */
+    record NewestEpoch(long requestId, long epochId, long startSequence) implements Message {}
+
     /** Client: stops a {@link Query} whose result it no longer needs. The request still gets its reply. */
     record Cancel(long requestId) implements Message {}
 
@@ -88,13 +104,13 @@ public sealed interface Message {
     /**
      * Client: numbers the transactions that follow from firstSequence.
      *
-     * @param streamId a random number that is the same on all connections of one producer instance
+     * @param epochId that of the {@link OpenEpoch}, which is the same on all connections of one producer instance
      * @param replayEndSequence the last applied sequence number when the instance started, or null if it replays nothing
      */
     record OpenProducer(
             String producerId,
             long firstSequence,
-            long streamId,
+            long epochId,
             @Nullable Long replayEndSequence) implements Message {}
 
     /** Client: the following segments use tableId for the table with this {@link TableDefinition#computeSchemaHash}. */

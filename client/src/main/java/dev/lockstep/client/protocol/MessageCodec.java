@@ -56,6 +56,7 @@ public final class MessageCodec {
     static {
         registerConnectionTypes();
         registerRequestTypes();
+        registerEpochTypes();
         registerProducerTypes();
         registerFeedTypes();
     }
@@ -177,13 +178,37 @@ public final class MessageCodec {
                         in.readList(ByteReader::readVarint)));
     }
 
+    private static void registerEpochTypes() {
+        registerType(
+                60,
+                Message.OpenEpoch.class,
+                (message, out) -> out.writeVarint(message.requestId())
+                        .writeString(message.producerId())
+                        .writeLong(message.epochId())
+                        .writeLong(message.expectedEpochId())
+                        .writeNullable(message.firstSequence(), MessageCodec::writeLong),
+                in -> new Message.OpenEpoch(
+                        in.readVarint(),
+                        in.readString(),
+                        in.readLong(),
+                        in.readLong(),
+                        in.readNullable(ByteReader::readVarint)));
+        registerType(
+                61,
+                Message.NewestEpoch.class,
+                (message, out) -> out.writeVarint(message.requestId())
+                        .writeLong(message.epochId())
+                        .writeVarint(message.startSequence()),
+                in -> new Message.NewestEpoch(in.readVarint(), in.readLong(), in.readVarint()));
+    }
+
     private static void registerProducerTypes() {
         registerType(
                 20,
                 OpenProducer.class,
                 (message, out) -> out.writeString(message.producerId())
                         .writeVarint(message.firstSequence())
-                        .writeLong(message.streamId())
+                        .writeLong(message.epochId())
                         .writeNullable(message.replayEndSequence(), MessageCodec::writeLong),
                 in -> new OpenProducer(
                         in.readString(), in.readVarint(), in.readLong(), in.readNullable(ByteReader::readVarint)));

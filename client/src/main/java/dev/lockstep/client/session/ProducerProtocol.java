@@ -9,6 +9,7 @@ import dev.lockstep.core.TableDefinition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,8 +24,8 @@ public final class ProducerProtocol {
     /** Legal transitions are in declaration order, and from any state but ENDED to DISCONNECTED. */
     private enum State {
         DISCONNECTED,
-        /** A replaying producer asks once which sequence numbers were applied before it started. */
-        AWAITING_LAST_SEQUENCE,
+        /** The producer opens its only epoch, before it sends any transaction. */
+        OPENING_EPOCH,
         STREAMING,
         ENDED
     }
@@ -32,6 +33,9 @@ public final class ProducerProtocol {
     /** Receives the protocol's output. */
     public interface Listener {
         void sendMessage(Message message);
+
+        /** Reports that the producer's epoch is open, and has fenced all earlier instances. */
+        void handleEpochOpen(long firstSequence);
 
         /** Reports that segments of sizeBytes are no longer kept. */
         void releaseBytes(long sizeBytes);
@@ -41,12 +45,13 @@ public final class ProducerProtocol {
     }
 
     private final String producerId;
-    private final long streamId;
-    private final boolean isReplaying;
+    private final RandomGenerator random;
     private final Listener listener;
     private final SendWindow window = new SendWindow(this::sendIfStreaming);
     private final List<Message.DeclareTable> declarations = new ArrayList<>();
     private State state = State.DISCONNECTED;
+    private Message.OpenEpoch epochRequest;
+    private boolean isEpochOpen;
     private @Nullable Long replayEndSequence;
     private @Nullable LockstepException failure;
 
@@ -54,15 +59,15 @@ public final class ProducerProtocol {
     private long firstSequence;
 
     /**
-     * @param streamId a random number other than 0
-     * @param isReplaying whether transactions may repeat those that other producers with this id have applied
+     * @param replayFirstSequence the number of the first transaction, which may repeat one that an earlier instance has applied;
+     *     null to continue after the last applied transaction
+     * @param random the source of epoch ids
      */
     public ProducerProtocol(
-            String producerId, long firstSequence, long streamId, boolean isReplaying, Listener listener) {
+            String producerId, @Nullable Long replayFirstSequence, RandomGenerator random, Listener listener) {
         this.producerId = producerId;
-        this.firstSequence = firstSequence;
-        this.streamId = streamId;
-        this.isReplaying = isReplaying;
+        this.random = random;
+        this.epochRequest = createEpochRequest(0, replayFirstSequence);
         this.listener = listener;
     }
 
@@ -102,13 +107,14 @@ public final class ProducerProtocol {
 
     /** Starts on a new connection. */
     public void handleOpen() {
-        if (isReplaying && replayEndSequence == null) {
-            state = State.AWAITING_LAST_SEQUENCE;
-            listener.sendMessage(new Message.GetProducer(REQUEST_ID, producerId));
+        if (!isEpochOpen) {
+            state = State.OPENING_EPOCH;
+            listener.sendMessage(epochRequest);
             return;
         }
         state = State.STREAMING;
-        listener.sendMessage(new Message.OpenProducer(producerId, firstSequence, streamId, replayEndSequence));
+        listener.sendMessage(
+                new Message.OpenProducer(producerId, firstSequence, epochRequest.epochId(), replayEndSequence));
         declarations.forEach(listener::sendMessage);
         window.rewind();
         window.sendWaiting();
@@ -131,11 +137,7 @@ public final class ProducerProtocol {
             }
             case Message.Refusal(ErrorCode code, String text, boolean coversEarlierConnections) ->
                 endProducer(new LockstepException(code, text), coversEarlierConnections ? Integer.MAX_VALUE : 1);
-            case Message.ProducerState(long _, long lastSequence)
-            when state == State.AWAITING_LAST_SEQUENCE -> {
-                replayEndSequence = lastSequence;
-                handleOpen();
-            }
+            case Message.NewestEpoch newest when state == State.OPENING_EPOCH -> handleNewestEpoch(newest);
             case Message.Failure requestFailure -> throw requestFailure.toException();
             default -> throw Connection.createUnexpectedMessageError(message);
         }
@@ -153,6 +155,25 @@ public final class ProducerProtocol {
     /** Ends the producer. The commits that were sent fail with OUTCOME_UNKNOWN, and the others with cause. */
     public void abort(LockstepException cause) {
         endProducer(cause, 0);
+    }
+
+    private Message.OpenEpoch createEpochRequest(long expectedEpochId, @Nullable Long replayFirstSequence) {
+        return new Message.OpenEpoch(
+                REQUEST_ID, producerId, random.nextLong(1, Long.MAX_VALUE), expectedEpochId, replayFirstSequence);
+    }
+
+    private void handleNewestEpoch(Message.NewestEpoch newest) {
+        Long replayFirstSequence = epochRequest.firstSequence();
+        if (newest.epochId() == epochRequest.epochId()) {
+            isEpochOpen = true;
+            firstSequence = replayFirstSequence == null ? newest.startSequence() + 1 : replayFirstSequence;
+            replayEndSequence = replayFirstSequence == null ? null : newest.startSequence();
+            listener.handleEpochOpen(firstSequence);
+        } else {
+            // An earlier copy of the request may have opened its epoch, so that id is not used again.
+            epochRequest = createEpochRequest(newest.epochId(), replayFirstSequence);
+        }
+        handleOpen();
     }
 
     @FunctionalInterface

@@ -29,6 +29,8 @@ class MessageCodecTest {
             new Message.TableDescription(2, new TableDefinition(3, "accounts", COLUMNS, List.of(0)), new byte[] {0}),
             new Message.GetProducer(4, "payments"),
             new Message.ProducerState(4, 9),
+            new Message.OpenEpoch(4, "payments", 11, -12, 10L),
+            new Message.NewestEpoch(4, 11, 9),
             new Message.Query(5, List.of("SELECT 1", "SELECT 'é'"), null, 100L, 7, new Cursor(6, 2)),
             new Message.Cancel(5),
             new Message.Execute(6, "COMMIT"),

@@ -9,12 +9,14 @@ import dev.lockstep.gateway.Gateway;
 import dev.lockstep.gateway.ingest.ClientStream;
 import dev.lockstep.gateway.ingest.CommitListener;
 import dev.lockstep.gateway.ingest.IngestStream;
+import dev.lockstep.gateway.ingest.ProducerEpochs;
 import dev.lockstep.gateway.ingest.ProducerIds;
-import dev.lockstep.gateway.ingest.UnfencedRefusalException;
+import dev.lockstep.gateway.ingest.UnknownWriterException;
 import dev.lockstep.gateway.ingest.ValidSegment;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogRelation;
 import dev.lockstep.plan.catalog.CatalogTable;
+import dev.lockstep.plan.catalog.CatalogUser;
 import dev.lockstep.query.Login;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
@@ -65,10 +67,24 @@ public final class ProducerSession implements CommitListener {
         this.stream = gateway.getIngest()
                 .openProducer(
                         ProducerIds.qualify(login.getUser(gateway.getCachedCatalog()), request.producerId()),
+                        ProducerEpochs.checkId(request.epochId()),
                         request.firstSequence(),
-                        new ClientStream(request.streamId(), request.replayEndSequence()),
+                        new ClientStream(request.replayEndSequence()),
                         this);
         stream.setLoginVersion(login.catalogVersion());
+    }
+
+    /** Serves the request that precedes a producer's first session. Thread-safe. */
+    public static CompletableFuture<Message> openEpoch(Gateway gateway, CatalogUser user, Message.OpenEpoch request) {
+        return gateway.getIngest()
+                .getEpochs()
+                .compareAndOpenEpoch(
+                        ProducerIds.qualify(user, request.producerId()),
+                        request.epochId(),
+                        request.expectedEpochId(),
+                        request.firstSequence())
+                .thenApply(history ->
+                        new Message.NewestEpoch(request.requestId(), history.getEpochId(), history.getStartSequence()));
     }
 
     /** Handles the client's next message. An exception ends the connection. */
@@ -184,6 +200,6 @@ public final class ProducerSession implements CommitListener {
     }
 
     private static boolean coversEarlierConnections(LockstepException refusal) {
-        return refusal.getCode() != ErrorCode.PRODUCER_RETIRED && !(refusal instanceof UnfencedRefusalException);
+        return refusal.getCode() != ErrorCode.PRODUCER_RETIRED && !(refusal instanceof UnknownWriterException);
     }
 }

@@ -64,6 +64,11 @@ final class RequestSession {
                 Optional.ofNullable(runningSessions.get(cancel.requestId())).ifPresent(SqlSession::cancelAll);
             case Message.Execute execute -> replyWhenDone(execute.requestId(), () -> startScript(execute));
             case Message.DescribeTable describe -> startRequest(describe.requestId(), () -> describeTable(describe));
+            case Message.OpenEpoch open ->
+                startRequest(
+                        open.requestId(),
+                        () -> ProducerSession.openEpoch(gateway, connection.getUser(), open)
+                                .join());
             case Message.GetProducer get ->
                 startRequest(
                         get.requestId(),

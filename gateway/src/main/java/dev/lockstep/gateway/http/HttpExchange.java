@@ -54,7 +54,7 @@ final class HttpExchange {
     final HttpRequest request;
     final RequestBody body;
     final HttpInbox inbox;
-    final ProducerConnection producers;
+
     /** The highest timestamp that the connection has seen. */
     final LongAccumulator seenTimestamp;
 
@@ -63,13 +63,7 @@ final class HttpExchange {
     private volatile boolean isResponseStarted;
     private boolean isTicketRedeemed;
 
-    HttpExchange(
-            Channel channel,
-            HttpRequest request,
-            HttpInbox inbox,
-            LongAccumulator seenTimestamp,
-            ProducerConnection producers) {
-        this.producers = producers;
+    HttpExchange(Channel channel, HttpRequest request, HttpInbox inbox, LongAccumulator seenTimestamp) {
         this.channel = channel;
         this.request = request;
         this.inbox = inbox;
@@ -228,9 +222,6 @@ final class HttpExchange {
 
     private HttpResponse prepareResponse(HttpResponse response, String contentType) {
         isResponseStarted = true;
-        if (!inbox.hasQueuedRequest()) {
-            producers.recordIdle(seenTimestamp.get());
-        }
         if ((HttpUtil.is100ContinueExpected(request) && !body.isStarted()) || inbox.hasOverflowed()) {
             setHeader(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
         }
@@ -268,7 +259,7 @@ final class HttpExchange {
         }
     }
 
-    ChannelFuture sendInterimResponse() {
+    private ChannelFuture sendInterimResponse() {
         return channel.writeAndFlush(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
     }
 
@@ -284,7 +275,8 @@ final class HttpExchange {
     private static HttpResponseStatus getStatus(ErrorCode code) {
         return switch (code) {
             case AUTHENTICATION_FAILED -> HttpResponseStatus.UNAUTHORIZED;
-            case SEQUENCE_GAP, SEQUENCE_CONFLICT, ALREADY_APPLIED, PRODUCER_RETIRED -> HttpResponseStatus.CONFLICT;
+            case SEQUENCE_GAP, SEQUENCE_CONFLICT, ALREADY_APPLIED, PRODUCER_RETIRED, PRODUCER_FENCED ->
+                HttpResponseStatus.CONFLICT;
             case CURSOR_EXPIRED, VIEW_DROPPED, TIMESTAMP_COMPACTED, HISTORY_MISMATCH -> HttpResponseStatus.GONE;
             case LIMIT_EXCEEDED -> HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE;
             default ->

@@ -92,10 +92,6 @@ final class HttpInbox extends SimpleChannelInboundHandler<HttpObject> {
         return hasOverflowed;
     }
 
-    boolean hasInputEnded() {
-        return hasInputEnded;
-    }
-
     /** Returns whether the queue has a line feed of the current body, or its end. */
     boolean hasLineEnd() {
         return items.stream().anyMatch(HttpInbox::hasLineEnd);

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.collect.ImmutableMap;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
-import dev.lockstep.gateway.FenceAnnouncer;
 import dev.lockstep.gateway.Gateway;
 import dev.lockstep.gateway.RequestTickets;
 import dev.lockstep.gateway.access.Principal;
@@ -42,24 +41,27 @@ final class HttpRouter {
             ConnectionContext context,
             List<String> allowedOrigins,
             MetricsSource metricsSource,
-            RequestTickets tickets,
-            FenceAnnouncer fences) {
+            RequestTickets tickets) {
         gateway = context.gateway();
         originPolicy = new OriginPolicy(allowedOrigins);
         authentication = new HttpAuthentication(gateway);
-        TransactionEndpoint transactions = new TransactionEndpoint(gateway, fences);
+        TransactionEndpoint transactions = new TransactionEndpoint(gateway);
+        ProducerEndpoint producers = new ProducerEndpoint(gateway);
         QueryEndpoint queries = new QueryEndpoint(context);
         routesByPath = ImmutableMap.<String, Route>builder()
                 .put(
                         TransactionEndpoint.TRANSACTIONS_PATH,
                         new Route(HttpMethod.POST, Principal.Scope.ALL, transactions::saveTransactions))
                 .put(
-                        TransactionEndpoint.PRODUCERS_PATH,
-                        new Route(HttpMethod.GET, Principal.Scope.ALL, transactions::describeProducer))
-                .put("/v1/producers", new Route(HttpMethod.GET, Principal.Scope.ALL, transactions::listProducers))
+                        ProducerEndpoint.PRODUCERS_PATH,
+                        new Route(HttpMethod.GET, Principal.Scope.ALL, producers::describeProducer))
+                .put(
+                        ProducerEndpoint.EPOCHS_PATH,
+                        new Route(HttpMethod.POST, Principal.Scope.ALL, producers::openEpoch))
+                .put("/v1/producers", new Route(HttpMethod.GET, Principal.Scope.ALL, producers::listProducers))
                 .put(
                         "/v1/retired-producers",
-                        new Route(HttpMethod.POST, Principal.Scope.ALL, transactions::retireProducers))
+                        new Route(HttpMethod.POST, Principal.Scope.ALL, producers::retireProducers))
                 .put("/v1/query", new Route(HttpMethod.POST, Principal.Scope.READ, queries::runQueries))
                 .put(SQL_PATH, new Route(HttpMethod.POST, Principal.Scope.ALL, (exchange, principal) -> {
                     exchange.redeemTicket(tickets);
@@ -109,8 +111,7 @@ final class HttpRouter {
         String path = "";
         try {
             path = exchange.getPath();
-            Route route = routesByPath.get(
-                    path.startsWith(TransactionEndpoint.PRODUCERS_PATH) ? TransactionEndpoint.PRODUCERS_PATH : path);
+            Route route = routesByPath.get(ProducerEndpoint.removeProducerId(exchange.request.method(), path));
             if (route == null) {
                 servePublicPath(exchange, path);
             } else if (!originPolicy.admitRequest(exchange) && checkMethod(exchange, route.method())) {

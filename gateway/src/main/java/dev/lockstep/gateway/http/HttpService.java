@@ -2,10 +2,7 @@ package dev.lockstep.gateway.http;
 
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
-import dev.lockstep.gateway.FenceAnnouncer;
-import dev.lockstep.gateway.Gateway;
 import dev.lockstep.gateway.RequestTickets;
-import dev.lockstep.gateway.connection.BacklogMonitor;
 import dev.lockstep.gateway.connection.BlockingWriter;
 import dev.lockstep.gateway.connection.ConnectionContext;
 import dev.lockstep.gateway.connection.PortProtocol;
@@ -34,25 +31,21 @@ public final class HttpService implements PortProtocol {
 
     private static final Duration REFUSAL_TIMEOUT = Duration.ofSeconds(1);
 
-    private final Gateway gateway;
     private final HttpRouter router;
 
     public HttpService(
             ConnectionContext context,
             List<String> allowedOrigins,
             MetricsSource metricsSource,
-            RequestTickets tickets,
-            FenceAnnouncer fences) {
-        this.gateway = context.gateway();
-        this.router = new HttpRouter(context, allowedOrigins, metricsSource, tickets, fences);
+            RequestTickets tickets) {
+
+        this.router = new HttpRouter(context, allowedOrigins, metricsSource, tickets);
     }
 
     @Override
     public void serveChannel(Channel channel) {
         HttpInbox inbox = initializePipeline(channel);
-        ProducerConnection producers =
-                new ProducerConnection(gateway::getSeenTimestamp, BacklogMonitor.getOpenPosition(channel));
-        Thread.startVirtualThread(() -> serveConnection(channel, inbox, producers));
+        Thread.startVirtualThread(() -> serveConnection(channel, inbox));
     }
 
     @Override
@@ -60,12 +53,7 @@ public final class HttpService implements PortProtocol {
         HttpInbox inbox = initializePipeline(channel);
         Thread.startVirtualThread(() -> {
             if (inbox.takeItem(REFUSAL_TIMEOUT) instanceof HttpInbox.Head(HttpRequest request)) {
-                HttpExchange exchange = new HttpExchange(
-                        channel,
-                        request,
-                        inbox,
-                        new LongAccumulator(Math::max, 0),
-                        new ProducerConnection(gateway::getSeenTimestamp, BacklogMonitor.getOpenPosition(channel)));
+                HttpExchange exchange = new HttpExchange(channel, request, inbox, new LongAccumulator(Math::max, 0));
                 exchange.setHeader(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
                 HttpRouter.sendFailure(exchange, request.uri().split("\\?", 2)[0], refusal);
             }
@@ -87,12 +75,12 @@ public final class HttpService implements PortProtocol {
         return inbox;
     }
 
-    private void serveConnection(Channel channel, HttpInbox inbox, ProducerConnection producers) {
+    private void serveConnection(Channel channel, HttpInbox inbox) {
         LongAccumulator seenTimestamp = new LongAccumulator(Math::max, 0);
         try {
             boolean isOpen = true;
             while (isOpen && inbox.takeItem(IDLE_TIMEOUT) instanceof HttpInbox.Head(HttpRequest request)) {
-                isOpen = serveRequest(new HttpExchange(channel, request, inbox, seenTimestamp, producers));
+                isOpen = serveRequest(new HttpExchange(channel, request, inbox, seenTimestamp));
             }
         } finally {
             inbox.discardInput();

@@ -30,8 +30,7 @@ final class TransactionReply implements CommitListener {
     private record Range(int transactionCount, long timestamp, int firstIndex) {}
 
     private final HttpExchange exchange;
-    private final @Nullable String producerId;
-    private final long firstSequence;
+    private final boolean hasProducer;
     private final Deque<Range> unsentRanges = new ArrayDeque<>();
     private final CompletableFuture<Void> completion = new CompletableFuture<>();
     private long expectedCount = Long.MAX_VALUE;
@@ -40,9 +39,8 @@ final class TransactionReply implements CommitListener {
     private volatile int unsentRangeCount;
     private volatile @Nullable LockstepException failure;
 
-    TransactionReply(HttpExchange exchange, @Nullable String producerId, long firstSequence) {
-        this.producerId = producerId;
-        this.firstSequence = firstSequence;
+    TransactionReply(HttpExchange exchange, boolean hasProducer) {
+        this.hasProducer = hasProducer;
         this.exchange = exchange;
     }
 
@@ -78,7 +76,7 @@ final class TransactionReply implements CommitListener {
 
     @Override
     public void handleFailure(LockstepException cause) {
-        updateState(() -> failure = producerId != null ? ProducerRequests.describeFailure(cause) : cause);
+        updateState(() -> failure = hasProducer ? ProducerRequests.describeFailure(cause) : cause);
     }
 
     private void updateState(Runnable update) {
@@ -106,8 +104,8 @@ final class TransactionReply implements CommitListener {
         boolean isLast = unsentRanges.isEmpty() && (cause != null || committedCount == expectedCount);
         if (isLast && cause != null) {
             writer.writeRaw(JsonSupport.encodeFailure(cause)).writeByte('\n');
-            if (producerId != null) {
-                exchange.producers.recordFailure(producerId, firstSequence + committedCount);
+            if (hasProducer) {
+
                 ProducerRequests.closeAfterErrorLine(exchange);
             }
         }

@@ -103,8 +103,10 @@ final class TransactionUpload {
             sendCommitted();
             reply.setExpectedCount(sentTransactionCount);
         } catch (LockstepException | CompletionException | IOException failure) {
+            // A broken upload is no final refusal, because its retry continues the epoch.
+            ErrorCode truncationCode = producerId == null ? ErrorCode.INVALID_REQUEST : ErrorCode.OUTCOME_UNKNOWN;
             LockstepException cause = failure instanceof IOException
-                    ? new LockstepException(ErrorCode.INVALID_REQUEST, String.valueOf(failure.getMessage()))
+                    ? new LockstepException(truncationCode, String.valueOf(failure.getMessage()))
                     : LockstepException.from(failure);
             builder.rollBackTransaction();
             sendCommitted();

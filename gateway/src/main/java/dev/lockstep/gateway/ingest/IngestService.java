@@ -9,6 +9,7 @@ import dev.lockstep.gateway.read.EventLoopCalls;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.sequencer.EntryOutcome;
 import dev.lockstep.sequencer.InputEntry;
+import dev.lockstep.sequencer.ProducerEpoch;
 import dev.lockstep.sequencer.ProducerHistory;
 import dev.lockstep.sequencer.ProducerList;
 import dev.lockstep.sequencer.SequencedEntry;
@@ -40,6 +41,7 @@ public final class IngestService {
 
     private record Submission(InputEntry entry, CompletableFuture<EntryOutcome> outcome) {}
 
+    private final ProducerEpochs epochs;
     private final AtomicLong lastStreamId;
     private final Set<IngestStream> readyStreams = new LinkedHashSet<>();
     private final List<Submission> submissions = new ArrayList<>();
@@ -53,6 +55,7 @@ public final class IngestService {
         this.environment = environment;
         this.sequencer = sequencer;
         this.catalogs = catalogs;
+        this.epochs = new ProducerEpochs(environment, sequencer);
         this.admission = new WriteAdmission(environment);
         this.blobWriter = new BlobWriter(environment, sequencer.getLogClient(), sequencer::getBatchInterval);
         this.retryHasher = new RetryHasher(this, sequencer.getLogClient());
@@ -67,44 +70,49 @@ public final class IngestService {
         return memory;
     }
 
-    /** Opens an exactly-once stream whose first transaction has firstSequence. Thread-safe. */
+    public ProducerEpochs getEpochs() {
+        return epochs;
+    }
+
+    /**
+     * Opens an exactly-once stream of a producer inside the cluster, which has no epochs: it must not continue one stream's
+     * unacknowledged transactions in another, nor take a refusal as final for other streams. Thread-safe.
+     */
     public IngestStream openProducer(String producerId, long firstSequence, CommitListener listener) {
-        return openProducer(producerId, firstSequence, null, listener);
+        return openProducer(producerId, ProducerEpoch.NO_ID, firstSequence, null, listener);
     }
 
-    /** Opens an exactly-once stream, which continues client at firstSequence if that is not null. Thread-safe. */
+    /** Opens an exactly-once stream in an epoch, which continues client at firstSequence if that is not null. Thread-safe. */
     public IngestStream openProducer(
-            String producerId, long firstSequence, @Nullable ClientStream client, CommitListener listener) {
-        if (firstSequence < 1 || firstSequence > MAX_SEQUENCE) {
-            throw LockstepException.format(
-                    ErrorCode.INVALID_PARAMETER_VALUE, "sequence=%d is not in [1, %d]", firstSequence, MAX_SEQUENCE);
-        }
-        return new IngestStream(this, producerId, firstSequence, client, listener);
+            String producerId,
+            long epochId,
+            long firstSequence,
+            @Nullable ClientStream client,
+            CommitListener listener) {
+        checkSequence("sequence", firstSequence);
+        return new IngestStream(this, producerId, epochId, firstSequence, client, listener);
     }
 
-    public static LockstepException createGapError(String producerId, long sequence, long lastSequence) {
-        return LockstepException.format(
-                ErrorCode.SEQUENCE_GAP,
-                "producer=%s sent sequence=%d, but its next sequence is %d",
-                producerId,
-                sequence,
-                lastSequence + 1);
+    static void checkSequence(String parameterName, long sequence) {
+        if (sequence < 1 || sequence > MAX_SEQUENCE) {
+            throw LockstepException.format(
+                    ErrorCode.INVALID_PARAMETER_VALUE,
+                    "%s=%d is not in [1, %d]",
+                    parameterName,
+                    sequence,
+                    MAX_SEQUENCE);
+        }
     }
 
     /** Opens a stream whose transactions apply in order, but are not deduplicated. Thread-safe. */
     public IngestStream openStream(CommitListener listener) {
-        return new IngestStream(this, null, 0, null, listener);
+        return new IngestStream(this, null, ProducerEpoch.NO_ID, 0, null, listener);
     }
 
     /** Returns a producer's last applied sequence number, or 0, linearizably. Thread-safe. */
     public CompletableFuture<Long> getLastSequence(String producerId) {
         return EventLoopCalls.callOnEventLoop(
                 environment, () -> sequencer.getProducer(producerId, 0, 0).thenApply(ProducerHistory::lastSequence));
-    }
-
-    /** See {@link SequencerClient#fenceGap}. Thread-safe. */
-    public CompletableFuture<Boolean> fenceGap(String producerId, long sequence) {
-        return EventLoopCalls.callOnEventLoop(environment, () -> sequencer.fenceGap(producerId, sequence));
     }
 
     /** Returns the retained entry with which a producer applied sequence, if any. Thread-safe. */

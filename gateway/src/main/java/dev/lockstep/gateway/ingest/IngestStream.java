@@ -17,7 +17,6 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * Without a producer, the sequencers check that chain only within a submission, so one is in flight at a time.
  *
  * <p>A producer's transaction may be a retry, so its refusal is reported only after {@link RetryResolver} has found that
- * no earlier attempt applied it.
+ * no earlier attempt applied it, and has ended its epoch.
  */
 public final class IngestStream {
     public static final long MAX_TRANSACTION_BYTES = 1L << 30;
@@ -55,6 +54,7 @@ public final class IngestStream {
 
     private final IngestService service;
     private final @Nullable String producerId;
+    private final long epochId;
     private final long streamId;
     private final boolean hasClientStream;
     private final @Nullable RetryResolver resolver;
@@ -69,8 +69,6 @@ public final class IngestStream {
     private State state = State.SUBMITTING;
     private @Nullable PendingEntry openEntry;
     private @Nullable Function<InputEntry, CompletableFuture<EntryOutcome>> externalCommitter;
-    private volatile @Nullable RequestAttempt attempt;
-    private boolean isAwaitingGate;
     private long nextSequence;
     private long windowBytes;
     private int inFlightCount;
@@ -82,13 +80,15 @@ public final class IngestStream {
     IngestStream(
             IngestService service,
             @Nullable String producerId,
+            long epochId,
             long firstSequence,
             @Nullable ClientStream client,
             CommitListener listener) {
         this.service = service;
         this.producerId = producerId;
-        this.streamId = client == null ? service.createStreamId() : client.id();
-        this.resolver = producerId == null ? null : new RetryResolver(service, producerId, streamId, client);
+        this.epochId = epochId;
+        this.streamId = client == null ? service.createStreamId() : epochId;
+        this.resolver = producerId == null ? null : new RetryResolver(service, producerId, epochId, streamId, client);
         this.hasClientStream = client != null;
         this.nextSequence = firstSequence;
         this.listener = listener;
@@ -128,11 +128,6 @@ public final class IngestStream {
 
     public void setLoginVersion(long version) {
         loginVersion = version;
-    }
-
-    /** Keeps this stream and the producer's other requests from contradicting each other's refusals. It must precede all input. */
-    public void setAttempt(RequestAttempt newAttempt) {
-        attempt = newAttempt;
     }
 
     /** Abandons the chunks of the unfinished transaction. */
@@ -336,40 +331,11 @@ public final class IngestStream {
             }
             if (!entry.isStored()
                     || entry.refusal != null
-                    || (externalCommitter == null && !checkTables(entry, catalog))
-                    || !passGate(entry)) {
+                    || (externalCommitter == null && !checkTables(entry, catalog))) {
                 break;
             }
             submitEntry(entry);
         }
-    }
-
-    private boolean passGate(PendingEntry entry) {
-        RequestAttempt request = attempt;
-        if (request == null || isAwaitingGate) {
-            return request == null;
-        }
-        CompletableFuture<Void> opening = request.connectionCheck().apply(getCheckedAfterTimestamp(request));
-        if (opening.state() == Future.State.SUCCESS) {
-            return true;
-        }
-        isAwaitingGate = true;
-        service.environment.whenComplete(
-                opening,
-                _ -> {
-                    isAwaitingGate = false;
-                    advance();
-                },
-                failure -> {
-                    isAwaitingGate = false;
-                    entry.refuse(createUnknownOutcome(LockstepException.from(failure)));
-                    advance();
-                });
-        return false;
-    }
-
-    private long getCheckedAfterTimestamp(RequestAttempt request) {
-        return Math.max(request.startTimestamp(), resolver == null ? 0 : resolver.getGapTimestamp() + 1);
     }
 
     private boolean checkTables(PendingEntry entry, Catalog catalog) {
@@ -386,13 +352,7 @@ public final class IngestStream {
     private void submitEntry(PendingEntry entry) {
         entry.isSubmitted = true;
         inFlightCount++;
-        RequestAttempt request = attempt;
-        InputEntry input = entry.toInputEntry(
-                producerId,
-                streamId,
-                entry != entries.getFirst(),
-                request == null ? null : request.sentAfterTimestamp(),
-                request == null ? null : getCheckedAfterTimestamp(request));
+        InputEntry input = entry.toInputEntry(producerId).withStream(epochId, streamId, entry != entries.getFirst());
         service.environment.whenComplete(
                 externalCommitter == null ? service.submitEntry(input) : externalCommitter.apply(input),
                 outcome -> handleOutcome(entry, outcome),
@@ -438,8 +398,7 @@ public final class IngestStream {
             requiredCatalogVersion = 0;
         } else {
             resolution = completedFuture(storedEntries)
-                    .thenComposeAsync(
-                            stored -> resolver.resolveEntries(stored, attempt), service.environment.getScheduler());
+                    .thenComposeAsync(resolver::resolveEntries, service.environment.getScheduler());
         }
         service.environment.whenComplete(
                 resolution,

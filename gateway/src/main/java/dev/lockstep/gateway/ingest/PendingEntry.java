@@ -116,24 +116,10 @@ final class PendingEntry {
         refusal = refusal == null ? cause : refusal;
     }
 
-    InputEntry toInputEntry(
-            @Nullable String producerId,
-            long streamId,
-            boolean isChained,
-            @Nullable Long sentAfterTimestamp,
-            @Nullable Long checkedAfterTimestamp) {
+    InputEntry toInputEntry(@Nullable String producerId) {
         List<BlobSlice> slices = chunks.stream()
                 .map(chunk -> ((SavedChunk) chunk.join()).slice())
                 .toList();
-        return new InputEntry(
-                producerId,
-                firstSequence,
-                transactionCount,
-                skipCount,
-                slices,
-                streamId,
-                isChained,
-                sentAfterTimestamp,
-                checkedAfterTimestamp);
+        return new InputEntry(producerId, firstSequence, transactionCount, skipCount, slices);
     }
 }

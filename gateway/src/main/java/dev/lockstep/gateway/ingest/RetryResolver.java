@@ -9,8 +9,10 @@ import com.google.common.primitives.Longs;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.sequencer.InputEntry;
+import dev.lockstep.sequencer.ProducerEpoch;
 import dev.lockstep.sequencer.ProducerHistory;
 import dev.lockstep.sequencer.SequencedEntry;
+import dev.lockstep.sequencer.state.Command;
 import dev.lockstep.worker.rpc.Futures;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,13 +26,21 @@ import org.jspecify.annotations.Nullable;
 /**
  * Determines the outcome of a producer's leading transactions after they were refused or not admitted, by asking the
  * sequencers whether an earlier attempt has applied them. Confined to the event loop.
+ *
+ * <p>Invariant: a verdict is reported only after the sequencers have committed its effect on the epoch. A final refusal ends the epoch, so
+ * no copy on another connection applies afterward. A match lets the epoch's later transactions apply.
  */
 final class RetryResolver {
     private static final int MAX_COMPARED_ENTRY_COUNT = 64;
     private static final long MAX_COMPARED_BYTES = 2 << 20;
 
     /** The outcome of the next transactions of the stream. */
-    sealed interface Verdict {}
+    sealed interface Verdict {
+        /** Returns the number of transactions that the verdict acknowledges. */
+        default long transactionCount() {
+            return 0;
+        }
+    }
 
     /** Transactions that are applied, at consecutive indexes of one timestamp. */
     record Applied(long transactionCount, long timestamp, int firstIndex) implements Verdict {}
@@ -50,6 +60,7 @@ final class RetryResolver {
 
     private final IngestService service;
     private final String producerId;
+    private final long epochId;
     private final long streamId;
     private final @Nullable ClientStream client;
     private ProducerHistory history = ProducerHistory.EMPTY;
@@ -57,12 +68,11 @@ final class RetryResolver {
     /** The last applied sequence number that history was requested for. */
     private long coveredSequence;
 
-    /** The sequence number for which the sequencers have declined a fence, or 0. */
-    private long unfencedSequence;
-
-    RetryResolver(IngestService service, String producerId, long streamId, @Nullable ClientStream client) {
+    RetryResolver(
+            IngestService service, String producerId, long epochId, long streamId, @Nullable ClientStream client) {
         this.service = service;
         this.producerId = producerId;
+        this.epochId = epochId;
         this.streamId = streamId;
         this.client = client;
     }
@@ -71,16 +81,11 @@ final class RetryResolver {
         return sequence <= history.lastSequence();
     }
 
-    /** See {@link ProducerHistory#gapTimestamp}. */
-    long getGapTimestamp() {
-        return history.gapTimestamp();
-    }
-
     /**
      * Returns the verdicts on some leading transactions of entries, which are stored and consecutive. The result is empty
      * if the first entry may be submitted again.
      */
-    CompletableFuture<List<Verdict>> resolveEntries(List<PendingEntry> entries, @Nullable RequestAttempt attempt) {
+    CompletableFuture<List<Verdict>> resolveEntries(List<PendingEntry> entries) {
         long sequence = entries.getFirst().getNextSequence();
         if (sequence <= coveredSequence) {
             return resolveApplied(entries);
@@ -90,55 +95,74 @@ final class RetryResolver {
         return service.sequencer.getProducer(producerId, sequence, toSequence).thenCompose(fetched -> {
             history = fetched;
             coveredSequence = Math.min(toSequence, fetched.lastSequence());
-            return sequence <= coveredSequence
-                    ? resolveApplied(entries)
-                    : resolveUnapplied(entries.getFirst(), attempt);
+            return sequence <= coveredSequence ? resolveApplied(entries) : resolveUnapplied(entries.getFirst());
         });
     }
 
-    private CompletableFuture<List<Verdict>> resolveUnapplied(PendingEntry head, @Nullable RequestAttempt attempt) {
-        long sequence = head.getNextSequence();
-        if (sequence > history.lastSequence() + 1) {
-            LockstepException cause = Objects.requireNonNullElse(
-                    head.refusal, IngestService.createGapError(producerId, sequence, history.lastSequence()));
-            if (attempt != null && !cause.getCode().isRetryable()) {
-                // Without a fence the gap has just been closed, so the entry is submitted or resolved again.
-                return service.sequencer
-                        .fenceGap(producerId, sequence)
-                        .thenApply(isFenced -> isFenced ? List.of(new Failed(cause)) : List.of());
-            }
-            head.refuse(cause);
+    private CompletableFuture<List<Verdict>> resolveUnapplied(PendingEntry head) {
+        if (isFenced()) {
+            return failStream(createFencedError());
         }
-        LockstepException refusal = head.refusal;
+        long sequence = head.getNextSequence();
+        LockstepException refusal =
+                head.refusal == null && sequence > history.getNextSequence() ? createGapError(sequence) : head.refusal;
         if (refusal == null) {
             return completedFuture(List.of());
         }
-        if (attempt != null && !refusal.getCode().isRetryable()) {
-            // Without a fence the number has just been applied, so the history is read again.
-            return service.sequencer
-                    .fenceRequests(producerId, sequence, attempt.catalogVersion())
-                    .thenCompose(fenceTimestamp -> fenceTimestamp.isEmpty()
-                            ? completedFuture(List.of())
-                            : attempt.fenceListener()
-                                    .apply(fenceTimestamp.getAsLong())
-                                    .thenCompose(_ -> failStream(refusal)));
-        }
-        // No table id is used twice, so no copy can apply after its table was dropped.
-        if (client == null || refusal.getCode().isRetryable() || refusal.getCode() == ErrorCode.UNDEFINED_TABLE) {
+        return refusal.getCode().isRetryable() ? failStream(refusal) : endEpoch(sequence, refusal);
+    }
+
+    /** Returns whether history shows that the stream's epoch applies nothing more. */
+    private boolean isFenced() {
+        ProducerEpoch newest = history.epoch();
+        return newest == null ? epochId != ProducerEpoch.NO_ID : !newest.isOpenAs(epochId);
+    }
+
+    /** The result is empty if sequence has been applied since history was read, which must then be read again. */
+    private CompletableFuture<List<Verdict>> endEpoch(long sequence, LockstepException refusal) {
+        if (epochId == ProducerEpoch.NO_ID || isFenced()) {
             return failStream(refusal);
         }
-        if (unfencedSequence == sequence) {
-            return failStream(new UnfencedRefusalException(refusal));
-        }
-        // A paused gateway may hold a copy from an earlier connection, which must not apply after a later GRANT.
-        return service.sequencer.fenceSequence(producerId, streamId, sequence).thenApply(isFenced -> {
-            // Without a fence, the history is read again, since the number may just have been applied.
-            unfencedSequence = sequence;
-            return isFenced ? List.of(new Failed(refusal)) : List.of();
-        });
+        ProducerEpoch.End end =
+                new ProducerEpoch.End(sequence, refusal.getCode().getId());
+        return service.sequencer
+                .endProducerEpoch(new Command.EndProducerEpoch(producerId, epochId, end, !isKnownApplied(sequence)))
+                .thenApply(isFinal -> isFinal ? List.of(new Failed(refusal)) : List.of());
     }
 
     private CompletableFuture<List<Verdict>> resolveApplied(List<PendingEntry> entries) {
+        long sequence = entries.getFirst().getNextSequence();
+        return findAppliedVerdicts(entries).thenCompose(verdicts -> {
+            if (verdicts.getFirst() instanceof Failed(LockstepException failure)) {
+                return failure.getCode() == ErrorCode.ALREADY_APPLIED
+                        ? completedFuture(verdicts)
+                        : endEpoch(sequence, failure);
+            }
+            long count = verdicts.stream().mapToLong(Verdict::transactionCount).sum();
+            return commitMatch(new ProducerEpoch.SequenceRange(sequence, sequence + count - 1))
+                    .thenApply(_ -> verdicts);
+        });
+    }
+
+    private CompletableFuture<Void> commitMatch(ProducerEpoch.SequenceRange range) {
+        if (isFenced() || range.lastSequence() < history.getNextSequence()) {
+            return completedFuture(null);
+        }
+        return service.sequencer
+                .matchSequences(new Command.MatchSequences(producerId, epochId, range))
+                .thenAccept(isRecorded -> {
+                    if (!isRecorded) {
+                        throw LockstepException.format(
+                                ErrorCode.UNAVAILABLE,
+                                "producer=%s has repeated too many transactions out of order; send sequence=%d first",
+                                producerId,
+                                history.getNextSequence());
+                    }
+                });
+    }
+
+    /** Returns one failure, or the verdicts on leading transactions that repeat applied ones. */
+    private CompletableFuture<List<Verdict>> findAppliedVerdicts(List<PendingEntry> entries) {
         PendingEntry head = entries.getFirst();
         long sequence = head.getNextSequence();
         Writer writer = getWriter(sequence);
@@ -154,7 +178,7 @@ final class RetryResolver {
                 : originals.getFirst().entry().getFirstAppliedSequence();
         boolean isExclusive = client != null && client.replayEndSequence() == null;
         if (writer == Writer.OTHER_STREAM && isExclusive) {
-            return failStream(createCompetitorError(sequence));
+            return failStream(createFencedError());
         }
         if (sequence < retainedSequence) {
             return completedFuture(List.of(resolveExpired(head, writer, retainedSequence - 1)));
@@ -171,7 +195,7 @@ final class RetryResolver {
         // Equal content identifies a transaction only if its client may repeat those of other streams.
         return compareContent(entries, originals, endSequence)
                 .thenApply(verdicts -> isExclusive && verdicts.getFirst() instanceof Applied
-                        ? List.of(new Failed(createUnknownWriterError(sequence)))
+                        ? List.of(new Failed(new UnknownWriterException(createFencedError())))
                         : verdicts);
     }
 
@@ -193,18 +217,19 @@ final class RetryResolver {
                 return new AppliedEarlier(lastSequence - sequence + 1);
             }
             if (writer == Writer.OTHER_STREAM) {
-                return new Failed(createCompetitorError(sequence));
+                return new Failed(createFencedError());
             }
             if (client.replayEndSequence() == null) {
-                return new Failed(createUnknownWriterError(sequence));
+                return new Failed(new UnknownWriterException(createFencedError()));
             }
         }
         return new Failed(LockstepException.format(
                 ErrorCode.ALREADY_APPLIED,
-                "producer=%s has applied sequence=%d, and its original reply is no longer kept; its last sequence is %d",
+                "producer=%s has applied sequence=%d, and its original reply is no longer kept; its last sequence is %d, so continue in an epoch with first_sequence=%d",
                 producerId,
                 sequence,
-                history.lastSequence()));
+                history.lastSequence(),
+                history.lastSequence() + 1));
     }
 
     /** Compares a bounded number of entries with the originals, the first of which holds the first transaction. */
@@ -278,26 +303,39 @@ final class RetryResolver {
     }
 
     private LockstepException createContentError(long sequence) {
-        return LockstepException.format(
-                ErrorCode.SEQUENCE_CONFLICT,
-                "producer=%s has applied sequence=%d with different content",
-                producerId,
-                sequence);
+        return isFenced()
+                ? createFencedError()
+                : LockstepException.format(
+                        ErrorCode.SEQUENCE_CONFLICT,
+                        "producer=%s has applied sequence=%d with different content",
+                        producerId,
+                        sequence);
     }
 
-    private LockstepException createUnknownWriterError(long sequence) {
-        return new UnfencedRefusalException(LockstepException.format(
-                ErrorCode.SEQUENCE_CONFLICT,
-                "another instance of producer=%s has applied sequence=%d or a later one since this one was created",
+    private LockstepException createGapError(long sequence) {
+        return LockstepException.format(
+                ErrorCode.SEQUENCE_GAP,
+                "producer=%s sent sequence=%d, but its next sequence is %d",
                 producerId,
-                sequence));
+                sequence,
+                history.getNextSequence());
     }
 
-    private LockstepException createCompetitorError(long sequence) {
+    /** A {@link ClientStream} gets the code of the refusal that ended its epoch, whose report a failover may have lost. */
+    private LockstepException createFencedError() {
+        ProducerEpoch newest = history.epoch();
+        ProducerEpoch.End end = newest != null && newest.id() == epochId ? newest.end() : null;
+        ErrorCode endCode = end == null ? ErrorCode.PRODUCER_FENCED : ErrorCode.fromId(end.errorId());
         return LockstepException.format(
-                ErrorCode.SEQUENCE_CONFLICT,
-                "another instance of producer=%s has applied sequence=%d since this one was created",
+                client == null ? ErrorCode.PRODUCER_FENCED : endCode,
+                "producer_epoch=%s of producer=%s %s; unless another instance has taken over, %s",
+                ProducerEpochs.formatId(epochId),
                 producerId,
-                sequence);
+                end == null
+                        ? "is not its newest epoch"
+                        : "was ended by %s at sequence=%d".formatted(endCode.getWireName(), end.sequence()),
+                client == null
+                        ? "open a new epoch at the first unacknowledged sequence number"
+                        : "create a new producer");
     }
 }

@@ -4,11 +4,9 @@ import com.google.common.annotations.VisibleForTesting;
 import dev.lockstep.client.protocol.Sockets;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
-import dev.lockstep.gateway.FenceAnnouncer;
 import dev.lockstep.gateway.Gateway;
 import dev.lockstep.gateway.RequestTickets;
 import dev.lockstep.gateway.binary.BinaryService;
-import dev.lockstep.gateway.connection.BacklogMonitor;
 import dev.lockstep.gateway.connection.ConnectionContext;
 import dev.lockstep.gateway.connection.PortProtocol;
 import dev.lockstep.gateway.http.HttpService;
@@ -36,20 +34,14 @@ public final class GatewayServer implements AutoCloseable {
     private final int clientPort;
 
     private GatewayServer(
-            Gateway gateway,
-            GatewayOptions options,
-            MetricsSource metricsSource,
-            RequestTickets tickets,
-            FenceAnnouncer fences) {
+            Gateway gateway, GatewayOptions options, MetricsSource metricsSource, RequestTickets tickets) {
         this.options = options;
         this.eventLoops = Sockets.createEventLoops("gateway-io", options.ioThreadCount());
         ConnectionContext context = new ConnectionContext(gateway);
         try {
-            clientPort = bindPort(new ServerBootstrap(), options.clientAddress(), new BinaryService(context));
+            clientPort = bindPort(options.clientAddress(), new BinaryService(context));
             httpPort = bindPort(
-                    new ServerBootstrap().handler(new BacklogMonitor(gateway, fences)),
-                    options.httpAddress(),
-                    new HttpService(context, options.allowedOrigins(), metricsSource, tickets, fences));
+                    options.httpAddress(), new HttpService(context, options.allowedOrigins(), metricsSource, tickets));
         } catch (RuntimeException failure) {
             close();
             throw failure;
@@ -58,12 +50,8 @@ public final class GatewayServer implements AutoCloseable {
 
     /** Binds both ports. */
     public static GatewayServer start(
-            Gateway gateway,
-            GatewayOptions options,
-            MetricsSource metricsSource,
-            RequestTickets tickets,
-            FenceAnnouncer fences) {
-        return new GatewayServer(gateway, options, metricsSource, tickets, fences);
+            Gateway gateway, GatewayOptions options, MetricsSource metricsSource, RequestTickets tickets) {
+        return new GatewayServer(gateway, options, metricsSource, tickets);
     }
 
     public int getHttpPort() {
@@ -84,9 +72,9 @@ public final class GatewayServer implements AutoCloseable {
         eventLoops.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
     }
 
-    private int bindPort(ServerBootstrap bootstrap, InetSocketAddress address, PortProtocol protocol) {
+    private int bindPort(InetSocketAddress address, PortProtocol protocol) {
         AtomicInteger connectionCount = new AtomicInteger();
-        ChannelFuture bound = bootstrap
+        ChannelFuture bound = new ServerBootstrap()
                 .group(eventLoops)
                 .channel(Sockets.getServerChannelClass())
                 .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)

@@ -96,9 +96,6 @@ public final class SequencerProtocol {
     /** Whether a command took effect. */
     public record CommandResponse(boolean isApplied) {}
 
-    /** Whether the requests are fenced. Every later fence of the producer has a timestamp above fenceTimestamp. */
-    public record RequestFenceResponse(boolean isApplied, long fenceTimestamp) {}
-
     /** Whether a draining log node may be stopped. */
     public record DrainResponse(boolean isDrained) {}
 
@@ -166,12 +163,12 @@ public final class SequencerProtocol {
     public static final RpcType<Address, Empty> RETIRE_NODE = RpcType.of(211, Lane.LIVE, Address.class, Empty.class);
     public static final RpcType<Address, DrainResponse> DRAIN_LOG_NODE =
             RpcType.of(210, Lane.LIVE, Address.class, DrainResponse.class);
-    public static final RpcType<Command.FenceSequence, CommandResponse> FENCE_SEQUENCE =
-            RpcType.of(230, Lane.LIVE, Command.FenceSequence.class, CommandResponse.class);
-    public static final RpcType<Command.FenceRequests, RequestFenceResponse> FENCE_REQUESTS =
-            RpcType.of(239, Lane.LIVE, Command.FenceRequests.class, RequestFenceResponse.class);
-    public static final RpcType<Command.FenceGap, CommandResponse> FENCE_GAP =
-            RpcType.of(237, Lane.LIVE, Command.FenceGap.class, CommandResponse.class);
+    public static final RpcType<Command.OpenProducerEpoch, ProducerHistory> OPEN_PRODUCER_EPOCH =
+            RpcType.of(260, Lane.LIVE, Command.OpenProducerEpoch.class, ProducerHistory.class);
+    public static final RpcType<Command.MatchSequences, CommandResponse> MATCH_SEQUENCES =
+            RpcType.of(261, Lane.LIVE, Command.MatchSequences.class, CommandResponse.class);
+    public static final RpcType<Command.EndProducerEpoch, CommandResponse> END_PRODUCER_EPOCH =
+            RpcType.of(262, Lane.LIVE, Command.EndProducerEpoch.class, CommandResponse.class);
     public static final RpcType<ProducerPrefix, CommandResponse> RETIRE_PRODUCERS =
             RpcType.of(231, Lane.LIVE, ProducerPrefix.class, CommandResponse.class);
     public static final RpcType<ProducerPrefix, ProducerList> LIST_PRODUCERS =

@@ -2,6 +2,7 @@ package dev.lockstep.sequencer.state;
 
 import dev.lockstep.log.BlobId;
 import dev.lockstep.log.LogView;
+import dev.lockstep.sequencer.ProducerEpoch;
 import dev.lockstep.sequencer.protocol.CatalogChange;
 import dev.lockstep.sequencer.protocol.Submission;
 import dev.lockstep.transport.Address;
@@ -59,17 +60,39 @@ public sealed interface Command {
     @Tag(21)
     record RetireProducers(String prefix) implements Command {}
 
-    /** See {@link ProducerTable#fenceSequence}. */
+    /** See {@link ProducerTable#fenceSequence}. Only older logs have it. */
     @Tag(50)
     record FenceSequence(String producer, long streamId, long sequence) implements Command {}
 
-    /** See {@link ProducerTable#fenceRequests}. */
+    /** See {@link ProducerTable#fenceRequests}. Only older logs have it. */
     @Tag(51)
     record FenceRequests(String producer, long sequence, long catalogVersion) implements Command {}
 
-    /** See {@link ProducerTable#fenceGap}. */
+    /** See {@link ProducerTable#fenceGap}. Only older logs have it. */
     @Tag(57)
     record FenceGap(String producer, long sequence) implements Command {}
+
+    /**
+     * Replaces the producer's newest epoch if that has {@code expectedEpochId}. A delayed copy of the command therefore neither
+     * reopens its own epoch nor fences a later one.
+     *
+     * @param firstSequence at most one above the producer's last sequence number; null for exactly that
+     */
+    @Tag(100)
+    record OpenProducerEpoch(
+            String producer,
+            long epochId,
+            long expectedEpochId,
+            @Nullable Long firstSequence) implements Command {}
+
+    /** Records that an epoch has repeated the applied transactions in {@code range}. */
+    @Tag(101)
+    record MatchSequences(String producer, long epochId, ProducerEpoch.SequenceRange range) implements Command {}
+
+    /** Ends an epoch, unless {@code requiresUnapplied} and the producer has applied the refused sequence number. */
+    @Tag(102)
+    record EndProducerEpoch(String producer, long epochId, ProducerEpoch.End end, boolean requiresUnapplied)
+            implements Command {}
 
     /** Begins an epoch of the cluster's history, at an uptime of at least {@code minUptimeMillis}. */
     @Tag(22)

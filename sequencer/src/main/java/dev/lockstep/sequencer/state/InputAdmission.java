@@ -2,6 +2,7 @@ package dev.lockstep.sequencer.state;
 
 import dev.lockstep.sequencer.EntryOutcome;
 import dev.lockstep.sequencer.InputEntry;
+import dev.lockstep.sequencer.ProducerEpoch;
 import dev.lockstep.sequencer.protocol.Submission;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -61,7 +62,7 @@ final class InputAdmission {
         if (producer != null) {
             producers.advanceProducer(producer, entry, timestamp);
         }
-        acceptedEntries.add(entry.withStream(0, false));
+        acceptedEntries.add(entry.withStream(ProducerEpoch.NO_ID, 0, false));
         EntryOutcome outcome = new EntryOutcome.Accepted(timestamp, transactionCount);
         transactionCount = Math.addExact(transactionCount, entry.getAppliedCount());
         return outcome;

@@ -2,6 +2,7 @@ package dev.lockstep.sequencer.state;
 
 import com.google.common.primitives.Longs;
 import dev.lockstep.sequencer.InputEntry;
+import dev.lockstep.sequencer.ProducerEpoch;
 import dev.lockstep.sequencer.ProducerHistory;
 import dev.lockstep.sequencer.SequencedEntry;
 import dev.lockstep.sequencer.state.ProducerTable.Span;
@@ -12,9 +13,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * One producer's last sequence number, the stream that applied it, and an index into the retained records. The index has
+ * One producer's last sequence number, the stream that applied it, its newest epoch, and an index into the retained records. The index has
  * one entry for each span of timestamps, because every snapshot copies it.
  */
 final class ProducerState {
@@ -29,7 +31,9 @@ final class ProducerState {
     private long streamFirstSequence;
     private boolean isModified;
 
-    /** The streams whose entries are refused. */
+    private @Nullable ProducerEpoch epoch;
+
+    /** The streams whose entries an older log refuses. */
     private long[] fencedStreamIds;
 
     ProducerState(StoredProducer stored) {
@@ -39,6 +43,7 @@ final class ProducerState {
         lastSequences = LongArrayList.wrap(stored.lastSequences());
         lastSequence = stored.lastSequence();
         streamId = stored.streamId();
+        epoch = stored.epoch();
         streamFirstSequence = stored.streamFirstSequence();
         fencedStreamIds = stored.fencedStreamIds().length == 0 ? LongArrays.EMPTY_ARRAY : stored.fencedStreamIds();
         isModified = true;
@@ -56,6 +61,28 @@ final class ProducerState {
         return streamId;
     }
 
+    long getEpochId() {
+        return epoch == null ? ProducerEpoch.NO_ID : epoch.id();
+    }
+
+    @Nullable
+    ProducerEpoch findOpenEpoch(long epochId) {
+        return epoch != null && epoch.isOpenAs(epochId) ? epoch : null;
+    }
+
+    void setEpoch(ProducerEpoch newEpoch) {
+        epoch = newEpoch;
+        fencedStreamIds = LongArrays.EMPTY_ARRAY;
+        isModified = true;
+    }
+
+    /** Returns whether an entry with epochId may apply the next sequence number. */
+    boolean isAdmittingEpoch(long epochId) {
+        return epoch == null
+                ? epochId == ProducerEpoch.NO_ID
+                : epoch.isOpenAs(epochId) && epoch.unmatchedRanges().isEmpty();
+    }
+
     int getSpanCount() {
         return lastSequences.size();
     }
@@ -66,7 +93,7 @@ final class ProducerState {
     }
 
     ProducerHistory describeHistory(List<SequencedEntry> entries) {
-        return new ProducerHistory(lastSequence, streamId, streamFirstSequence, entries);
+        return new ProducerHistory(lastSequence, streamId, streamFirstSequence, entries, epoch);
     }
 
     boolean isFenced(long otherStreamId) {
@@ -132,7 +159,8 @@ final class ProducerState {
                 lastSequences.toLongArray(),
                 streamId,
                 streamFirstSequence,
-                fencedStreamIds);
+                fencedStreamIds,
+                epoch);
     }
 
     private static int findCeilingIndex(LongArrayList ascending, long value) {

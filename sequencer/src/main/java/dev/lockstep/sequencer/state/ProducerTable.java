@@ -7,6 +7,7 @@ import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.sequencer.EntryOutcome;
 import dev.lockstep.sequencer.InputEntry;
+import dev.lockstep.sequencer.ProducerEpoch;
 import dev.lockstep.sequencer.ProducerHistory;
 import dev.lockstep.sequencer.ProducerList;
 import dev.lockstep.sequencer.SequencedEntry;
@@ -39,6 +40,9 @@ final class ProducerTable {
     /** The same limit for one user, which is the part of an id up to its first slash. */
     static final int MAX_USER_ID_COUNT = MAX_ID_COUNT / 2;
 
+    /** Only requests that overtake each other split an epoch's unmatched range. */
+    static final int MAX_UNMATCHED_RANGE_COUNT = 8;
+
     private static final int MAX_FENCED_STREAM_COUNT = 4_096;
     private static final int MAX_LISTED_COUNT = 1_000;
     private static final int SNAPSHOT_PAGE_SIZE = 256;
@@ -61,7 +65,8 @@ final class ProducerTable {
             long[] lastSequences,
             @Tag(6) long streamId,
             @Tag(7) long streamFirstSequence,
-            @Tag(8) long[] fencedStreamIds) {}
+            @Tag(8) long[] fencedStreamIds,
+            @Tag(100) @Nullable ProducerEpoch epoch) {}
 
     private final NavigableMap<String, ProducerState> producersByName = new TreeMap<>();
 
@@ -71,8 +76,7 @@ final class ProducerTable {
     private final NavigableSet<String> retiredPrefixes = new TreeSet<>();
     private final Multiset<String> idCountsByUser = HashMultiset.create();
     private final LongLinkedOpenHashSet fencedStreamIds = new LongLinkedOpenHashSet();
-    private final RequestFences requestFences = new RequestFences();
-    private final GapFences gapFences = new GapFences();
+    private LegacyFences legacyFences = new LegacyFences();
     private List<byte[]> encodedPages = List.of();
     private long spanCount;
 
@@ -98,13 +102,15 @@ final class ProducerTable {
         }
         long lastSequence = producer == null ? 0 : producer.getLastSequence();
         boolean followsStream = producer != null && producer.getStreamId() == entry.streamId();
+        boolean isEpochAdmitted =
+                producer == null ? entry.epochId() == ProducerEpoch.NO_ID : producer.isAdmittingEpoch(entry.epochId());
         if (entry.getFirstAppliedSequence() != lastSequence + 1
                 || (entry.isChained() && !followsStream)
-                || gapFences.isFenced(name, entry)) {
+                || !isEpochAdmitted
+                || legacyFences.hasGapFence(name, entry)) {
             return new EntryOutcome.Mismatch(lastSequence);
         }
-        return requestFences.isFenced(
-                        name, entry.sentAfterTimestamp(), catalogVersion, followsStream ? lastSequence : 0)
+        return legacyFences.hasRequestFence(name, entry, catalogVersion, followsStream ? lastSequence : 0)
                 ? EntryOutcome.Refused.of(LockstepException.format(
                         ErrorCode.OUTCOME_UNKNOWN,
                         "the request may be a delayed copy of one that was refused at or before sequence=%d; if it is not, send it again",
@@ -113,45 +119,86 @@ final class ProducerTable {
     }
 
     void advanceProducer(String name, InputEntry entry, long timestamp) {
-        ProducerState producer = producersByName.get(name);
-        if (producer == null) {
-            producer = addStoredProducer(
-                    new StoredProducer(name, 0, new long[0], new long[0], new long[0], 0, 0, new long[0]));
-        }
+        ProducerState producer = getOrCreateProducer(name);
         long maxSpanMillis = MIN_SPAN_MILLIS << Math.min(spanCount / SPAN_COUNT_PER_DOUBLING, MAX_DOUBLING_COUNT);
         spanCount += producer.addEntry(entry, timestamp, maxSpanMillis) ? 1 : 0;
     }
 
-    /**
-     * Refuses all further entries of a stream, for good. Returns false instead if the producer has applied sequence, or has
-     * no state yet or no room for another fence.
-     */
+    /** Returns whether the command has opened its epoch. */
+    boolean openEpoch(Command.OpenProducerEpoch command) {
+        String name = command.producer();
+        ProducerState producer = producersByName.get(name);
+        long lastSequence = getLastSequence(name);
+        long firstSequence = command.firstSequence() == null ? lastSequence + 1 : command.firstSequence();
+        if (command.expectedEpochId() != (producer == null ? ProducerEpoch.NO_ID : producer.getEpochId())
+                || firstSequence > lastSequence + 1
+                || (producer == null && findCreationError(name) != null)) {
+            return false;
+        }
+        getOrCreateProducer(name).setEpoch(ProducerEpoch.create(command.epochId(), firstSequence, lastSequence));
+        // No entry of a build without epochs follows this command in the log.
+        legacyFences = new LegacyFences();
+        fencedStreamIds.clear();
+        return true;
+    }
+
+    /** Returns false if the match would exceed MAX_UNMATCHED_RANGE_COUNT. An epoch that is not open needs no match. */
+    boolean matchSequences(Command.MatchSequences command) {
+        ProducerEpoch epoch = findOpenEpoch(command.producer(), command.epochId());
+        if (epoch != null) {
+            ProducerEpoch matched = epoch.withMatch(command.range());
+            if (matched.unmatchedRanges().size() > MAX_UNMATCHED_RANGE_COUNT) {
+                return false;
+            }
+            getOrCreateProducer(command.producer()).setEpoch(matched);
+        }
+        return true;
+    }
+
+    /** Returns whether the refusal is final, which it also is if the epoch had already ended. */
+    boolean endEpoch(Command.EndProducerEpoch command) {
+        if (command.requiresUnapplied()
+                && getLastSequence(command.producer()) >= command.end().sequence()) {
+            return false;
+        }
+        ProducerEpoch epoch = findOpenEpoch(command.producer(), command.epochId());
+        if (epoch != null) {
+            getOrCreateProducer(command.producer()).setEpoch(epoch.withEnd(command.end()));
+        }
+        return true;
+    }
+
+    /** Throws if the producer does not exist and cannot be created. */
+    void checkCreatable(String name) {
+        LockstepException refusal = producersByName.containsKey(name) ? null : findCreationError(name);
+        if (refusal != null) {
+            throw refusal;
+        }
+    }
+
+    /** Replays an older log's fence of a stream, unless the producer has applied sequence, has no state or has its limit of fences. */
     boolean fenceSequence(String name, long streamId, long sequence) {
         ProducerState producer = producersByName.get(name);
         return producer != null && producer.getLastSequence() < sequence && producer.addFence(streamId);
     }
 
-    /** Fences the producer's earlier requests; see {@link RequestFences}. Returns false instead if it has applied sequence. */
+    /** Replays a request fence of {@link LegacyFences}, unless the producer has applied sequence. */
     boolean fenceRequests(String name, long sequence, long latestTimestamp, long catalogVersion) {
         if (getLastSequence(name) >= sequence) {
             return false;
         }
-        requestFences.addFence(name, sequence, latestTimestamp, catalogVersion);
+        legacyFences.addRequestFence(name, sequence, latestTimestamp, catalogVersion);
         return true;
     }
 
-    /** Fences the producer's earlier submissions; see {@link GapFences}. Returns false instead if sequence skips no number. */
+    /** Replays a gap fence of {@link LegacyFences}, unless sequence skips no number. */
     boolean fenceGap(String name, long sequence, long latestTimestamp) {
         long nextSequence = getLastSequence(name) + 1;
         if (sequence <= nextSequence) {
             return false;
         }
-        gapFences.addFence(name, sequence, nextSequence, latestTimestamp);
+        legacyFences.addGapFence(name, sequence, nextSequence, latestTimestamp);
         return true;
-    }
-
-    long getFenceTimestamp(String name) {
-        return requestFences.getFenceTimestamp(name);
     }
 
     /** Replays the fence of an older log, which later ones may evict. Returns false if the producer has applied sequence. */
@@ -196,8 +243,7 @@ final class ProducerTable {
             throw retirement;
         }
         ProducerState producer = producersByName.get(name);
-        return (producer == null ? ProducerHistory.EMPTY : producer.describeHistory(entries))
-                .withGapTimestamp(gapFences.getFenceTimestamp(name));
+        return producer == null ? ProducerHistory.EMPTY : producer.describeHistory(entries);
     }
 
     ProducerList listProducers(String prefix) {
@@ -230,14 +276,7 @@ final class ProducerTable {
             parts.add(SnapshotPart.CODEC.encode(
                     new ProducerFences(List.copyOf(retiredPrefixes), fencedStreamIds.toLongArray())));
         }
-        SnapshotPart.RequestFencePage fencePage = requestFences.takeSnapshot();
-        if (fencePage != null) {
-            parts.add(SnapshotPart.CODEC.encode(fencePage));
-        }
-        SnapshotPart.GapFencePage gapPage = gapFences.takeSnapshot();
-        if (gapPage != null) {
-            parts.add(SnapshotPart.CODEC.encode(gapPage));
-        }
+        legacyFences.takeSnapshot().forEach(part -> parts.add(SnapshotPart.CODEC.encode(part)));
         return parts;
     }
 
@@ -256,11 +295,24 @@ final class ProducerTable {
     }
 
     void addRequestFences(SnapshotPart.RequestFencePage page) {
-        requestFences.addPage(page);
+        legacyFences.addPage(page);
     }
 
     void addGapFences(SnapshotPart.GapFencePage page) {
-        gapFences.addPage(page);
+        legacyFences.addPage(page);
+    }
+
+    private ProducerState getOrCreateProducer(String name) {
+        ProducerState producer = producersByName.get(name);
+        return producer != null
+                ? producer
+                : addStoredProducer(
+                        new StoredProducer(name, 0, new long[0], new long[0], new long[0], 0, 0, new long[0], null));
+    }
+
+    private @Nullable ProducerEpoch findOpenEpoch(String name, long epochId) {
+        ProducerState producer = producersByName.get(name);
+        return producer == null ? null : producer.findOpenEpoch(epochId);
     }
 
     private void addRetiredPrefix(String prefix) {

@@ -196,9 +196,10 @@ public final class SequencerState implements ReplicatedStateMachine {
         return producers.describeHistory(producer, found);
     }
 
-    /** See {@link RequestFences#getFenceTimestamp}. */
-    public long getFenceTimestamp(String producer) {
-        return producers.getFenceTimestamp(producer);
+    /** Returns the producer after an attempt to open an epoch, or throws why it cannot be created. */
+    public ProducerHistory readOpenedProducer(String producer) {
+        producers.checkCreatable(producer);
+        return producers.describeHistory(producer, List.of());
     }
 
     public ProducerList listProducers(String prefix) {
@@ -216,6 +217,9 @@ public final class SequencerState implements ReplicatedStateMachine {
             case Command.UpdateOutputSeal update -> updateOutputSeal(update);
             case UpdateLogView _ -> getLogView().version() > previous.logView().version();
             case Command.UpdateNodes update -> updateNodes(update.changed(), update.removed());
+            case Command.OpenProducerEpoch opening -> producers.openEpoch(opening);
+            case Command.MatchSequences match -> producers.matchSequences(match);
+            case Command.EndProducerEpoch end -> producers.endEpoch(end);
             case Command.FenceStream fence ->
                 producers.fenceStream(fence.producer(), fence.streamId(), fence.sequence());
             case Command.FenceSequence fence ->

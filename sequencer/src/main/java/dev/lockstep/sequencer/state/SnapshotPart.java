@@ -58,15 +58,17 @@ sealed interface SnapshotPart {
     @Tag(20)
     record ProducerFences(List<String> retiredPrefixes, long[] streamIds) implements SnapshotPart {}
 
-    /** See {@link RequestFences}. The producers are in the order of their eviction. */
+    /** See {@link LegacyFences}. The producers are in the order of their eviction. */
     @Tag(50)
     record RequestFencePage(
-            Map<String, RequestFences.Fence> fencesByProducer, Map<String, RequestFences.Fence> fencesByUser)
+            Map<String, LegacyFences.RequestFence> fencesByProducer,
+            Map<String, LegacyFences.RequestFence> fencesByUser)
             implements SnapshotPart {}
 
-    /** See {@link GapFences}. The producers are in the order of their eviction. */
+    /** See {@link LegacyFences}. The producers are in the order of their eviction. */
     @Tag(57)
-    record GapFencePage(Map<String, GapFences.Fence> fencesByProducer, long evictedTimestamp) implements SnapshotPart {}
+    record GapFencePage(Map<String, LegacyFences.GapFence> fencesByProducer, long evictedTimestamp)
+            implements SnapshotPart {}
 
     @Tag(21)
     record History(ClusterHistory history) implements SnapshotPart {}

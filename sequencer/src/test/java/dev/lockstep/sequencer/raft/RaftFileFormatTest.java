@@ -42,7 +42,7 @@ class RaftFileFormatTest {
     @Test
     void changesItsBytesOnlyTogetherWithItsVersion() {
         assertThat(RaftFileFormat.VERSION + ":" + Hashing.crc32c().hashBytes(Bytes.concat(logFile, snapshotFile)))
-                .isEqualTo("7:5b6b1bea");
+                .isEqualTo("8:f8f9e3eb");
     }
 
     @Test

@@ -6,6 +6,7 @@ import dev.lockstep.log.BlobId;
 import dev.lockstep.log.BlobSlice;
 import dev.lockstep.sequencer.EntryOutcome;
 import dev.lockstep.sequencer.InputEntry;
+import dev.lockstep.sequencer.ProducerEpoch;
 import dev.lockstep.sequencer.protocol.Submission;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -19,7 +20,7 @@ class ProducerTableTest {
 
     private static InputEntry createEntry(String producer, long sequence, long streamId, boolean isChained) {
         BlobSlice slice = new BlobSlice(new BlobId(FENCE_MILLIS, 1), 0, 1);
-        return new InputEntry(producer, sequence, 1, 0, List.of(slice), streamId, isChained, null, null);
+        return new InputEntry(producer, sequence, 1, 0, List.of(slice), streamId, isChained, null, null, 0);
     }
 
     private List<EntryOutcome> submitEntries(InputEntry... entries) {
@@ -64,9 +65,75 @@ class ProducerTableTest {
                 streamId,
                 false,
                 sentAfterTimestamp,
-                null);
+                null,
+                0);
         return new InputAdmission(table, ++timestamp, FENCE_MILLIS, 0).admitEntry(entry, catalogVersion)
                 instanceof EntryOutcome.Accepted;
+    }
+
+    private boolean openEpoch(long epochId, long expectedEpochId, long firstSequence) {
+        return table.openEpoch(new Command.OpenProducerEpoch("user/a", epochId, expectedEpochId, firstSequence));
+    }
+
+    private boolean matchSequences(long epochId, long firstSequence, long lastSequence) {
+        return table.matchSequences(new Command.MatchSequences(
+                "user/a", epochId, new ProducerEpoch.SequenceRange(firstSequence, lastSequence)));
+    }
+
+    private boolean endEpoch(long epochId, long sequence) {
+        return table.endEpoch(
+                new Command.EndProducerEpoch("user/a", epochId, new ProducerEpoch.End(sequence, 300), true));
+    }
+
+    private boolean submitInEpoch(long epochId, long sequence) {
+        return submitEntries(createEntry("user/a", sequence, 7, false).withStream(epochId, 7, false))
+                        .getFirst()
+                instanceof EntryOutcome.Accepted;
+    }
+
+    @Test
+    void ignoresADelayedCopyOfAnOpening() {
+        assertThat(openEpoch(11, 0, 1)).isTrue();
+        assertThat(endEpoch(11, 1)).isTrue();
+        restoreFromSnapshot();
+        assertThat(openEpoch(11, 0, 1)).isFalse();
+        assertThat(submitInEpoch(11, 1)).isFalse();
+
+        assertThat(openEpoch(12, 11, 2)).as("a gap").isFalse();
+        assertThat(openEpoch(12, 11, 1)).isTrue();
+        assertThat(openEpoch(11, 0, 1)).isFalse();
+        assertThat(endEpoch(11, 1)).isTrue();
+
+        assertThat(submitInEpoch(11, 1)).isFalse();
+        assertThat(submitInEpoch(ProducerEpoch.NO_ID, 1)).isFalse();
+        assertThat(submitInEpoch(12, 1)).isTrue();
+    }
+
+    @Test
+    void keepsAnEpochWhoseRefusedNumberHasJustBeenApplied() {
+        openEpoch(11, 0, 1);
+        submitInEpoch(11, 1);
+
+        assertThat(endEpoch(11, 1)).isFalse();
+        assertThat(submitInEpoch(11, 2)).isTrue();
+    }
+
+    @Test
+    void boundsTheUnmatchedRangesAndKeepsThemInSnapshots() {
+        int lastSequence = 2 * ProducerTable.MAX_UNMATCHED_RANGE_COUNT + 1;
+        IntStream.rangeClosed(1, lastSequence).forEach(sequence -> submitInEpoch(ProducerEpoch.NO_ID, sequence));
+        openEpoch(11, 0, 1);
+        for (int sequence = 2; sequence < lastSequence; sequence += 2) {
+            assertThat(matchSequences(11, sequence, sequence)).isEqualTo(sequence < lastSequence - 1);
+        }
+        restoreFromSnapshot();
+        matchSequences(10, 1, lastSequence);
+        matchSequences(11, 3, lastSequence);
+        assertThat(submitInEpoch(11, lastSequence + 1L)).isFalse();
+
+        matchSequences(11, 1, 1);
+
+        assertThat(submitInEpoch(11, lastSequence + 1L)).isTrue();
     }
 
     @Test
@@ -109,18 +176,17 @@ class ProducerTableTest {
     @Test
     void fencesARequestThatWasSentBetweenTwoRefusalsAtOneTimestamp() {
         table.fenceRequests("user/a", 1, 500, 3);
-        long sentAfterTimestamp = table.getFenceTimestamp("user/a") + 1;
+        long sentAfterTimestamp = 501;
         table.fenceRequests("user/a", 1, 500, 3);
 
         assertThat(submitRequest("user/a", 1, sentAfterTimestamp, 4)).isFalse();
-        assertThat(submitRequest("user/a", 1, table.getFenceTimestamp("user/a") + 1, 4))
-                .isTrue();
+        assertThat(submitRequest("user/a", 1, 502, 4)).isTrue();
     }
 
     @Test
     void widensAnEvictedRequestFenceToItsUser() {
         table.fenceRequests("user/a", 1, 500, 3);
-        IntStream.range(1, RequestFences.MAX_PRODUCER_COUNT)
+        IntStream.range(1, LegacyFences.MAX_PRODUCER_COUNT)
                 .forEach(index -> table.fenceRequests("other/" + index, 1, 600, 3));
         restoreFromSnapshot();
         assertThat(submitRequest("user/b", 1, 500, 4)).isTrue();
@@ -136,12 +202,8 @@ class ProducerTableTest {
 
     private boolean submitChecked(String producer, long sequence, long checkedAfterTimestamp) {
         List<BlobSlice> chunks = createEntry(producer, sequence, 7, false).chunks();
-        InputEntry entry = new InputEntry(producer, sequence, 1, 0, chunks, 7, false, null, checkedAfterTimestamp);
+        InputEntry entry = new InputEntry(producer, sequence, 1, 0, chunks, 7, false, null, checkedAfterTimestamp, 0);
         return submitEntries(entry).getFirst() instanceof EntryOutcome.Accepted;
-    }
-
-    private long getGapTimestamp(String producer) {
-        return table.describeHistory(producer, List.of()).gapTimestamp();
     }
 
     @Test
@@ -153,7 +215,7 @@ class ProducerTableTest {
 
         assertThat(submitChecked("user/a", 1, 500)).isTrue();
         assertThat(submitChecked("user/a", 2, 501)).isFalse();
-        assertThat(submitChecked("user/a", 2, getGapTimestamp("user/a") + 1)).isTrue();
+        assertThat(submitChecked("user/a", 2, 502)).isTrue();
         assertThat(submitChecked("user/a", 3, 500)).isFalse();
     }
 
@@ -172,10 +234,10 @@ class ProducerTableTest {
     @Test
     void widensAnEvictedGapFenceToAllProducers() {
         table.fenceGap("user/a", 2, 500);
-        IntStream.range(0, GapFences.MAX_PRODUCER_COUNT).forEach(index -> table.fenceGap("other/" + index, 2, 600));
+        IntStream.range(0, LegacyFences.MAX_PRODUCER_COUNT).forEach(index -> table.fenceGap("other/" + index, 2, 600));
         restoreFromSnapshot();
 
-        assertThat(getGapTimestamp("user/a")).isEqualTo(500);
+        assertThat(submitChecked("third/a", 1, 500)).isFalse();
         assertThat(submitChecked("user/a", 1, 501)).isTrue();
         assertThat(submitChecked("user/a", 2, 500)).isFalse();
     }
@@ -195,7 +257,7 @@ class ProducerTableTest {
     @Test
     void refusesTheSuccessorOfAnExpiredEntryWithoutAProducer() {
         InputEntry expired =
-                new InputEntry(null, 0, 1, 0, List.of(new BlobSlice(new BlobId(0, 1), 0, 1)), 7, false, null, null);
+                new InputEntry(null, 0, 1, 0, List.of(new BlobSlice(new BlobId(0, 1), 0, 1)), 7, false, null, null, 0);
 
         assertThat(submitEntries(expired, createEntry(null, 0, 7, true), createEntry(null, 0, 8, false)))
                 .containsExactly(

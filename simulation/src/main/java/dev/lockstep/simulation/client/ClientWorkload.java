@@ -1,5 +1,6 @@
 package dev.lockstep.simulation.client;
 
+import dev.lockstep.gateway.ingest.IngestService;
 import dev.lockstep.gateway.ingest.ProducerIds;
 import dev.lockstep.simulation.Invariant;
 import dev.lockstep.simulation.Scenario;
@@ -11,12 +12,14 @@ import dev.lockstep.simulation.engine.EngineShape;
 import dev.lockstep.transport.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 
 /**
- * The Java client's protocols against a whole cluster: competing, restarted and paused producers of the same ids, while
+ * The Java client's protocols and HTTP producers against a whole cluster: competing, restarted and paused producers of the same ids, while
  * their table is dropped and revoked. A run ends with a restore of all disks.
  */
 public final class ClientWorkload implements Workload {
@@ -30,6 +33,8 @@ public final class ClientWorkload implements Workload {
     private final LedgerSchema schema;
     private final LedgerSubscriber subscriber;
     private final List<ProducerInstance> producers = new ArrayList<>();
+    private final List<RequestProducer> requestProducers = new ArrayList<>();
+    private final Set<Long> epochIds = new HashSet<>();
     private final boolean hasLongPause;
     private boolean isSubscribed;
     private boolean isStartingProducers = true;
@@ -82,7 +87,10 @@ public final class ClientWorkload implements Workload {
         producers.forEach(ProducerInstance::abort);
         long endTimestamp = simulation.getWallMillis() + SimulatedClient.MAX_REQUEST_DELAY.toMillis();
         Scenario.waitUntil(simulation, Invariant.RECOVERY, "the feed", () -> hasSubscriberReached(endTimestamp));
-        producers.forEach(new ReplyChecker(subscriber.applications)::checkProducer);
+        ReplyChecker checker = new ReplyChecker(subscriber.applications);
+        producers.forEach(checker::checkProducer);
+        producers.forEach(producer -> checker.checkFencing(producer, producers));
+        requestProducers.forEach(producer -> producer.checkReplies(subscriber));
         isStartingProducers = true;
         new RestoreCheck(engine, subscriber).checkRestore(this::expectProgress, () -> List.copyOf(producers));
     }
@@ -97,6 +105,11 @@ public final class ClientWorkload implements Workload {
             isSubscribed = true;
             subscriber.start();
         }
+        if (isStartingProducers
+                && !subscriber.cursors.isEmpty()
+                && simulation.getRandom().nextInt(15) == 0) {
+            openRequestEpoch();
+        }
         String producerId = "producer-" + simulation.getRandom().nextInt(PRODUCER_ID_COUNT);
         boolean isRunning = producers.stream()
                 .anyMatch(producer -> producer.getEnd() == null && producer.producerId.equals(producerId));
@@ -109,6 +122,25 @@ public final class ClientWorkload implements Workload {
                             simulation.schedule(Duration.ZERO, () -> startProducer(producerId, lastSequence)));
         }
         simulation.schedule(Duration.ofMillis(simulation.getRandom().nextInt(200)), this::startClients);
+    }
+
+    /** Some epochs start at a number that another has used. */
+    private void openRequestEpoch() {
+        IngestService ingest = engine.pickGateway().getIngest();
+        ingest.getLastSequence(RequestProducer.PRODUCER_ID).thenAccept(lastSequence -> {
+            long firstSequence = Math.max(1, simulation.getRandom().nextInt(3) == 0 ? lastSequence : lastSequence + 1);
+            ingest.getEpochs()
+                    .openEpoch(RequestProducer.PRODUCER_ID, firstSequence)
+                    .thenAccept(history -> simulation.schedule(
+                            Duration.ZERO, () -> startRequestProducer(history.getEpochId(), firstSequence)));
+        });
+    }
+
+    private void startRequestProducer(long epochId, long firstSequence) {
+        Invariant.EPOCH_FENCING.check(epochIds.add(epochId), "epochId=%d was issued twice", epochId);
+        requestProducers.add(
+                new RequestProducer(simulation, engine::pickGateway, schema.getTables(), epochId, firstSequence));
+        requestProducers.getLast().sendNextRequest();
     }
 
     private void startProducer(String producerId, long lastSequence) {

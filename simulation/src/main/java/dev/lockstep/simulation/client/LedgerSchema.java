@@ -1,5 +1,7 @@
 package dev.lockstep.simulation.client;
 
+import dev.lockstep.change.ChangeDraft;
+import dev.lockstep.change.ChangeSegmentBuilder;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.gateway.Gateway;
 import dev.lockstep.plan.catalog.Catalog;
@@ -42,6 +44,15 @@ final class LedgerSchema {
                     catalog.getTable("scratch").definition());
         }
         return tables;
+    }
+
+    static void insertRow(
+            ChangeSegmentBuilder builder, TableDefinition table, String producerId, long sequence, long author) {
+        new ChangeDraft(table, builder)
+                .putValue(ChangeDraft.Role.VALUE, 0, producerId)
+                .putValue(ChangeDraft.Role.VALUE, 1, sequence)
+                .putValue(ChangeDraft.Role.VALUE, 2, author)
+                .appendInsert();
     }
 
     void start() {

@@ -1,6 +1,5 @@
 package dev.lockstep.simulation.client;
 
-import dev.lockstep.change.ChangeDraft;
 import dev.lockstep.change.ChangeSegmentBuilder;
 import dev.lockstep.client.Commit;
 import dev.lockstep.client.protocol.Message;
@@ -10,7 +9,6 @@ import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.gateway.Gateway;
 import dev.lockstep.gateway.binary.ProducerSession;
-import dev.lockstep.gateway.ingest.ProducerIds;
 import dev.lockstep.query.Login;
 import dev.lockstep.transport.simulation.Simulation;
 import java.util.ArrayList;
@@ -28,10 +26,21 @@ final class ProducerInstance extends SimulatedClient implements ProducerProtocol
     private static final int SCRATCH_INTERVAL = 8;
 
     final String producerId;
-    final long firstSequence;
+
     final long author;
     final boolean isReplaying;
     final List<CompletableFuture<Commit>> commits = new ArrayList<>();
+
+    /** Zero until the epoch is open, unless the instance is replaying. */
+    long firstSequence;
+
+    /** The simulated time at which the instance was created. */
+    final long creationNanos;
+
+    /** The simulated time at which it learned that its epoch was open. */
+    long epochOpenNanos = Long.MAX_VALUE;
+
+    long endNanos = Long.MAX_VALUE;
 
     private final ProducerProtocol protocol;
     private final ChangeSegmentBuilder builder = new ChangeSegmentBuilder();
@@ -49,12 +58,12 @@ final class ProducerInstance extends SimulatedClient implements ProducerProtocol
             List<TableDefinition> tables) {
         super(simulation, gateways);
         this.producerId = producerId;
-        this.firstSequence = firstSequence;
+        this.firstSequence = isReplaying ? firstSequence : 0;
+        this.creationNanos = simulation.getNanos();
         this.author = author;
         this.isReplaying = isReplaying;
         this.tables = tables;
-        this.protocol =
-                new ProducerProtocol(producerId, firstSequence, random.nextLong(1, Long.MAX_VALUE), isReplaying, this);
+        this.protocol = new ProducerProtocol(producerId, isReplaying ? firstSequence : null, random, this);
         tables.forEach(protocol::declareTable);
     }
 
@@ -69,8 +78,9 @@ final class ProducerInstance extends SimulatedClient implements ProducerProtocol
 
     @Override
     void runStep() {
-        if (commits.size() < MAX_UNACKNOWLEDGED_COUNT
-                || commits.get(commits.size() - MAX_UNACKNOWLEDGED_COUNT).isDone()) {
+        boolean hasCapacity = commits.size() < MAX_UNACKNOWLEDGED_COUNT
+                || commits.get(commits.size() - MAX_UNACKNOWLEDGED_COUNT).isDone();
+        if (firstSequence > 0 && hasCapacity) {
             addSegment();
             protocol.sendWaiting();
         }
@@ -99,19 +109,14 @@ final class ProducerInstance extends SimulatedClient implements ProducerProtocol
     }
 
     private void insertRow(TableDefinition table, long sequence) {
-        new ChangeDraft(table, builder)
-                .putValue(ChangeDraft.Role.VALUE, 0, producerId)
-                .putValue(ChangeDraft.Role.VALUE, 1, sequence)
-                .putValue(ChangeDraft.Role.VALUE, 2, author)
-                .appendInsert();
+        LedgerSchema.insertRow(builder, table, producerId, sequence, author);
     }
 
     @Override
     void serveRequest(Link connection, Message request) {
-        if (request instanceof Message.GetProducer get) {
+        if (request instanceof Message.OpenEpoch open) {
             connection.runWhenDone(
-                    connection.gateway.getIngest().getLastSequence(ProducerIds.qualify(LedgerSchema.USER, producerId)),
-                    sequence -> connection.sendMessage(new Message.ProducerState(get.requestId(), sequence)));
+                    ProducerSession.openEpoch(connection.gateway, LedgerSchema.USER, open), connection::sendMessage);
         } else {
             Login login = new Login(
                     LedgerSchema.USER_NAME,
@@ -148,11 +153,18 @@ final class ProducerInstance extends SimulatedClient implements ProducerProtocol
     }
 
     @Override
+    public void handleEpochOpen(long openedFirstSequence) {
+        firstSequence = openedFirstSequence;
+        epochOpenNanos = simulation.getNanos();
+    }
+
+    @Override
     public void releaseBytes(long sizeBytes) {}
 
     @Override
     public void handleEnd(LockstepException cause) {
         end = cause;
+        endNanos = simulation.getNanos();
         stop();
     }
 

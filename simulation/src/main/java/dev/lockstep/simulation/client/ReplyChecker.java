@@ -7,14 +7,18 @@ import dev.lockstep.core.LockstepException;
 import dev.lockstep.simulation.Invariant;
 import dev.lockstep.simulation.client.LedgerSubscriber.Application;
 import dev.lockstep.simulation.client.LedgerSubscriber.TransactionId;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Compares the replies that ended producers got with the transactions that are applied. */
 record ReplyChecker(Map<TransactionId, Application> applications) {
-    private static final ImmutableSet<ErrorCode> EXPECTED_REFUSALS =
-            ImmutableSet.of(ErrorCode.SEQUENCE_CONFLICT, ErrorCode.UNDEFINED_TABLE, ErrorCode.PERMISSION_DENIED);
+    private static final ImmutableSet<ErrorCode> EXPECTED_REFUSALS = ImmutableSet.of(
+            ErrorCode.SEQUENCE_CONFLICT,
+            ErrorCode.PRODUCER_FENCED,
+            ErrorCode.UNDEFINED_TABLE,
+            ErrorCode.PERMISSION_DENIED);
 
     void checkProducer(ProducerInstance producer) {
         boolean isPrefix = true;
@@ -43,6 +47,37 @@ record ReplyChecker(Map<TransactionId, Application> applications) {
                     application,
                     producer.getEnd());
             isPrefix &= isApplied || reply == ErrorCode.ALREADY_APPLIED;
+        }
+    }
+
+    void checkFencing(ProducerInstance producer, List<ProducerInstance> allProducers) {
+        List<ProducerInstance> competitors = allProducers.stream()
+                .filter(other -> other != producer && other.producerId.equals(producer.producerId))
+                .toList();
+        LockstepException end = producer.getEnd();
+        Invariant.EPOCH_FENCING.check(
+                end == null
+                        || end.getCode() != ErrorCode.PRODUCER_FENCED
+                        || competitors.stream()
+                                .anyMatch(other -> other.creationNanos <= producer.endNanos
+                                        && Math.min(other.epochOpenNanos, other.endNanos) >= producer.creationNanos),
+                "%s was fenced without a competitor",
+                producer);
+        long fencedSequence = competitors.stream()
+                .filter(other ->
+                        !other.isReplaying && other.firstSequence > 0 && other.creationNanos > producer.epochOpenNanos)
+                .mapToLong(other -> other.firstSequence)
+                .min()
+                .orElse(Long.MAX_VALUE);
+        for (long sequence = fencedSequence; sequence < producer.firstSequence + producer.commits.size(); sequence++) {
+            Application application = applications.get(new TransactionId(producer.producerId, sequence));
+            Invariant.EPOCH_FENCING.check(
+                    application == null
+                            || application.author() != producer.author
+                            || producer.author == ProducerInstance.SHARED_AUTHOR,
+                    "%s has applied sequence=%d after it was fenced",
+                    producer,
+                    sequence);
         }
     }
 

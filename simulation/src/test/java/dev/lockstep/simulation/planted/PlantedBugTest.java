@@ -57,7 +57,23 @@ class PlantedBugTest {
 
     @Test
     void catchesUnchainedEntries() {
-        assertCaught(ClientWorkload::new, NodeRole.SEQUENCER, UnchainedEntries::new, Invariant.STREAM_PREFIX);
+        assertCaught(
+                ClientWorkload::new, NodeRole.SEQUENCER, RewrittenRequests::unchainEntries, Invariant.STREAM_PREFIX);
+    }
+
+    @Test
+    void catchesUnmatchedPredecessor() {
+        assertCaught(
+                ClientWorkload::new,
+                NodeRole.SEQUENCER,
+                RewrittenRequests::ignoreFirstSequence,
+                Invariant.STREAM_PREFIX);
+    }
+
+    @Test
+    void catchesEpochThatOutlivesItsRefusal() {
+        assertCaught(
+                ClientWorkload::new, NodeRole.SEQUENCER, RewrittenRequests::ignoreEpochEnd, Invariant.TRUTHFUL_REPLY);
     }
 
     private static void assertCaught(

@@ -1,5 +1,7 @@
 package dev.lockstep.verifier.actor;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import dev.lockstep.verifier.history.Acknowledgments;
@@ -9,19 +11,26 @@ import dev.lockstep.verifier.model.OrderWitness;
 import dev.lockstep.verifier.protocol.Gateway;
 import dev.lockstep.verifier.protocol.HttpConnection;
 import dev.lockstep.verifier.protocol.JsonText;
+import dev.lockstep.verifier.protocol.ProducerEpoch;
+import dev.lockstep.verifier.protocol.RequestException;
 import dev.lockstep.verifier.protocol.SubmitReply;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** One producer id. It sends each batch until all of it is acknowledged, through any gateway, and records the commits. */
 public final class ProducerSession {
     private static final Duration BASE_TIMEOUT = Duration.ofSeconds(2);
     private static final int BYTES_PER_TIMEOUT_MILLI = 2_000;
+
+    private static final String FENCED = "producer_fenced";
 
     /** An acknowledged batch. */
     record Batch(long firstSequence, List<List<Change>> transactions, List<Position> positions, long submittedNanos) {}
@@ -32,6 +41,14 @@ public final class ProducerSession {
     private Gateway gateway;
     private long nextSequence = 1;
     private Position lastPosition = Position.START;
+
+    private @Nullable ProducerEpoch epoch;
+
+    /** Whether a gateway may still hold a request for an epoch, which would fence the current one. */
+    private volatile boolean hasUnansweredOpening;
+
+    /** The last epoch that such a request may have fenced. */
+    private volatile @Nullable ProducerEpoch fencedEpoch;
 
     public ProducerSession(Context context, Random random) {
         this.context = context;
@@ -52,12 +69,24 @@ public final class ProducerSession {
         Acknowledgments acknowledgments = new Acknowledgments(
                 producerId, nextSequence, transactions, lastPosition, context.history(), context.findings());
         long submittedNanos = System.nanoTime();
+        boolean isRestarted = false;
         while (acknowledgments.getPositions().size() < transactions.size()) {
-            int offset = random.nextInt(acknowledgments.getPositions().size() + 1);
-            sendBatch(acknowledgments, offset, transactions.subList(offset, transactions.size()), refusedSuffix);
+            ProducerEpoch previousEpoch = epoch;
+            // A new epoch must match the whole batch.
+            isRestarted |= !getOrOpenEpoch().equals(previousEpoch);
+            int offset = isRestarted
+                    ? 0
+                    : random.nextInt(acknowledgments.getPositions().size() + 1);
+            sendBatch(
+                    requireNonNull(epoch),
+                    acknowledgments,
+                    offset,
+                    transactions.subList(offset, transactions.size()),
+                    refusedSuffix);
         }
         Batch batch = new Batch(nextSequence, transactions, acknowledgments.getPositions(), submittedNanos);
         nextSequence += transactions.size();
+        epoch = refusedSuffix.isEmpty() ? epoch : null;
         lastPosition = batch.positions().getLast();
         return batch;
     }
@@ -65,12 +94,17 @@ public final class ProducerSession {
     /** Sends lines that must not commit anything new, and returns the first reply that is not a retryable error. */
     SubmitReply sendUntilAnswered(long sequence, List<List<Change>> transactions) throws InterruptedException {
         byte[] body = JsonText.formatTransactions(transactions);
-        while (true) {
+        for (boolean isRetry = false; ; isRetry = true) {
             try {
                 SubmitReply reply = HttpConnection.awaitReply(
-                        context.pickGateway(random).getHttp().submitTransactions(producerId, sequence, body),
+                        context.pickGateway(random).getHttp().submitTransactions(getOrOpenEpoch(), sequence, body),
                         getTimeout(body));
-                if (!reply.isRetryable()) {
+                if (reply.error().isPresent() && !reply.isRetryable()) {
+                    epoch = null;
+                }
+                // The refusal of an earlier attempt, whose reply was lost, may have ended the epoch.
+                boolean isFenced = reply.getErrorCode().equals(FENCED) && (isRetry || hasUnansweredOpening);
+                if (!reply.isRetryable() && !isFenced) {
                     return reply;
                 }
             } catch (IOException _) {
@@ -78,6 +112,21 @@ public final class ProducerSession {
             }
             Thread.sleep(Context.RETRY_DELAY);
         }
+    }
+
+    ProducerEpoch getOrOpenEpoch() throws InterruptedException {
+        while (epoch == null || epoch.equals(fencedEpoch)) {
+            try {
+                epoch = context.pickGateway(random).getHttp().openEpoch(producerId, nextSequence);
+            } catch (IOException failure) {
+                if (RequestException.isPermanent(failure)) {
+                    throw new UncheckedIOException(failure);
+                }
+                hasUnansweredOpening = true;
+                Thread.sleep(Context.RETRY_DELAY);
+            }
+        }
+        return epoch;
     }
 
     String getProducerId() {
@@ -96,6 +145,7 @@ public final class ProducerSession {
     }
 
     private void sendBatch(
+            ProducerEpoch sendEpoch,
             Acknowledgments acknowledgments,
             int offset,
             List<List<Change>> transactions,
@@ -104,7 +154,8 @@ public final class ProducerSession {
         byte[] body = JsonText.formatTransactions(ImmutableList.copyOf(Iterables.concat(transactions, refusedSuffix)));
         long sequence = nextSequence + offset;
         Function<Gateway, CompletableFuture<Boolean>> send = target -> target.getHttp()
-                .submitTransactions(producerId, sequence, body)
+                .submitTransactions(sendEpoch, sequence, body)
+                .thenApply(reply -> handleFence(sendEpoch, reply))
                 .thenApply(reply -> acknowledgments.recordReply(offset, !refusedSuffix.isEmpty(), reply));
         if (random.nextInt(50) == 0) {
             context.findings().incrementCount("concurrent_duplicate_requests");
@@ -123,6 +174,16 @@ public final class ProducerSession {
         if (!isComplete || random.nextInt(20) == 0) {
             gateway = context.pickGateway(random);
         }
+    }
+
+    /** Makes reply retryable if it reports a fence that an unanswered request for an epoch explains. */
+    private SubmitReply handleFence(ProducerEpoch sendEpoch, SubmitReply reply) {
+        if (!reply.getErrorCode().equals(FENCED) || !hasUnansweredOpening) {
+            return reply;
+        }
+        fencedEpoch = sendEpoch;
+        return new SubmitReply(
+                reply.positions(), Optional.of(new RequestException(FENCED, sendEpoch.toString(), true)));
     }
 
     private static Duration getTimeout(byte[] body) {

@@ -6,6 +6,7 @@ import dev.lockstep.verifier.model.Change;
 import dev.lockstep.verifier.model.OrderWitness;
 import dev.lockstep.verifier.protocol.HttpConnection;
 import dev.lockstep.verifier.protocol.JsonText;
+import dev.lockstep.verifier.protocol.ProducerEpoch;
 import dev.lockstep.verifier.protocol.SubmitReply;
 import java.io.IOException;
 import java.time.Duration;
@@ -71,7 +72,7 @@ public final class RefusalProbe implements Actor {
         int length = random.nextInt(body.length / 3, body.length - 2);
         CompletableFuture<SubmitReply> upload = context.pickGateway(random)
                 .getHttp()
-                .submitTruncated(session.getProducerId(), session.getNextSequence(), body, length);
+                .submitTruncated(session.getOrOpenEpoch(), session.getNextSequence(), body, length);
         try {
             SubmitReply reply = HttpConnection.awaitReply(upload, Context.READ_TIMEOUT);
             checkRefused(reply.positions().isEmpty(), "a truncated upload got " + reply);
@@ -80,12 +81,29 @@ public final class RefusalProbe implements Actor {
         }
     }
 
-    /** The producer sends nothing after this, so a delayed copy of the request still leaves a gap. */
-    private void checkGap(ProducerSession session) throws InterruptedException {
-        SubmitReply reply =
-                session.sendUntilAnswered(session.getNextSequence() + 1, List.of(List.of(OrderWitness.INCREMENT)));
+    /** Also sends a copy of the refused request after the gap has closed, as a proxy might. */
+    private void checkGap(ProducerSession session) throws IOException, InterruptedException {
+        ProducerEpoch epoch = session.getOrOpenEpoch();
+        long sequence = session.getNextSequence() + 1;
+        List<List<Change>> transactions = List.of(List.of(OrderWitness.INCREMENT));
+        SubmitReply reply = session.sendUntilAnswered(sequence, transactions);
         checkRefused(reply.getErrorCode().equals("sequence_gap"), "a sequence gap got " + reply);
         context.findings().incrementCount("sequence_gaps");
+        checkFenced(epoch, sequence - 1, transactions);
+        session.commitTransactions(EMPTY_TRANSACTION);
+        checkFenced(epoch, sequence, transactions);
+    }
+
+    private void checkFenced(ProducerEpoch epoch, long sequence, List<List<Change>> transactions)
+            throws IOException, InterruptedException {
+        SubmitReply reply = HttpConnection.awaitReply(
+                context.pickGateway(random)
+                        .getHttp()
+                        .submitTransactions(epoch, sequence, JsonText.formatTransactions(transactions)),
+                Context.READ_TIMEOUT);
+        checkRefused(
+                reply.isRetryable() || reply.getErrorCode().equals("producer_fenced"),
+                "a request of an ended epoch got " + reply);
     }
 
     private void checkLastSequence(ProducerSession session) throws IOException, InterruptedException {

@@ -39,7 +39,7 @@ public final class StreamProbe implements Actor {
     private boolean usesJava;
 
     private interface StreamFactory {
-        ProducerStream openProducer(String producerId, long firstSequence);
+        ProducerStream openProducer(String producerId, long firstSequence) throws IOException, InterruptedException;
     }
 
     public StreamProbe(Context context, Random random, Optional<JavaClient.Factory> javaClients) {

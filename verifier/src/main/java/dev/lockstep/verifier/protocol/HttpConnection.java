@@ -57,13 +57,19 @@ public final class HttpConnection implements ReadConnection {
         this.credentials = Optional.ofNullable(url.getUserInfo());
     }
 
+    public ProducerEpoch openEpoch(String producerId, long firstSequence) throws IOException, InterruptedException {
+        JsonNode reply = exchangeJson(createRequest("/v1/producers/%s/epochs".formatted(producerId))
+                .POST(HttpRequest.BodyPublishers.ofString("{\"first_sequence\":%d}".formatted(firstSequence))));
+        return new ProducerEpoch(producerId, reply.required("producer_epoch").asText());
+    }
+
     /** The request continues after the caller has stopped waiting, like one that a paused gateway still holds. */
-    public CompletableFuture<SubmitReply> submitTransactions(String producer, long sequence, byte[] body) {
-        return submitBody(producer, sequence, HttpRequest.BodyPublishers.ofByteArray(body));
+    public CompletableFuture<SubmitReply> submitTransactions(ProducerEpoch epoch, long sequence, byte[] body) {
+        return submitBody(epoch, sequence, HttpRequest.BodyPublishers.ofByteArray(body));
     }
 
     /** Sends the first {@code length} bytes of the body, and then breaks the connection. */
-    public CompletableFuture<SubmitReply> submitTruncated(String producer, long sequence, byte[] body, int length) {
+    public CompletableFuture<SubmitReply> submitTruncated(ProducerEpoch epoch, long sequence, byte[] body, int length) {
         InputStream failingStream = new InputStream() {
             @Override
             public int read() throws IOException {
@@ -76,7 +82,7 @@ public final class HttpConnection implements ReadConnection {
             }
         };
         return submitBody(
-                producer,
+                epoch,
                 sequence,
                 HttpRequest.BodyPublishers.ofInputStream(
                         () -> new SequenceInputStream(new ByteArrayInputStream(body, 0, length), failingStream)));
@@ -168,8 +174,9 @@ public final class HttpConnection implements ReadConnection {
         client.shutdownNow();
     }
 
-    CompletableFuture<SubmitReply> submitBody(String producer, long sequence, HttpRequest.BodyPublisher body) {
-        HttpRequest request = createRequest("/v1/transactions?producer=%s&sequence=%d".formatted(producer, sequence))
+    CompletableFuture<SubmitReply> submitBody(ProducerEpoch epoch, long sequence, HttpRequest.BodyPublisher body) {
+        HttpRequest request = createRequest("/v1/transactions?producer=%s&producer_epoch=%s&sequence=%d"
+                        .formatted(epoch.producerId(), epoch.id(), sequence))
                 .timeout(SUBMIT_TIMEOUT)
                 .POST(body)
                 .build();

@@ -10,7 +10,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.SubmissionPublisher;
 
-/** One request whose lines are sent as they occur. */
+/** One request in a new epoch, whose lines are sent as they occur. */
 public final class HttpProducerStream implements ProducerStream {
     private final SubmissionPublisher<ByteBuffer> lines = new SubmissionPublisher<>();
     private final CompletableFuture<SubmitReply> reply;
@@ -18,11 +18,14 @@ public final class HttpProducerStream implements ProducerStream {
     /** Completes once the request has started and has taken the lines so far. */
     private CompletableFuture<?> sent;
 
-    public HttpProducerStream(HttpConnection connection, String producerId, long firstSequence) {
+    public HttpProducerStream(HttpConnection connection, String producerId, long firstSequence)
+            throws IOException, InterruptedException {
         CompletableFuture<Void> start = new CompletableFuture<>();
         sent = start;
         reply = connection.submitBody(
-                producerId, firstSequence, HttpRequest.BodyPublishers.fromPublisher(subscriber -> {
+                connection.openEpoch(producerId, firstSequence),
+                firstSequence,
+                HttpRequest.BodyPublishers.fromPublisher(subscriber -> {
                     lines.subscribe(subscriber);
                     // The JDK's client may repeat a request on a new connection, where its first lines would be
                     // missing.
