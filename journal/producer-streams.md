@@ -1,5 +1,7 @@
 # Producers: prefixes, truthful replies and limits
 
+[Producer epochs](producer-epochs.md) have since replaced the fences below.
+
 ## The problems
 
 Reproduced on local clusters of 0.1.0:

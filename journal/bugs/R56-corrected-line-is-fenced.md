@@ -1,5 +1,7 @@
 # R56: a corrected line is fenced on the connection that reported its refusal
 
+**[Producer epochs](../producer-epochs.md) have replaced** the fences that this note describes.
+
 **Found by** an independent model-run test of the fix for W11, which caused it.
 
 **How it showed.** A reply ended with an `undefined_table` line. After `CREATE TABLE`, the same line on the same connection got `outcome_unknown`.

@@ -1,5 +1,7 @@
 # W11: a transaction is reported as not applied, and is applied later
 
+**Fixed by [producer epochs](../producer-epochs.md):** a final refusal ends the epoch that every copy names. The rest of this note describes the partial fixes that they replaced, and why those could not suffice.
+
 **Found by** independent model-run tests of network faults and of the documented limits.
 
 **How it showed.** In each case an earlier attempt outlived the refusal of its retry.

@@ -1,5 +1,7 @@
 # W27: a producer's second pipelined request applies without its refused first
 
+**Fixed by [producer epochs](../producer-epochs.md):** a line applies only after its own epoch has applied or matched its predecessors. The rest of this note describes the partial fix before them, and why that could not suffice.
+
 **Found by** an independent model-run test of the documented limits.
 
 **How it showed.** A competitor had used number 1. A debit with number 1 got `sequence_conflict`, and the credit that was pipelined behind it with number 2 was applied.

@@ -1,5 +1,7 @@
 # W56: a delayed attempt applies the later lines of a refused request
 
+**[Producer epochs](../producer-epochs.md) have replaced** the fences that this note describes.
+
 **Found by** an independent model-run test of the fix for W11.
 
 **How it showed.** An attempt with two lines was delayed, and its retry got `permission_denied`. After a `GRANT` the producer sent only the first line. The delayed attempt then applied the second.

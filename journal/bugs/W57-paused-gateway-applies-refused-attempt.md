@@ -1,5 +1,7 @@
 # W57: a paused gateway applies an attempt after its retry's refusal
 
+**[Producer epochs](../producer-epochs.md) have replaced** the fences that this note describes.
+
 **Found by** an independent model-run test of the fix for W11.
 
 **How it showed.** A producer connected to a stopped gateway and sent a line. Its retry on another gateway got `permission_denied`. After a `GRANT` the first gateway resumed, and applied the line in 3 of 24 runs.
