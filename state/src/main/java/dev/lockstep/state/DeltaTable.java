@@ -298,8 +298,7 @@ public final class DeltaTable {
 
     private boolean hasCacheCapacity() {
         return store.hasMemoryRoom(getBudget().getLimitBytes() / FREE_MEMORY_DIVISOR)
-                && getBudget().getHeap().getBucketBytes()
-                        < getBudget().getHeap().getLimitBytes();
+                && getBudget().getHeap().hasRunCacheRoom();
     }
 
     private MemoryBudget getBudget() {

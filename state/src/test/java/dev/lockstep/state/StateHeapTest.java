@@ -1,4 +1,9 @@
 package dev.lockstep.state;
+import dev.lockstep.state.checkpoint.CheckpointManifest;
+import dev.lockstep.state.checkpoint.CheckpointWriter;
+import org.junit.jupiter.params.ParameterizedTest;
+import dev.lockstep.state.checkpoint.ShardRange;
+import org.junit.jupiter.params.provider.ValueSource;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -163,16 +168,31 @@ final class StateHeapTest {
         assertThat(table.getRowCount()).isEqualTo(BLOCK_ROW_COUNT);
     }
 
-    @Test
-    @KnownBug(id = "H3", failure = "the heap of the buckets")
-    void keepsTheBucketsOfAGrowingJoinWithinTheHeapLimit() {
-        openStore(Long.MAX_VALUE, 32 << 10);
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2_000})
+    void keepsTheBucketsOfAGrowingJoinWithinTheHeapLimit(int lookupsPerCheckpoint) {
+        PartStore parts = new PartStore();
+        ShardRange range = new ShardRange(0, 1);
+        budget = MemoryBudget.create(Long.MAX_VALUE, 32 << 10, Long.MAX_VALUE, directory);
+        store = new StateStore(null, budget, parts.createSource(1 << 16), range.getHashes());
+        DeltaTable table = store.openDeltaTable("t", TableLayout.of(1, 1).withGroupWidth(1));
+        CheckpointManifest manifest = null;
 
-        createDeltaTable(400_000);
+        for (long firstKey = 0; firstKey < 400_000; firstKey += 10_000) {
+            store.beginStep(store.getTimestamp() + 1);
+            long[] keys = LongStream.range(firstKey, firstKey + 10_000).toArray();
+            table.appendRows(new long[][] {keys, keys}, keys.length);
+            for (long[] key = {0}; key[0] < lookupsPerCheckpoint; key[0]++) {
+                if (table.isSplitDue(key)) {
+                    table.splitBucket(key);
+                }
+                table.findRows(key, new IntArrayList(), _ -> table.clearFoundRows());
+            }
+            manifest = parts.writeCheckpoint(new CheckpointWriter(store, range, manifest, new byte[0]), () -> {});
+            store.confirmCheckpoint(manifest);
 
-        assertThat(budget.getHeap().getBucketBytes())
-                .as("the heap of the buckets")
-                .isLessThan(32 << 10);
+            assertThat(budget.getHeap().getBucketBytes()).as("the heap of the buckets").isLessThan(32 << 10);
+        }
     }
 
     private void openStore(long limitBytes, long heapLimitBytes) {

@@ -77,6 +77,11 @@ public final class HeapBudget {
         return bucketBytes.get() < limitBytes / 2;
     }
 
+    /** Returns whether buckets may cache the rows of runs. The splits for lookups stop earlier, so they never evict those rows. */
+    public boolean hasRunCacheRoom() {
+        return bucketBytes.get() < limitBytes / 3 * 2;
+    }
+
     void addBucketBytes(long deltaBytes) {
         bucketBytes.addAndGet(deltaBytes);
     }
