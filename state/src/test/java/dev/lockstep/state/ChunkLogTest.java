@@ -136,8 +136,7 @@ final class ChunkLogTest {
             store.beginStep(1);
             LongStream.rangeClosed(1, 10).forEach(number -> openLog(store).append(createChunk(number, 1 << 20)));
             List<ChunkRun> runs = writeCheckpoint(store).logs().getFirst().runs().stream()
-                    .map(run -> new ChunkRun(
-                            run.fromSequence(), run.toSequence(), run.minSortKey(), 0, ColumnBounds.NONE, run.part()))
+                    .map(run -> run.withSummary(0, ColumnBounds.NONE))
                     .toList();
             checkpoints.put(
                     1L,
@@ -165,6 +164,23 @@ final class ChunkLogTest {
 
             assertThat(parts.getParts()).hasSize(10);
             assertThat(log.seekChunk(0, bounds -> bounds.getMaximum(0) >= 8)).isEqualTo(7);
+        }
+    }
+
+    @Test
+    void readsASingleChunkWithoutTheRestOfItsPart() {
+        try (StateStore store = parts.createStore(WHOLE, 1)) {
+            store.beginStep(1);
+            ChunkLog log = openLog(store);
+            LongStream.rangeClosed(1, 3_000).forEach(number -> log.append(createChunk(number, 1_000)));
+            LongStream.range(0, 1_000).forEach(index -> log.replace(3 * index, Chunk.EMPTY));
+            store.confirmCheckpoint(writeCheckpoint(store));
+            passHistoryWindow(store);
+
+            for (long sequence : new Random(1).longs(200, 0, 3_000).toArray()) {
+                assertThat(log.getSortKey(sequence)).isEqualTo(sequence % 3 == 0 ? Long.MAX_VALUE : sequence + 1);
+            }
+            assertThat(parts.getMaxReadBytes()).isBetween(1, 6_000);
         }
     }
 

@@ -26,6 +26,7 @@ import java.util.stream.IntStream;
 public final class PartStore {
     private final Set<ByteBuffer> deletedKeys = new HashSet<>();
     private int readCount;
+private int maxReadBytes;
     private final List<byte[]> parts = new ArrayList<>();
 
     /** Returns all parts in the order written. */
@@ -40,6 +41,10 @@ public final class PartStore {
     /** Returns the number of reads through any {@linkplain #createSource source}. */
     public int getReadCount() {
         return readCount;
+    }
+
+    public int getMaxReadBytes() {
+        return maxReadBytes;
     }
 
     /** Makes the parts that none of {@code manifests} lists unreadable for the sources, for good. */
@@ -76,6 +81,7 @@ public final class PartStore {
             @Override
             public Read startRead(CheckpointManifest.Part part, int offset, int length, Predicate<byte[]> isValid) {
                 readCount++;
+maxReadBytes = Math.max(maxReadBytes, length);
                 byte[] bytes = Arrays.copyOfRange(readPart(part), offset, offset + length);
                 assertThat(isValid.test(bytes) && !deletedKeys.contains(part.getKey()))
                         .isTrue();

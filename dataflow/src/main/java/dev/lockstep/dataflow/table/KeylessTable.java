@@ -46,7 +46,7 @@ public final class KeylessTable extends BaseTable {
     /** By first sequence number, the ends of the offloaded runs that the expiry queue has as one entry, its complement. */
     private final Long2LongMap scheduledRunEnds = new Long2LongOpenHashMap(0);
 
-    /** The chunks of the last run that became due, which have an entry each. */
+    /** About the number of offloaded chunks that have their own entry in the expiry queue, because their run was due. */
     private long scheduledChunkCount;
 
     /** What a scan does to a row. */
@@ -212,29 +212,45 @@ public final class KeylessTable extends BaseTable {
 
     @Override
     void deleteExpiredRows(ExpiryQueue queue, int column, long cutoff, ApplyContext context) {
-
         while (queue.hasDueEntry(cutoff)) {
-            long sequence = queue.removeFirst();
-            if (sequence < 0) {
-                scheduleChunks(queue, ~sequence, scheduledRunEnds.remove(~sequence));
+            long id = queue.removeFirst();
+            if (id >= 0) {
+                expireChunk(id, queue, column, cutoff, context);
                 continue;
             }
-            Batch kept = editChunk(
-                    sequence, loadChunk(sequence), deleteIf(row -> getDueTime(row[column], cutoff) <= cutoff), context);
-            if (!kept.isEmpty()) {
-                long[] times = kept.getColumn(column);
-                long dueTime = Long.MAX_VALUE;
-                for (int row = 0; row < kept.getRowCount(); row++) {
-                    dueTime = Math.min(dueTime, getDueTime(times[row], cutoff));
+            // A run is read in one pass, because the times of many runs may overlap.
+            long endSequence = scheduledRunEnds.remove(~id);
+            scheduledChunkCount += endSequence - ~id;
+            log.readAhead(~id, bounds -> !bounds.hasColumn(column) || bounds.getMinimum(column) <= cutoff);
+            for (long sequence = ~id; sequence < endSequence; sequence++) {
+                long sortKey = log.getSortKey(sequence);
+                if (sortKey <= cutoff) {
+                    expireChunk(sequence, queue, column, cutoff, context);
+                } else if (sortKey != Long.MAX_VALUE) {
+                    queue.add(sortKey, sequence);
                 }
-                queue.add(dueTime, sequence);
             }
         }
+    }
+
+    private void expireChunk(long sequence, ExpiryQueue queue, int column, long cutoff, ApplyContext context) {
+        Batch kept = editChunk(sequence, loadChunk(sequence), deleteIf(row -> getDueTime(row[column], cutoff) <= cutoff), context);
+        if (!kept.isEmpty()) {
+            long[] times = kept.getColumn(column);
+            long dueTime = Long.MAX_VALUE;
+            for (int row = 0; row < kept.getRowCount(); row++) {
+                dueTime = Math.min(dueTime, getDueTime(times[row], cutoff));
+            }
+            queue.add(dueTime, sequence);
+        } else if (scheduledChunkCount > 0) {
+scheduledChunkCount--;
+}
     }
 
     @Override
     void fillExpiryQueue(ExpiryQueue queue, int column) {
         scheduledRunEnds.clear();
+scheduledChunkCount = 0;
         log.visitContent(sequence -> queue.add(log.getSortKey(sequence), sequence), run -> {
             queue.add(
                     run.bounds().hasColumn(column) ? run.bounds().getMinimum(column) : run.minSortKey(),
@@ -256,7 +272,7 @@ public final class KeylessTable extends BaseTable {
     /** Passes the row count and the first word of each chunk to {@code consumer}. The first column must hold no handles. */
     void forEachChunk(ObjLongConsumer<Integer> consumer) {
         for (long sequence = log.getFirstSequence(); sequence < log.getSequenceLimit(); sequence++) {
-            if (log.getRowCount(sequence) > 0) {
+            if (hasRows(sequence)) {
                 consumer.accept(log.getRowCount(sequence), readFirstWord(sequence));
             }
         }
@@ -265,7 +281,7 @@ public final class KeylessTable extends BaseTable {
     /** Deletes the rows that satisfy {@code isDeleted}, in the chunks whose first word satisfies {@code isExamined}. */
     void deleteRows(LongPredicate isExamined, Predicate<long[]> isDeleted, ApplyContext context) {
         for (long sequence = log.getFirstSequence(); sequence < log.getSequenceLimit(); sequence++) {
-            if (log.getRowCount(sequence) > 0 && isExamined.test(readFirstWord(sequence))) {
+            if (hasRows(sequence) && isExamined.test(readFirstWord(sequence))) {
                 editChunk(sequence, loadChunk(sequence), deleteIf(isDeleted), context);
             }
         }
@@ -274,10 +290,16 @@ public final class KeylessTable extends BaseTable {
     /** Deletes the chunks whose first word satisfies {@code isDeleted}, without a delta. */
     void deleteChunks(LongPredicate isDeleted) {
         for (long sequence = log.getFirstSequence(); sequence < log.getSequenceLimit(); sequence++) {
-            if (log.getRowCount(sequence) > 0 && isDeleted.test(readFirstWord(sequence))) {
+            if (hasRows(sequence) && isDeleted.test(readFirstWord(sequence))) {
                 log.replace(sequence, Chunk.EMPTY);
             }
         }
+    }
+
+    /** Returns whether a chunk has rows, for a caller that goes on to the next one. */
+    private boolean hasRows(long sequence) {
+        log.readAhead(sequence, _ -> true);
+        return log.getRowCount(sequence) > 0;
     }
 
     private long readFirstWord(long sequence) {
@@ -288,15 +310,7 @@ public final class KeylessTable extends BaseTable {
         return words[0];
     }
 
-    private void scheduleChunks(ExpiryQueue queue, long fromSequence, long toSequence) {
-        log.readAhead(fromSequence, _ -> true);
-        for (long sequence = fromSequence; sequence < toSequence; sequence++) {
-            if (log.getRowCount(sequence) > 0) {
-                queue.add(log.getSortKey(sequence), sequence);
-            }
-        }
-        scheduledChunkCount = toSequence - fromSequence;
-    }
+
 
     private void applyBroadcast(ChangeList.Group group, ApplyContext context) {
         RuleEvaluator rule = new RuleEvaluator(group.shape().getRule(), getDefinition(), store.getPool(), context);

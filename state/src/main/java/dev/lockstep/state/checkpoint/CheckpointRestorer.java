@@ -139,7 +139,7 @@ public final class CheckpointRestorer {
         ChunkLog log = store.openLog(source.name());
         log.restoreRuns(source, timestamp);
         if (!log.isOffloaded()) {
-            source.runs().forEach(run -> addPart(run.part(), reader -> log.loadRun(run, new ChunkPart(reader))));
+            source.runs().forEach(run -> addPart(run.part(), reader -> log.loadRun(run, new ChunkPart(run, reader))));
         }
     }
 
@@ -154,11 +154,11 @@ public final class CheckpointRestorer {
         for (ChunkRun run : source.runs()) {
             LongPredicate isOwnChunk = offset -> range.contains(sourceRange.scatter(run.fromSequence() + offset));
             if (source.runs().size() == 1) {
-                addPart(run.part(), reader -> log.appendChunks(new ChunkPart(reader), isOwnChunk));
+                addPart(run.part(), reader -> log.appendChunks(new ChunkPart(run, reader), isOwnChunk));
             } else if (isOwnChunk.test(0)) {
                 ChunkRun appended = log.appendRun(run, isByReference, timestamp);
                 if (!isByReference || !run.hasSummary()) {
-                    addPart(run.part(), reader -> log.completeAppendedRun(appended, new ChunkPart(reader)));
+                    addPart(run.part(), reader -> log.completeAppendedRun(appended, new ChunkPart(run, reader)));
                 }
             }
         }

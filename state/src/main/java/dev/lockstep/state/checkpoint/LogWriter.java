@@ -1,4 +1,8 @@
 package dev.lockstep.state.checkpoint;
+import dev.lockstep.state.run.BlockIndexWriter;
+import java.util.HashMap;
+import java.util.Map;
+import dev.lockstep.state.run.RunPart;
 
 import com.google.common.base.Suppliers;
 import dev.lockstep.state.StateCapture.LogCapture;
@@ -21,6 +25,7 @@ import java.util.function.Supplier;
 final class LogWriter {
     private static final int SLICE_BYTES = 128 << 10;
     private static final int CHUNK_COST_BYTES = 128;
+private static final int MIN_BLOCK_BYTES = 4 << 10;
 
     /** The most runs of an older format that one checkpoint reads, to give them a row count and bounds. */
     private static final int MAX_SUMMARIZED_RUN_COUNT = 64;
@@ -31,7 +36,9 @@ final class LogWriter {
     private final Supplier<ChunkEncoder> encoder;
     private final List<ChunkRun> keptRuns = new ArrayList<>();
     private final Deque<ChunkRun> upcomingKeptRuns;
-    private final List<NewRun> newRuns = new ArrayList<>();
+    private final BlockIndexWriter index;
+private final Map<Integer, ChunkRun> newRunsByPartIndex = new HashMap<>();
+private long blockStart;
     private long runStart;
     private long runMinSortKey;
     private long runRowCount;
@@ -39,14 +46,14 @@ final class LogWriter {
     private int summarizedRunCount;
     private int summaryIndex;
 
-    private record NewRun(
-            long fromSequence, long toSequence, long minSortKey, long rowCount, ColumnBounds bounds, int partIndex) {}
+    
 
     /** @param baseRuns the stored runs that the checkpoint may refer to */
     LogWriter(LogCapture capture, List<ChunkRun> baseRuns, long timestamp, PartBuffer buffer) {
         this.capture = capture;
         this.timestamp = timestamp;
         this.buffer = buffer;
+this.index = new BlockIndexWriter(buffer);
         this.encoder = Suppliers.memoize(capture.log()::createEncoder);
         baseRuns.stream().filter(this::isUnchanged).forEach(keptRuns::add);
         if (!keptRuns.isEmpty() && isShortTail(keptRuns.getLast())) {
@@ -94,30 +101,14 @@ final class LogWriter {
         }
         ChunkPart part = capture.log().readRun(run);
         part.getChunks().values().forEach(chunk -> encoder.get().encodeChunk(chunk.bytes()));
-        keptRuns.set(
-                summaryIndex,
-                new ChunkRun(
-                        run.fromSequence(),
-                        run.toSequence(),
-                        run.minSortKey(),
-                        part.countRows(),
-                        encoder.get().takeBounds(),
-                        run.part()));
+        keptRuns.set(summaryIndex, run.withSummary(part.countRows(), encoder.get().takeBounds()));
         summarizedRunCount++;
         return SliceResult.INCOMPLETE;
     }
 
     CheckpointManifest.Log describe(List<byte[]> locators) {
         List<ChunkRun> runs = new ArrayList<>(keptRuns);
-        for (NewRun run : newRuns) {
-            runs.add(new ChunkRun(
-                    run.fromSequence(),
-                    run.toSequence(),
-                    run.minSortKey(),
-                    run.rowCount(),
-                    run.bounds(),
-                    buffer.describePart(run.partIndex(), locators)));
-        }
+        newRunsByPartIndex.forEach((partIndex, run) -> runs.add(run.withPart(buffer.describePart(partIndex, locators))));
         runs.sort(Comparator.comparingLong(ChunkRun::fromSequence));
         return new CheckpointManifest.Log(capture.log().getName(), capture.sequenceLimit(), capture.rowCount(), runs);
     }
@@ -129,6 +120,10 @@ final class LogWriter {
             runStart = buffer.isEmpty() ? sequence : runStart;
             runMinSortKey = buffer.isEmpty() ? chunk.sortKey() : Math.min(runMinSortKey, chunk.sortKey());
             runRowCount += chunk.rowCount();
+            if (index.getBlockBytes() >= MIN_BLOCK_BYTES) {
+                index.endBlock(blockStart - runStart);
+            }
+            blockStart = index.getBlockBytes() == 0 ? sequence : blockStart;
             ChunkPart.writeChunk(
                     sequence,
                     new Chunk(chunk.rowCount(), chunk.sortKey(), encoder.get().encodeChunk(chunk.bytes())),
@@ -140,15 +135,11 @@ final class LogWriter {
 
     private void endRun() {
         if (!buffer.isEmpty()) {
-            newRuns.add(new NewRun(
-                    runStart,
-                    sequence,
-                    runMinSortKey,
-                    runRowCount,
-                    encoder.get().takeBounds(),
-                    buffer.getPartCount()));
+            index.endBlock(blockStart - runStart);
+            int partIndex = buffer.getPartCount();
+            RunPart part = index.endPart(sequence - runStart - 1, 0);
+            newRunsByPartIndex.put(partIndex, new ChunkRun(runStart, sequence, runMinSortKey, runRowCount, encoder.get().takeBounds(), part.indexOffset(), part.indexChecksum(), part.part()));
             runRowCount = 0;
-            buffer.seal();
         }
     }
 

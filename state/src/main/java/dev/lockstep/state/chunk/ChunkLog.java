@@ -212,7 +212,7 @@ public final class ChunkLog {
         ChunkRun run = findOldestRun(sequence);
         return run == null
                 ? Chunk.EMPTY
-                : readRun(run).getChunks().getOrDefault(sequence - run.fromSequence(), Chunk.EMPTY);
+                : parts.readChunk(run, sequence);
     }
 
     /** Starts reading a chunk if it is offloaded, and returns whether {@link #read} would not block. */
@@ -226,7 +226,7 @@ public final class ChunkLog {
 
     /** Returns the chunks of one of the log's runs, and blocks while they are read. */
     public ChunkPart readRun(ChunkRun run) {
-        return parts.getChunks(run.part());
+        return parts.getChunks(run);
     }
 
     /** Starts reading a run, and returns whether {@link #readRun} would not block. */
@@ -280,9 +280,8 @@ public final class ChunkLog {
      * follow after the last such call, unless the run {@code isByReference} and has a summary.
      */
     public ChunkRun appendRun(ChunkRun run, boolean isByReference, long checkpointTimestamp) {
-        runSequenceLimit += run.toSequence() - run.fromSequence();
-        ChunkRun appended = new ChunkRun(
-                getSequenceLimit(), runSequenceLimit, run.minSortKey(), run.rowCount(), run.bounds(), run.part());
+        ChunkRun appended = run.withFirstSequence(getSequenceLimit());
+runSequenceLimit = appended.toSequence();
         addresses.skipTo(runSequenceLimit);
         runs.addRun(appended);
         rowCount += appended.rowCount();

@@ -1,4 +1,5 @@
 package dev.lockstep.state.chunk;
+import dev.lockstep.state.checkpoint.CheckpointManifest.ChunkRun;
 
 import dev.lockstep.core.ByteReader;
 import dev.lockstep.core.ByteWriter;
@@ -6,8 +7,8 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 
 /**
- * The chunks of a {@link ChunkRun}. Their sequence numbers count from the first one's, so a rescaling can renumber a run without
- * rewriting it. A part is a sequence of
+ * The chunks of a {@link ChunkRun}, or of one of its blocks. Their sequence numbers count from the first one's, so a rescaling can renumber a run without
+ * rewriting it. They are a sequence of
  *
  * <pre>
  * | sequence number | row count | sort key | bytes |
@@ -16,7 +17,12 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 public final class ChunkPart {
     private final Long2ObjectMap<Chunk> chunksByOffset = new Long2ObjectLinkedOpenHashMap<>();
 
-    public ChunkPart(ByteReader reader) {
+    /** Reads all chunks from the bytes of the part of {@code run}. */
+    public ChunkPart(ChunkRun run, ByteReader partReader) {
+        this(partReader.readSlice(run.indexOffset()));
+    }
+
+    ChunkPart(ByteReader reader) {
         for (long firstSequence = -1; reader.hasRemaining(); ) {
             long sequence = reader.readVarint();
             firstSequence = firstSequence < 0 ? sequence : firstSequence;

@@ -1,4 +1,7 @@
 package dev.lockstep.state.chunk;
+import dev.lockstep.state.run.BlockIndexCache;
+import dev.lockstep.state.checkpoint.CheckpointManifest.ChunkRun;
+import dev.lockstep.state.run.RunPart;
 
 import static java.util.Objects.requireNonNull;
 
@@ -13,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The parts that the scans of one store's chunk logs are reading, or are about to. A part that is read ahead displaces only
- * those that have been used, so each of any number of scans makes progress.
+ * those that have been used, so each of any number of scans makes progress. A chunk of any other part is read with its block alone.
  */
 public final class ChunkPartCache {
     private static final long MAX_SIZE_BYTES = 10 << 20;
@@ -24,10 +27,15 @@ public final class ChunkPartCache {
     private static final long EXPIRY_MILLIS = 30_000;
 
     private final PartSource source;
+private final BlockIndexCache indexes;
     private final LinkedHashMap<ByteBuffer, Entry> entries = new LinkedHashMap<>(16, 0.75f, true);
     private long sizeBytes;
     private long timestamp;
     private long refusalCount;
+    private @Nullable DecodedBlock lastBlock;
+
+    /** The chunks of {@code part} whose distance from its first is from {@code fromOffset} up to {@code toOffset}. */
+    private record DecodedBlock(Part part, long fromOffset, long toOffset, ChunkPart chunks) {}
 
     private static final class Entry {
         final int sizeBytes;
@@ -45,13 +53,15 @@ public final class ChunkPartCache {
         }
     }
 
-    public ChunkPartCache(PartSource source) {
+    public ChunkPartCache(PartSource source, BlockIndexCache indexes) {
+this.indexes = indexes;
         this.source = source;
     }
 
     /** Starts a step, and discards the parts that have expired. */
     public void beginStep(long newTimestamp) {
         timestamp = newTimestamp;
+lastBlock = null;
         if (!entries.isEmpty()) {
             evictParts(0, entry -> timestamp - entry.accessTimestamp > EXPIRY_MILLIS);
         }
@@ -61,12 +71,25 @@ public final class ChunkPartCache {
         return source.getMinOffloadBytes();
     }
 
-    /** Returns the chunks of {@code part}, and blocks until they have arrived. */
-    ChunkPart getChunks(Part part) {
-        Entry entry = requireNonNull(openEntry(part, _ -> true));
+    /** Returns a chunk of {@code run}, and blocks until it has arrived. */
+    Chunk readChunk(ChunkRun run, long sequence) {
+        long offset = sequence - run.fromSequence();
+        if (entries.containsKey(run.part().getKey()) || run.indexOffset() == run.part().sizeBytes()) {
+            return getChunks(run).getChunks().getOrDefault(offset, Chunk.EMPTY);
+        }
+        if (lastBlock == null || !lastBlock.part.equals(run.part()) || offset < lastBlock.fromOffset || offset >= lastBlock.toOffset) {
+            BlockIndexCache.Block block = indexes.readBlock(
+                    new RunPart(0, run.toSequence() - run.fromSequence() - 1, 0, run.indexOffset(), run.indexChecksum(), run.part()), offset);
+            lastBlock = new DecodedBlock(run.part(), block.fromPosition(), block.toPosition(), new ChunkPart(new ByteReader(block.bytes())));
+        }
+        return lastBlock.chunks.getChunks().getOrDefault(offset - lastBlock.fromOffset, Chunk.EMPTY);
+    }
+
+    /** Returns the chunks of {@code run}, and blocks until they have arrived. */
+    ChunkPart getChunks(ChunkRun run) {
+        Entry entry = requireNonNull(openEntry(run.part(), _ -> true));
         if (entry.chunks == null) {
-            entry.chunks =
-                    new ChunkPart(new ByteReader(requireNonNull(entry.read).getBytes()));
+            entry.chunks = new ChunkPart(run, new ByteReader(requireNonNull(entry.read).getBytes()));
             entry.read = null;
         }
         return entry.chunks;

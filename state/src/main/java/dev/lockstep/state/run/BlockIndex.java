@@ -36,12 +36,16 @@ final class BlockIndex {
         return LittleEndian.getLong(entries, block * ENTRY_BYTES);
     }
 
+    long getPositionLimit(int block, RunPart part) {
+        return block + 1 < getBlockCount() ? getFirstPosition(block + 1) : part.lastPosition() + 1;
+    }
+
     /** Returns the offset of a block in the part, or for the block count the end of the last. */
     int getOffset(int block) {
         return block == 0 ? 0 : LittleEndian.getInt(entries, (block - 1) * ENTRY_BYTES + END_FIELD_OFFSET);
     }
 
-    /** Returns the last block that starts at or before {@code position}, or 0. Positions are hashes, so interpolation nearly finds it. */
+    /** Returns the last block that starts at or before {@code position}, or 0. Positions are about evenly spaced, so interpolation nearly finds it. */
     int findBlock(long position, RunPart part) {
         double fraction = (double) (position - part.firstPosition()) / (part.lastPosition() + 1 - part.firstPosition());
         int block = Math.clamp((long) (fraction * getBlockCount()), 0, getBlockCount() - 1);

@@ -16,6 +16,9 @@ public final class BlockIndexCache {
     private final PartSource source;
     private final LinkedHashMap<ByteBuffer, PartSource.Read> reads = new LinkedHashMap<>(16, 0.75f, true);
 
+    /** The verified bytes of the block that has the positions from {@code fromPosition} up to {@code toPosition}. */
+    public record Block(long fromPosition, long toPosition, byte[] bytes) {}
+
     public BlockIndexCache(PartSource source) {
         this.source = source;
     }
@@ -23,6 +26,18 @@ public final class BlockIndexCache {
     /** Discards the indexes of all but {@code parts}. */
     public void retainParts(List<Part> parts) {
         reads.keySet().retainAll(new HashSet<>(Lists.transform(parts, Part::getKey)));
+    }
+
+    /** Reads the block of {@code part} that spans {@code position}, and blocks until it has arrived. */
+    public Block readBlock(RunPart part, long position) {
+        BlockIndex index = getIndex(part);
+        int block = index.findBlock(position, part);
+        return new Block(index.getFirstPosition(block), index.getPositionLimit(block, part), startBlockRead(part, index, block, block + 1).getBytes());
+    }
+
+    PartSource.Read startBlockRead(RunPart part, BlockIndex index, int fromBlock, int toBlock) {
+        int offset = index.getOffset(fromBlock);
+        return source.startRead(part.part(), offset, index.getOffset(toBlock) - offset, bytes -> index.matchesBlocks(fromBlock, toBlock, bytes));
     }
 
     PartSource getSource() {

@@ -49,12 +49,7 @@ public final class RunReader {
 
         PartSource.Read startRead() {
             if (read == null) {
-                read = indexes.getSource()
-                        .startRead(
-                                part.part(),
-                                index.getOffset(fromBlock),
-                                getSizeBytes(),
-                                bytes -> index.matchesBlocks(fromBlock, toBlock, bytes));
+                read = indexes.startBlockRead(part, index, fromBlock, toBlock);
             }
             return read;
         }
@@ -115,9 +110,7 @@ public final class RunReader {
         private void appendRows(BlockRead read, int block, int selectedCount, RowList rows) {
             long from = Math.max(fromPosition, read.run.fromPosition());
             long to = Math.min(toPosition, read.run.toPosition());
-            long blockEnd = block + 1 < read.index.getBlockCount()
-                    ? read.index.getFirstPosition(block + 1)
-                    : read.part.lastPosition() + 1;
+            long blockEnd = read.index.getPositionLimit(block, read.part);
             int count = selectedCount;
             if (read.index.getFirstPosition(block) < from || blockEnd > to) {
                 int firstIndex = countRowsBelow(from, selectedCount);

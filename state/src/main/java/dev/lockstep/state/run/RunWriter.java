@@ -36,13 +36,13 @@ final class RunWriter {
     private final ValuePool pool;
     private final PartBuffer buffer;
     private final BlockCodec codec = new BlockCodec();
-    private final ByteWriter index = new ByteWriter();
+    private final BlockIndexWriter index;
     private final LongValueWriter values;
     private final ByteWriter references = new ByteWriter();
     private final LongSet blockValues = new LongOpenHashSet();
     private final Map<Integer, RunPart> partsByIndex = new TreeMap<>();
     private long[] column = new long[0];
-    private long firstPosition;
+    
     private long lastPosition;
     private int partRowCount;
     private long retractionCount;
@@ -59,6 +59,7 @@ final class RunWriter {
         this.width = width;
         this.pool = store.getPool();
         this.buffer = buffer;
+this.index = new BlockIndexWriter(buffer);
         this.values = new LongValueWriter(store, buffer, prefix.valueParts());
         this.digest = prefix.digest();
     }
@@ -126,25 +127,10 @@ final class RunWriter {
     }
 
     private void endPart() {
-        if (partRowCount == 0) {
-            return;
+        if (partRowCount > 0) {
+            partsByIndex.put(buffer.getPartCount(), index.endPart(lastPosition, partRowCount));
+            partRowCount = 0;
         }
-        int indexOffset = buffer.getWriter().getSize();
-        int indexChecksum = Hashing.computeChecksum(index.getArray(), 0, index.getSize());
-        int partIndex = buffer.getPartCount();
-        buffer.getWriter().writeRaw(index.getArray(), 0, index.getSize());
-        buffer.seal();
-        partsByIndex.put(
-                partIndex,
-                new RunPart(
-                        firstPosition,
-                        lastPosition,
-                        partRowCount,
-                        indexOffset,
-                        indexChecksum,
-                        buffer.getPart(partIndex)));
-        index.clear();
-        partRowCount = 0;
     }
 
     Run describeRun(List<byte[]> locators, boolean countsRetractions) {
@@ -174,7 +160,7 @@ final class RunWriter {
 
     private void writeBlock(RowList rows, int[] order, int from, int to) {
         ByteWriter writer = buffer.getWriter();
-        int offset = writer.getSize();
+        
         int count = to - from;
         long[] words = rows.getWords();
         column = LongArrays.grow(column, count, 0);
@@ -190,8 +176,7 @@ final class RunWriter {
             retractionCount += column[row] >>> (Long.SIZE - 1);
             digest += column[row] * Hashing.combine(Hashing.SEED, rows.getPosition(order[from + row]));
         }
-        BlockIndex.writeEntry(rows.getPosition(order[from]), writer, offset, index);
-        firstPosition = partRowCount == 0 ? rows.getPosition(order[from]) : firstPosition;
+        index.endBlock(rows.getPosition(order[from]));
         lastPosition = rows.getPosition(order[to - 1]);
         partRowCount += count;
         if (buffer.isFull()) {
