@@ -111,9 +111,9 @@ public final class StateStore implements AutoCloseable {
     public StateStore(@Nullable ValuePool sharedPool, MemoryBudget budget, PartSource partSource, HashRange hashes) {
         this.hashes = hashes;
         this.partSource = partSource;
-        
+
         this.blockIndexes = new BlockIndexCache(partSource);
-this.chunkParts = new ChunkPartCache(partSource, blockIndexes);
+        this.chunkParts = new ChunkPartCache(partSource, blockIndexes);
         this.allocator = new Allocator(budget);
         this.ownsPool = sharedPool == null;
         this.poolMemory = new NativePoolMemory(allocator);

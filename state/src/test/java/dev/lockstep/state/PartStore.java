@@ -26,7 +26,7 @@ import java.util.stream.IntStream;
 public final class PartStore {
     private final Set<ByteBuffer> deletedKeys = new HashSet<>();
     private int readCount;
-private int maxReadBytes;
+    private int maxReadBytes;
     private final List<byte[]> parts = new ArrayList<>();
 
     /** Returns all parts in the order written. */
@@ -81,7 +81,7 @@ private int maxReadBytes;
             @Override
             public Read startRead(CheckpointManifest.Part part, int offset, int length, Predicate<byte[]> isValid) {
                 readCount++;
-maxReadBytes = Math.max(maxReadBytes, length);
+                maxReadBytes = Math.max(maxReadBytes, length);
                 byte[] bytes = Arrays.copyOfRange(readPart(part), offset, offset + length);
                 assertThat(isValid.test(bytes) && !deletedKeys.contains(part.getKey()))
                         .isTrue();

@@ -1,18 +1,15 @@
 package dev.lockstep.state;
-import dev.lockstep.state.checkpoint.CheckpointManifest;
-import dev.lockstep.state.checkpoint.CheckpointWriter;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.lockstep.state.checkpoint.ShardRange;
-import org.junit.jupiter.params.provider.ValueSource;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
+import dev.lockstep.state.checkpoint.CheckpointManifest;
+import dev.lockstep.state.checkpoint.CheckpointWriter;
+import dev.lockstep.state.checkpoint.ShardRange;
 import dev.lockstep.state.chunk.Chunk;
 import dev.lockstep.state.chunk.ChunkLog;
 import dev.lockstep.state.memory.Memory;
 import dev.lockstep.state.memory.MemoryBudget;
-import dev.lockstep.testing.KnownBug;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
@@ -22,6 +19,8 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the state keeps on the Java heap is bounded by the heap, whatever the number of rows. */
 final class StateHeapTest {
@@ -191,7 +190,9 @@ final class StateHeapTest {
             manifest = parts.writeCheckpoint(new CheckpointWriter(store, range, manifest, new byte[0]), () -> {});
             store.confirmCheckpoint(manifest);
 
-            assertThat(budget.getHeap().getBucketBytes()).as("the heap of the buckets").isLessThan(32 << 10);
+            assertThat(budget.getHeap().getBucketBytes())
+                    .as("the heap of the buckets")
+                    .isLessThan(32 << 10);
         }
     }
 

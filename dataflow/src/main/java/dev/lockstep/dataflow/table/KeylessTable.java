@@ -234,7 +234,8 @@ public final class KeylessTable extends BaseTable {
     }
 
     private void expireChunk(long sequence, ExpiryQueue queue, int column, long cutoff, ApplyContext context) {
-        Batch kept = editChunk(sequence, loadChunk(sequence), deleteIf(row -> getDueTime(row[column], cutoff) <= cutoff), context);
+        Batch kept = editChunk(
+                sequence, loadChunk(sequence), deleteIf(row -> getDueTime(row[column], cutoff) <= cutoff), context);
         if (!kept.isEmpty()) {
             long[] times = kept.getColumn(column);
             long dueTime = Long.MAX_VALUE;
@@ -243,14 +244,14 @@ public final class KeylessTable extends BaseTable {
             }
             queue.add(dueTime, sequence);
         } else if (scheduledChunkCount > 0) {
-scheduledChunkCount--;
-}
+            scheduledChunkCount--;
+        }
     }
 
     @Override
     void fillExpiryQueue(ExpiryQueue queue, int column) {
         scheduledRunEnds.clear();
-scheduledChunkCount = 0;
+        scheduledChunkCount = 0;
         log.visitContent(sequence -> queue.add(log.getSortKey(sequence), sequence), run -> {
             queue.add(
                     run.bounds().hasColumn(column) ? run.bounds().getMinimum(column) : run.minSortKey(),
@@ -309,8 +310,6 @@ scheduledChunkCount = 0;
         codec.decodeColumn(reader, words, 0, words.length, store.getPool());
         return words[0];
     }
-
-
 
     private void applyBroadcast(ChangeList.Group group, ApplyContext context) {
         RuleEvaluator rule = new RuleEvaluator(group.shape().getRule(), getDefinition(), store.getPool(), context);

@@ -160,28 +160,45 @@ public record CheckpointManifest(
      * @param indexOffset the end of the chunks, which an index of their blocks follows except in an older format
      */
     public record ChunkRun(
-            long fromSequence, long toSequence, long minSortKey, long rowCount, ColumnBounds bounds, int indexOffset, int indexChecksum, Part part) {
+            long fromSequence,
+            long toSequence,
+            long minSortKey,
+            long rowCount,
+            ColumnBounds bounds,
+            int indexOffset,
+            int indexChecksum,
+            Part part) {
         public boolean hasSummary() {
             return rowCount > 0;
         }
 
         public ChunkRun withSummary(long newRowCount, ColumnBounds newBounds) {
-            return new ChunkRun(fromSequence, toSequence, minSortKey, newRowCount, newBounds, indexOffset, indexChecksum, part);
+            return new ChunkRun(
+                    fromSequence, toSequence, minSortKey, newRowCount, newBounds, indexOffset, indexChecksum, part);
         }
 
         public ChunkRun withFirstSequence(long sequence) {
-            return new ChunkRun(sequence, sequence + toSequence - fromSequence, minSortKey, rowCount, bounds, indexOffset, indexChecksum, part);
+            return new ChunkRun(
+                    sequence,
+                    sequence + toSequence - fromSequence,
+                    minSortKey,
+                    rowCount,
+                    bounds,
+                    indexOffset,
+                    indexChecksum,
+                    part);
         }
 
         ChunkRun withPart(Part newPart) {
-            return new ChunkRun(fromSequence, toSequence, minSortKey, rowCount, bounds, indexOffset, indexChecksum, newPart);
+            return new ChunkRun(
+                    fromSequence, toSequence, minSortKey, rowCount, bounds, indexOffset, indexChecksum, newPart);
         }
 
         private void writeTo(ByteWriter writer) {
             writer.writeVarint(fromSequence).writeVarint(toSequence).writeSignedVarint(minSortKey);
             bounds.writeTo(writer.writeVarint(rowCount));
             part.writeTo(writer.writeVarint(indexOffset).writeInt(indexChecksum));
-}
+        }
 
         private static ChunkRun readFrom(ByteReader reader, int version) {
             long fromSequence = reader.readVarint();
@@ -189,9 +206,18 @@ public record CheckpointManifest(
             long minSortKey = reader.readSignedVarint();
             if (version < RUN_FORMAT_VERSION) {
                 Part part = Part.readFrom(reader);
-                return new ChunkRun(fromSequence, toSequence, minSortKey, 0, ColumnBounds.NONE, part.sizeBytes(), 0, part);
+                return new ChunkRun(
+                        fromSequence, toSequence, minSortKey, 0, ColumnBounds.NONE, part.sizeBytes(), 0, part);
             }
-            return new ChunkRun(fromSequence, toSequence, minSortKey, reader.readVarint(), ColumnBounds.readFrom(reader), reader.readVarintAsInt(), reader.readInt(), Part.readFrom(reader));
+            return new ChunkRun(
+                    fromSequence,
+                    toSequence,
+                    minSortKey,
+                    reader.readVarint(),
+                    ColumnBounds.readFrom(reader),
+                    reader.readVarintAsInt(),
+                    reader.readInt(),
+                    Part.readFrom(reader));
         }
     }
 

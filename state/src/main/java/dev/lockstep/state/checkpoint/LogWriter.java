@@ -1,8 +1,4 @@
 package dev.lockstep.state.checkpoint;
-import dev.lockstep.state.run.BlockIndexWriter;
-import java.util.HashMap;
-import java.util.Map;
-import dev.lockstep.state.run.RunPart;
 
 import com.google.common.base.Suppliers;
 import dev.lockstep.state.StateCapture.LogCapture;
@@ -10,12 +6,15 @@ import dev.lockstep.state.checkpoint.CheckpointManifest.ChunkRun;
 import dev.lockstep.state.chunk.Chunk;
 import dev.lockstep.state.chunk.ChunkEncoder;
 import dev.lockstep.state.chunk.ChunkPart;
-import dev.lockstep.state.chunk.ColumnBounds;
+import dev.lockstep.state.run.BlockIndexWriter;
+import dev.lockstep.state.run.RunPart;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 
 /**
@@ -25,7 +24,7 @@ import java.util.function.Supplier;
 final class LogWriter {
     private static final int SLICE_BYTES = 128 << 10;
     private static final int CHUNK_COST_BYTES = 128;
-private static final int MIN_BLOCK_BYTES = 4 << 10;
+    private static final int MIN_BLOCK_BYTES = 4 << 10;
 
     /** The most runs of an older format that one checkpoint reads, to give them a row count and bounds. */
     private static final int MAX_SUMMARIZED_RUN_COUNT = 64;
@@ -37,8 +36,8 @@ private static final int MIN_BLOCK_BYTES = 4 << 10;
     private final List<ChunkRun> keptRuns = new ArrayList<>();
     private final Deque<ChunkRun> upcomingKeptRuns;
     private final BlockIndexWriter index;
-private final Map<Integer, ChunkRun> newRunsByPartIndex = new HashMap<>();
-private long blockStart;
+    private final Map<Integer, ChunkRun> newRunsByPartIndex = new HashMap<>();
+    private long blockStart;
     private long runStart;
     private long runMinSortKey;
     private long runRowCount;
@@ -46,14 +45,12 @@ private long blockStart;
     private int summarizedRunCount;
     private int summaryIndex;
 
-    
-
     /** @param baseRuns the stored runs that the checkpoint may refer to */
     LogWriter(LogCapture capture, List<ChunkRun> baseRuns, long timestamp, PartBuffer buffer) {
         this.capture = capture;
         this.timestamp = timestamp;
         this.buffer = buffer;
-this.index = new BlockIndexWriter(buffer);
+        this.index = new BlockIndexWriter(buffer);
         this.encoder = Suppliers.memoize(capture.log()::createEncoder);
         baseRuns.stream().filter(this::isUnchanged).forEach(keptRuns::add);
         if (!keptRuns.isEmpty() && isShortTail(keptRuns.getLast())) {
@@ -101,14 +98,16 @@ this.index = new BlockIndexWriter(buffer);
         }
         ChunkPart part = capture.log().readRun(run);
         part.getChunks().values().forEach(chunk -> encoder.get().encodeChunk(chunk.bytes()));
-        keptRuns.set(summaryIndex, run.withSummary(part.countRows(), encoder.get().takeBounds()));
+        keptRuns.set(
+                summaryIndex, run.withSummary(part.countRows(), encoder.get().takeBounds()));
         summarizedRunCount++;
         return SliceResult.INCOMPLETE;
     }
 
     CheckpointManifest.Log describe(List<byte[]> locators) {
         List<ChunkRun> runs = new ArrayList<>(keptRuns);
-        newRunsByPartIndex.forEach((partIndex, run) -> runs.add(run.withPart(buffer.describePart(partIndex, locators))));
+        newRunsByPartIndex.forEach(
+                (partIndex, run) -> runs.add(run.withPart(buffer.describePart(partIndex, locators))));
         runs.sort(Comparator.comparingLong(ChunkRun::fromSequence));
         return new CheckpointManifest.Log(capture.log().getName(), capture.sequenceLimit(), capture.rowCount(), runs);
     }
@@ -138,7 +137,17 @@ this.index = new BlockIndexWriter(buffer);
             index.endBlock(blockStart - runStart);
             int partIndex = buffer.getPartCount();
             RunPart part = index.endPart(sequence - runStart - 1, 0);
-            newRunsByPartIndex.put(partIndex, new ChunkRun(runStart, sequence, runMinSortKey, runRowCount, encoder.get().takeBounds(), part.indexOffset(), part.indexChecksum(), part.part()));
+            newRunsByPartIndex.put(
+                    partIndex,
+                    new ChunkRun(
+                            runStart,
+                            sequence,
+                            runMinSortKey,
+                            runRowCount,
+                            encoder.get().takeBounds(),
+                            part.indexOffset(),
+                            part.indexChecksum(),
+                            part.part()));
             runRowCount = 0;
         }
     }

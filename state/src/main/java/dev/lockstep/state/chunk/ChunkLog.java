@@ -210,9 +210,7 @@ public final class ChunkLog {
             return versions.readChunk(address);
         }
         ChunkRun run = findOldestRun(sequence);
-        return run == null
-                ? Chunk.EMPTY
-                : parts.readChunk(run, sequence);
+        return run == null ? Chunk.EMPTY : parts.readChunk(run, sequence);
     }
 
     /** Starts reading a chunk if it is offloaded, and returns whether {@link #read} would not block. */
@@ -281,7 +279,7 @@ public final class ChunkLog {
      */
     public ChunkRun appendRun(ChunkRun run, boolean isByReference, long checkpointTimestamp) {
         ChunkRun appended = run.withFirstSequence(getSequenceLimit());
-runSequenceLimit = appended.toSequence();
+        runSequenceLimit = appended.toSequence();
         addresses.skipTo(runSequenceLimit);
         runs.addRun(appended);
         rowCount += appended.rowCount();

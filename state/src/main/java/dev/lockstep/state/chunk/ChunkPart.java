@@ -1,8 +1,8 @@
 package dev.lockstep.state.chunk;
-import dev.lockstep.state.checkpoint.CheckpointManifest.ChunkRun;
 
 import dev.lockstep.core.ByteReader;
 import dev.lockstep.core.ByteWriter;
+import dev.lockstep.state.checkpoint.CheckpointManifest.ChunkRun;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 

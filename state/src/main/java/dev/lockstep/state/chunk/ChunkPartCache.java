@@ -1,13 +1,13 @@
 package dev.lockstep.state.chunk;
-import dev.lockstep.state.run.BlockIndexCache;
-import dev.lockstep.state.checkpoint.CheckpointManifest.ChunkRun;
-import dev.lockstep.state.run.RunPart;
 
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.core.ByteReader;
+import dev.lockstep.state.checkpoint.CheckpointManifest.ChunkRun;
 import dev.lockstep.state.checkpoint.CheckpointManifest.Part;
 import dev.lockstep.state.checkpoint.PartSource;
+import dev.lockstep.state.run.BlockIndexCache;
+import dev.lockstep.state.run.RunPart;
 import java.nio.ByteBuffer;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -27,7 +27,7 @@ public final class ChunkPartCache {
     private static final long EXPIRY_MILLIS = 30_000;
 
     private final PartSource source;
-private final BlockIndexCache indexes;
+    private final BlockIndexCache indexes;
     private final LinkedHashMap<ByteBuffer, Entry> entries = new LinkedHashMap<>(16, 0.75f, true);
     private long sizeBytes;
     private long timestamp;
@@ -54,14 +54,14 @@ private final BlockIndexCache indexes;
     }
 
     public ChunkPartCache(PartSource source, BlockIndexCache indexes) {
-this.indexes = indexes;
+        this.indexes = indexes;
         this.source = source;
     }
 
     /** Starts a step, and discards the parts that have expired. */
     public void beginStep(long newTimestamp) {
         timestamp = newTimestamp;
-lastBlock = null;
+        lastBlock = null;
         if (!entries.isEmpty()) {
             evictParts(0, entry -> timestamp - entry.accessTimestamp > EXPIRY_MILLIS);
         }
@@ -74,13 +74,25 @@ lastBlock = null;
     /** Returns a chunk of {@code run}, and blocks until it has arrived. */
     Chunk readChunk(ChunkRun run, long sequence) {
         long offset = sequence - run.fromSequence();
-        if (entries.containsKey(run.part().getKey()) || run.indexOffset() == run.part().sizeBytes()) {
+        if (entries.containsKey(run.part().getKey())
+                || run.indexOffset() == run.part().sizeBytes()) {
             return getChunks(run).getChunks().getOrDefault(offset, Chunk.EMPTY);
         }
-        if (lastBlock == null || !lastBlock.part.equals(run.part()) || offset < lastBlock.fromOffset || offset >= lastBlock.toOffset) {
+        if (lastBlock == null
+                || !lastBlock.part.equals(run.part())
+                || offset < lastBlock.fromOffset
+                || offset >= lastBlock.toOffset) {
             BlockIndexCache.Block block = indexes.readBlock(
-                    new RunPart(0, run.toSequence() - run.fromSequence() - 1, 0, run.indexOffset(), run.indexChecksum(), run.part()), offset);
-            lastBlock = new DecodedBlock(run.part(), block.fromPosition(), block.toPosition(), new ChunkPart(new ByteReader(block.bytes())));
+                    new RunPart(
+                            0,
+                            run.toSequence() - run.fromSequence() - 1,
+                            0,
+                            run.indexOffset(),
+                            run.indexChecksum(),
+                            run.part()),
+                    offset);
+            lastBlock = new DecodedBlock(
+                    run.part(), block.fromPosition(), block.toPosition(), new ChunkPart(new ByteReader(block.bytes())));
         }
         return lastBlock.chunks.getChunks().getOrDefault(offset - lastBlock.fromOffset, Chunk.EMPTY);
     }
@@ -89,7 +101,8 @@ lastBlock = null;
     ChunkPart getChunks(ChunkRun run) {
         Entry entry = requireNonNull(openEntry(run.part(), _ -> true));
         if (entry.chunks == null) {
-            entry.chunks = new ChunkPart(run, new ByteReader(requireNonNull(entry.read).getBytes()));
+            entry.chunks =
+                    new ChunkPart(run, new ByteReader(requireNonNull(entry.read).getBytes()));
             entry.read = null;
         }
         return entry.chunks;

@@ -32,12 +32,19 @@ public final class BlockIndexCache {
     public Block readBlock(RunPart part, long position) {
         BlockIndex index = getIndex(part);
         int block = index.findBlock(position, part);
-        return new Block(index.getFirstPosition(block), index.getPositionLimit(block, part), startBlockRead(part, index, block, block + 1).getBytes());
+        return new Block(
+                index.getFirstPosition(block),
+                index.getPositionLimit(block, part),
+                startBlockRead(part, index, block, block + 1).getBytes());
     }
 
     PartSource.Read startBlockRead(RunPart part, BlockIndex index, int fromBlock, int toBlock) {
         int offset = index.getOffset(fromBlock);
-        return source.startRead(part.part(), offset, index.getOffset(toBlock) - offset, bytes -> index.matchesBlocks(fromBlock, toBlock, bytes));
+        return source.startRead(
+                part.part(),
+                offset,
+                index.getOffset(toBlock) - offset,
+                bytes -> index.matchesBlocks(fromBlock, toBlock, bytes));
     }
 
     PartSource getSource() {

@@ -1,4 +1,5 @@
 package dev.lockstep.state.run;
+
 import dev.lockstep.core.ByteWriter;
 import dev.lockstep.core.Hashing;
 import dev.lockstep.state.checkpoint.PartBuffer;
@@ -32,8 +33,13 @@ public final class BlockIndexWriter {
     public RunPart endPart(long lastPosition, int rowCount) {
         buffer.getWriter().writeRaw(index.getArray(), 0, index.getSize());
         buffer.seal();
-        RunPart part = new RunPart(firstPosition, lastPosition, rowCount, blockOffset,
-                Hashing.computeChecksum(index.getArray(), 0, index.getSize()), buffer.getPart(buffer.getPartCount() - 1));
+        RunPart part = new RunPart(
+                firstPosition,
+                lastPosition,
+                rowCount,
+                blockOffset,
+                Hashing.computeChecksum(index.getArray(), 0, index.getSize()),
+                buffer.getPart(buffer.getPartCount() - 1));
         index.clear();
         blockOffset = 0;
         return part;

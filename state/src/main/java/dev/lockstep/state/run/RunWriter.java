@@ -42,7 +42,7 @@ final class RunWriter {
     private final LongSet blockValues = new LongOpenHashSet();
     private final Map<Integer, RunPart> partsByIndex = new TreeMap<>();
     private long[] column = new long[0];
-    
+
     private long lastPosition;
     private int partRowCount;
     private long retractionCount;
@@ -59,7 +59,7 @@ final class RunWriter {
         this.width = width;
         this.pool = store.getPool();
         this.buffer = buffer;
-this.index = new BlockIndexWriter(buffer);
+        this.index = new BlockIndexWriter(buffer);
         this.values = new LongValueWriter(store, buffer, prefix.valueParts());
         this.digest = prefix.digest();
     }
@@ -160,7 +160,7 @@ this.index = new BlockIndexWriter(buffer);
 
     private void writeBlock(RowList rows, int[] order, int from, int to) {
         ByteWriter writer = buffer.getWriter();
-        
+
         int count = to - from;
         long[] words = rows.getWords();
         column = LongArrays.grow(column, count, 0);
