@@ -1,12 +1,18 @@
 package dev.lockstep.core;
 
+import static java.util.Objects.requireNonNull;
+
+import org.jspecify.annotations.Nullable;
+
 /**
  * A SQL type with its modifiers. Nullability belongs to {@link Column}.
  *
  * @param precision maximum digits of a numeric or characters of a varchar, or {@link #UNSPECIFIED}
  * @param scale static scale of a numeric, or {@link #UNSPECIFIED} if each value carries its own
+ * @param derived the type that SQL sees, if it is not that of {@code kind}; it is not stored
  */
-public record DataType(TypeKind kind, int precision, int scale) {
+public record DataType(
+        TypeKind kind, int precision, int scale, @Nullable DerivedType derived) {
     public static final int UNSPECIFIED = -1;
 
     public static final DataType BOOLEAN = of(TypeKind.BOOLEAN);
@@ -28,6 +34,10 @@ public record DataType(TypeKind kind, int precision, int scale) {
     public static final DataType UUID = of(TypeKind.UUID);
     public static final DataType UNKNOWN = of(TypeKind.UNKNOWN);
 
+    public DataType(TypeKind kind, int precision, int scale) {
+        this(kind, precision, scale, null);
+    }
+
     public static DataType of(TypeKind kind) {
         return new DataType(kind, UNSPECIFIED, UNSPECIFIED);
     }
@@ -43,6 +53,27 @@ public record DataType(TypeKind kind, int precision, int scale) {
 
     public static DataType varchar(int length) {
         return new DataType(TypeKind.VARCHAR, length, UNSPECIFIED);
+    }
+
+    public static DataType arrayOf(DataType elementType) {
+        return TEXT.derive(elementType.withoutModifiers() + "[]", elementType.withoutModifiers());
+    }
+
+    /** Returns a type that has the words of this one. */
+    public DataType derive(String name, @Nullable DataType elementType) {
+        return new DataType(kind, precision, scale, new DerivedType(name, elementType));
+    }
+
+    public DataType withoutModifiers() {
+        return new DataType(kind, UNSPECIFIED, UNSPECIFIED, derived);
+    }
+
+    public boolean isArray() {
+        return derived != null && derived.elementType() != null;
+    }
+
+    public DataType getElementType() {
+        return requireNonNull(requireNonNull(derived).elementType());
     }
 
     public boolean isInteger() {
@@ -78,7 +109,7 @@ public record DataType(TypeKind kind, int precision, int scale) {
     @Override
     public String toString() {
         if (precision == UNSPECIFIED) {
-            return kind.getSqlName();
+            return derived == null ? kind.getSqlName() : derived.name();
         }
         return kind.getSqlName() + "(" + precision + (scale == UNSPECIFIED ? "" : "," + scale) + ")";
     }

@@ -139,6 +139,17 @@ public enum ScalarFunction {
     /** The shortest numeric that identifies a double, or 0 if the double is not finite. */
     SHORTEST_DECIMAL,
 
+    // The steps of operations on arrays; see ArrayFunctions.
+    QUOTE_ELEMENT,
+    ELEMENT_COUNT,
+    ELEMENT_AT,
+    HAS_ELEMENT,
+    JOIN_ELEMENTS,
+    CONCATENATE_ARRAYS,
+    REMOVE_ELEMENT,
+    ELEMENT_POSITION,
+    SPLIT_ELEMENTS,
+
     // The steps that solve a comparison for now(); see ClockBounds.
     BOUND_FROM_DATE,
     BOUND_AT_DISTANCE,

@@ -43,7 +43,7 @@ class ClientProgramsTest {
                 .contains("balance|numeric(18,2)||not null|0.00", "PRIMARY KEY, hash (id)");
         assertThat(runPsql("\\pset tuples_only off\n\\d+ total")).contains("SELECT sum(balance)");
         assertThat(runPsql("\\dt+\n\\dv\n\\dn\n\\du\n\\l"))
-                .contains("accounts", "public|lockstep", "Superuser", "UTF8");
+                .contains("accounts", "public|pg_database_owner", "Superuser", "UTF8");
         assertThat(runPsql("\\copy accounts FROM '" + file + "' CSV HEADER\n\\copy (SELECT * FROM total) TO stdout"))
                 .isEqualTo("300.50\n");
     }

@@ -122,6 +122,12 @@ final class TestServer implements AutoCloseable {
 
     /** Runs a client program with libpq's connection variables, checks that it succeeds and returns its output. */
     String runClient(String input, String... command) throws IOException, InterruptedException {
+        return runClient(Map.of(), input, command);
+    }
+
+    /** {@code variables} override the connection variables. */
+    String runClient(Map<String, String> variables, String input, String... command)
+            throws IOException, InterruptedException {
         ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);
         builder.environment()
                 .putAll(Map.of(
@@ -137,6 +143,7 @@ final class TestServer implements AutoCloseable {
                         "lockstep",
                         "NODE_PATH",
                         NODE_DIRECTORY.resolve("node_modules").toString()));
+        builder.environment().putAll(variables);
         Process process = builder.start();
         try (OutputStream standardInput = process.getOutputStream()) {
             standardInput.write(input.getBytes(UTF_8));

@@ -70,6 +70,29 @@ final class PendingCatalog {
         return change;
     }
 
+    int getStatementCount() {
+        return statements.size();
+    }
+
+    /** Undoes all but the first {@code count} statements. */
+    void truncateStatements(int count) {
+        statements.subList(count, statements.size()).clear();
+        rebindStatements(base);
+    }
+
+    /** Returns whether a table of {@code earlier} has another primary key in {@code later}. */
+    static boolean hasChangedKey(int tableId, Catalog earlier, Catalog later) {
+        return earlier.findRelation(tableId) instanceof CatalogTable before
+                && later.findRelation(tableId) instanceof CatalogTable after
+                && !before.definition().primaryKey().equals(after.definition().primaryKey());
+    }
+
+    static LockstepException createChangedKeyError() {
+        return new LockstepException(
+                ErrorCode.FEATURE_NOT_SUPPORTED,
+                "adding a primary key is supported only in the transaction that creates the table, before any write to it");
+    }
+
     boolean hasChanges() {
         return catalog.getVersion() != base.getVersion();
     }
@@ -263,6 +286,10 @@ final class PendingCatalog {
     private ChangeCatalog bind(Function<Catalog, ChangeCatalog> statement) {
         ChangeCatalog change = statement.apply(catalog);
         if (change.catalog() != null) {
+            Catalog next = change.catalog();
+            if (next.listChangedTableIds(catalog).stream().anyMatch(id -> hasChangedKey(id, base, next))) {
+                throw createChangedKeyError();
+            }
             DEFINITION_LIMITS.checkGrowth(catalog, change.catalog());
             catalog = change.catalog();
         }

@@ -9,6 +9,7 @@ import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.sql.binder.Binder;
 import dev.lockstep.sql.parser.ParsedStatement;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * A statement with its parameter types and result columns. It is bound again for each execution.
@@ -54,7 +55,10 @@ public record PreparedStatement(
                                         actual.stream(),
                                         (described, column) -> described.name().equals(column.name())
                                                 && described.type().kind()
-                                                        == column.type().kind())
+                                                        == column.type().kind()
+                                                && Objects.equals(
+                                                        described.type().derived(),
+                                                        column.type().derived()))
                                 .allMatch(Boolean::booleanValue));
     }
 }

@@ -1,6 +1,7 @@
 package dev.lockstep.query;
 
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.Interval;
@@ -12,6 +13,7 @@ import dev.lockstep.expression.value.TimeZoneNames;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +32,9 @@ public final class SessionSettings {
     private static final String OFF = "off";
     private static final String DURATION = "\\d{1,12}(\\.\\d+)? *[a-z]*";
 
+    /** The values at a savepoint. */
+    record State(Map<String, String> values, Map<String, String> valuesAfterCommit, Map<String, String> modes) {}
+
     /** A setting accepts the values that match {@code pattern}; unless {@code isMutable}, they all mean the default. */
     private record Setting(String defaultValue, Pattern pattern, boolean isMutable) {}
 
@@ -40,9 +45,20 @@ public final class SessionSettings {
             .put("application_name", defineMutable("", ".{0,255}"))
             .put("client_min_messages", defineMutable("notice", "debug[1-5]?|log|notice|warning|error"))
             .put("extra_float_digits", defineMutable("1", "[1-3]"))
-            .put("search_path", defineMutable("public", ".*public.*"))
+            .put("search_path", defineMutable("public", ".*public.*|pg_catalog|"))
             .put("lock_timeout", defineMutable("0", DURATION))
-            .put("client_encoding", defineFixed("UTF8", "utf-?8|unicode|sql_ascii"))
+            .put("client_encoding", defineFixed("UTF8", "'?utf[-_]?8'?|unicode|sql_ascii"))
+            .put("default_table_access_method", defineConstant("heap"))
+            .put("default_tablespace", defineConstant(""))
+            .put("idle_in_transaction_session_timeout", defineConstant("0"))
+            .put("transaction_timeout", defineConstant("0"))
+            .put("max_index_keys", defineConstant("32"))
+            .put("lc_ctype", defineConstant("C"))
+            // These concern features that do not exist.
+            .put("check_function_bodies", defineMutable("on", BOOLEAN))
+            .put("row_security", defineMutable("on", BOOLEAN))
+            .put("synchronize_seqscans", defineMutable("on", BOOLEAN))
+            .put("xmloption", defineMutable("content", "content|document"))
             .put("datestyle", defineFixed("ISO, MDY", "iso(, *mdy)?"))
             .put("intervalstyle", defineFixed("postgres", "postgres"))
             .put(TIME_ZONE, defineMutable(SqlTimeZone.UTC.name(), ".*"))
@@ -113,6 +129,26 @@ public final class SessionSettings {
         if (!isLocal) {
             storeValue(valuesAfterCommit, name, value);
         }
+    }
+
+    Map<String, String> getValues() {
+        return Maps.asMap(SETTINGS.keySet(), this::getValue);
+    }
+
+    State saveState() {
+        return new State(
+                Map.copyOf(values),
+                Map.copyOf(Objects.requireNonNullElse(valuesAfterCommit, values)),
+                Map.copyOf(transactionModes));
+    }
+
+    /** Returns to an earlier state of the current transaction. */
+    void restoreState(State state) {
+        valuesAfterRollback = Objects.requireNonNullElse(valuesAfterRollback, values);
+        values = new HashMap<>(state.values);
+        valuesAfterCommit = new HashMap<>(state.valuesAfterCommit);
+        transactionModes.putAll(state.modes);
+        changeCount++;
     }
 
     /** Takes the new transaction's modes from the session's defaults. */

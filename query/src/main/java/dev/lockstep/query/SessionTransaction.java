@@ -12,6 +12,7 @@ import dev.lockstep.plan.logical.LogicalPlan;
 import dev.lockstep.plan.logical.LogicalPlans;
 import dev.lockstep.query.write.PendingWrites;
 import dev.lockstep.query.write.WriteContext;
+import dev.lockstep.sql.SqlErrors;
 import dev.lockstep.sql.parser.ParsedStatement;
 import dev.lockstep.sql.statement.Statement;
 import dev.lockstep.sql.statement.Statement.ChangeCatalog;
@@ -37,6 +38,9 @@ final class SessionTransaction implements WriteContext {
     private boolean isSnapshotStrict;
     private @Nullable Long nowTimestamp;
     private boolean hasWriteCatalog;
+    private final Savepoints savepoints = new Savepoints();
+    private long writeCount;
+    private boolean hasQuery;
 
     /** The newest timestamp at which a write has read rows. */
     private long writeSnapshotTimestamp;
@@ -73,6 +77,7 @@ final class SessionTransaction implements WriteContext {
     /** Returns the writes, to which the caller adds the statement that was bound last. */
     PendingWrites openWrites() {
         checkWritable();
+        writeCount++;
         writeGrants.addAll(binder.getLastGrants());
         return writes;
     }
@@ -112,12 +117,15 @@ final class SessionTransaction implements WriteContext {
         if (pendingCatalog == null) {
             pendingCatalog = new PendingCatalog(backend, waiter);
         }
+        Catalog previous = pendingCatalog.getCatalog();
         ChangeCatalog change = pendingCatalog.apply(statement);
         if (pendingCatalog.hasChanges()) {
             writes.holdChunks();
         }
         for (int tableId : writes.getWrittenTableIds()) {
-            if (pendingCatalog.getCatalog().findRelation(tableId) == null) {
+            if (PendingCatalog.hasChangedKey(tableId, previous, pendingCatalog.getCatalog())) {
+                throw PendingCatalog.createChangedKeyError();
+            } else if (pendingCatalog.getCatalog().findRelation(tableId) == null) {
                 throw new LockstepException(
                         ErrorCode.FEATURE_NOT_SUPPORTED,
                         "dropping a table that this transaction has written is not supported; commit first");
@@ -181,8 +189,58 @@ final class SessionTransaction implements WriteContext {
     /** Notes a query that reads rows at the snapshot. */
     void addQuery() {
         if (findReadSnapshot() != null) {
+            hasQuery = true;
+            // A conflict leaves the writes invalid, so that no savepoint may keep them.
+            writeCount++;
             writes.addQuery();
+            writeCount--;
         }
+    }
+
+    void addSavepoint(String name, long sequence) {
+        savepoints.addSavepoint(new Savepoints.Savepoint(
+                name,
+                sequence,
+                writeCount,
+                pendingCatalog == null ? 0 : pendingCatalog.getStatementCount(),
+                settings.saveState()));
+    }
+
+    void releaseSavepoint(String name) {
+        savepoints.releaseSavepoint(name);
+    }
+
+    /** Returns whether a savepoint can recover from a failed statement, and discards the writes that none can keep. */
+    boolean suspendAfterFailure() {
+        if (!savepoints.isEmpty() && savepoints.getNewest().writeCount() != writeCount) {
+            writes.clear();
+        }
+        return !savepoints.isEmpty();
+    }
+
+    /** Returns the savepoint's sequence. Writes are uploaded as they arrive, so either all or none of them can be undone. */
+    long rollBackToSavepoint(String name) {
+        Savepoints.Savepoint savepoint = savepoints.releaseSavepoint(name);
+        if (savepoint.writeCount() != writeCount && savepoint.writeCount() != 0) {
+            throw SqlErrors.createUnsupported("ROLLBACK TO a savepoint that has writes both before and after it");
+        }
+        if (pendingCatalog != null) {
+            pendingCatalog.truncateStatements(savepoint.ddlCount());
+        }
+        if (savepoint.writeCount() != writeCount) {
+            writes.clear();
+            writeGrants.clear();
+            writeCount = 0;
+            if (findPendingCatalog() != null) {
+                writes.holdChunks();
+            }
+            if (hasQuery) {
+                writes.addQuery();
+            }
+        }
+        settings.restoreState(savepoint.settings());
+        savepoints.addSavepoint(savepoint);
+        return savepoint.sequence();
     }
 
     void addHeldCursor(HeldCursor cursor) {

@@ -16,6 +16,7 @@ import dev.lockstep.query.StatementResult.Rows;
 import dev.lockstep.query.StatementResult.Write;
 import dev.lockstep.query.budget.QueryMemory;
 import dev.lockstep.query.budget.QueryResources;
+import dev.lockstep.query.read.ConstantEvaluator;
 import dev.lockstep.query.read.Explainer;
 import dev.lockstep.query.read.QueryRunner;
 import dev.lockstep.query.read.TextRows;
@@ -23,18 +24,24 @@ import dev.lockstep.query.write.CopyWriter;
 import dev.lockstep.query.write.PendingStatement;
 import dev.lockstep.query.write.PendingWrites;
 import dev.lockstep.query.write.WriteTranslator;
+import dev.lockstep.sql.SqlErrors;
 import dev.lockstep.sql.binder.Binder;
 import dev.lockstep.sql.parser.ParsedStatement;
 import dev.lockstep.sql.parser.SqlParser;
+import dev.lockstep.sql.query.PlanEvaluator;
+import dev.lockstep.sql.query.SessionVariables;
 import dev.lockstep.sql.statement.Statement;
 import dev.lockstep.sql.statement.Statement.Select;
 import dev.lockstep.sql.statement.StatementDescription;
 import dev.lockstep.sql.syntax.StatementSyntax;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -62,6 +69,8 @@ public final class SqlSession {
     private final PendingWrites writes;
     private final QueryMemory.Reservation pendingDdlMemory;
     private Consumer<Boolean> endHandler = _ -> {};
+    private LongConsumer savepointRollbackHandler = _ -> {};
+    private long savepointCount;
     private @Nullable SessionTransaction transaction;
     private TransactionStatus status = TransactionStatus.IDLE;
     private long lastCommitTimestamp;
@@ -122,6 +131,16 @@ public final class SqlSession {
     /** Tells {@code handler} at the end of each transaction whether it has committed. */
     public void setTransactionEndHandler(Consumer<Boolean> handler) {
         endHandler = handler;
+    }
+
+    /** At a ROLLBACK TO, tells {@code handler} the value that {@link #getSavepointCount} had before that savepoint. */
+    public void setSavepointRollbackHandler(LongConsumer handler) {
+        savepointRollbackHandler = handler;
+    }
+
+    /** Returns the number of savepoints that the session has ever created. */
+    public long getSavepointCount() {
+        return savepointCount;
     }
 
     public SessionSettings getSettings() {
@@ -269,6 +288,9 @@ public final class SqlSession {
             for (ParsedStatement parsed : parsedScript.statements()) {
                 runStatement(() -> {
                     reservation.resize(parsedScript.sizeBytes());
+                    if (parsed.syntax() instanceof StatementSyntax.SessionCommand(Statement.CreateSavepoint _)) {
+                        throw SqlErrors.createUnsupported("SAVEPOINT outside a PostgreSQL connection");
+                    }
                     switch (dispatch(parsed, List.of(), _ -> {})) {
                         case Command _ -> {}
                         case Write write -> scriptWrites.add(write.statement());
@@ -336,8 +358,16 @@ public final class SqlSession {
         isPreparing = false;
         waiter.clearCancellation();
         boolean isInBlock = status != TransactionStatus.IDLE;
-        endTransaction(false);
+        if (!isInBlock || transaction == null || !transaction.suspendAfterFailure()) {
+            endTransaction(false);
+        }
         status = isInBlock ? TransactionStatus.FAILED : TransactionStatus.IDLE;
+    }
+
+    /** Rolls back whatever is open, and frees its memory. */
+    public void close() {
+        status = TransactionStatus.IDLE;
+        abort();
     }
 
     /** Makes the running statement, or else the next, fail with QUERY_CANCELED. */
@@ -380,7 +410,9 @@ public final class SqlSession {
     private <T> T runAction(Supplier<T> action) {
         isPreparing = false;
         try {
-            return waiter.runStatement(action);
+            return waiter.runStatement(
+                    () -> ScopedValue.where(PlanEvaluator.CURRENT, new ConstantEvaluator(backend, waiter))
+                            .call(() -> SessionVariables.runWithValues(this::getVariables, action)));
         } catch (RuntimeException failure) {
             throw abort(failure);
         }
@@ -439,6 +471,20 @@ public final class SqlSession {
             case Statement.SetTransactionModes set -> applyModes(set.modes(), "SET");
             case Statement.Commit _ -> commit();
             case Statement.Rollback _ -> rollBack();
+            case Statement.CreateSavepoint(String name) -> {
+                getBlock("SAVEPOINT").addSavepoint(name, savepointCount++);
+                yield new Command("SAVEPOINT");
+            }
+            case Statement.ReleaseSavepoint(String name) -> {
+                getBlock("RELEASE SAVEPOINT").releaseSavepoint(name);
+                yield new Command("RELEASE");
+            }
+            case Statement.RollbackToSavepoint(String name) -> rollBackToSavepoint(name);
+            case Statement.NoOperation(String tag) -> new Command(tag);
+            case Statement.SetConfig(Statement.SetVariable set, String columnName) -> {
+                settings.setValue(set.name(), set.value(), set.isLocal());
+                yield TextRows.create("SELECT", columnName, List.of(settings.getValue(set.name())));
+            }
             case Statement.SetVariable set -> {
                 settings.setValue(set.name(), set.value(), set.isLocal());
                 yield new Command(set.value() == null ? "RESET" : "SET");
@@ -449,7 +495,9 @@ public final class SqlSession {
     }
 
     private Command endFailedBlock(ParsedStatement parsed) {
-        if (!SessionBinder.isEndOfBlock(parsed)) {
+        if (parsed.syntax() instanceof StatementSyntax.SessionCommand(Statement.RollbackToSavepoint(String name))) {
+            return rollBackToSavepoint(name);
+        } else if (!SessionBinder.isEndOfBlock(parsed)) {
             throw new LockstepException(
                     ErrorCode.TRANSACTION_ABORTED,
                     "current transaction is aborted, commands ignored until end of transaction block");
@@ -526,8 +574,15 @@ public final class SqlSession {
         return snapshot;
     }
 
+    private Map<String, String> getVariables() {
+        Map<String, String> variables = new HashMap<>(settings.getValues());
+        variables.put(SessionVariables.USER_NAME, login.userName());
+        return variables;
+    }
+
     private String getVariable(String name) {
         return switch (name) {
+            case SessionVariables.USER_NAME -> login.userName();
             case "last_commit_timestamp" -> Long.toString(lastCommitTimestamp);
             case "last_read_timestamp" -> Long.toString(lastReadTimestamp);
             case "last_read_cursor" -> Objects.toString(findCursor(lastReadTimestamp), "");
@@ -569,6 +624,20 @@ public final class SqlSession {
         observeTimestamp(lastCommitTimestamp);
         endTransaction(true);
         return new Command("COMMIT");
+    }
+
+    private SessionTransaction getBlock(String command) {
+        if (status == TransactionStatus.IDLE) {
+            throw LockstepException.format(
+                    ErrorCode.NO_ACTIVE_TRANSACTION, "%s can only be used in transaction blocks", command);
+        }
+        return openTransaction();
+    }
+
+    private Command rollBackToSavepoint(String name) {
+        savepointRollbackHandler.accept(getBlock("ROLLBACK TO SAVEPOINT").rollBackToSavepoint(name));
+        status = TransactionStatus.IN_BLOCK;
+        return new Command("ROLLBACK");
     }
 
     private Command rollBack() {

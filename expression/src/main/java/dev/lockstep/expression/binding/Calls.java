@@ -109,7 +109,10 @@ public final class Calls {
                 yield new Call(function, keys, DataType.BOOLEAN);
             }
             case LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL ->
-                new Call(function, alignOperands(function, arguments), DataType.BOOLEAN);
+                new Call(
+                        function,
+                        Lists.transform(alignOperands(function, arguments), Coercions::checkOrdered),
+                        DataType.BOOLEAN);
             case GREATEST, LEAST -> bindExtremum(function, arguments);
             case CONCATENATE -> bindOverload(function, convertConcatenationOperands(arguments));
             case ADD, SUBTRACT, MULTIPLY, DIVIDE, NEGATE, ABS -> bindArithmetic(function, arguments);
@@ -159,6 +162,11 @@ public final class Calls {
             return Expressions.findPaddedOperand(key) != null
                     ? key
                     : ConstantFolder.foldNode(new Call(ScalarFunction.RTRIM, List.of(key), key.type()));
+        }
+        if (key.type().isArray()
+                && !WordComparator.forType(key.type().getElementType()).isEqualityIdentity()) {
+            throw LockstepException.format(
+                    ErrorCode.FEATURE_NOT_SUPPORTED, "comparing values of type %s is not supported", key.type());
         }
         boolean isNormalized = WordComparator.forType(key.type()).isEqualityIdentity()
                 || (key instanceof Call call && call.function() == ScalarFunction.NORMALIZE);
@@ -275,7 +283,8 @@ public final class Calls {
             throw OverloadResolver.createUndefinedError(function.getDisplayName(), List.of());
         }
         return reduceOperands(
-                Coercions.unify(operands, function.name()), (left, right) -> selectExtremum(function, left, right));
+                Coercions.unify(Lists.transform(operands, Coercions::checkOrdered), function.name()),
+                (left, right) -> selectExtremum(function, left, right));
     }
 
     /** Combines nonempty {@code operands} with an associative {@code operator}, in chains of bounded length so that the tree stays shallow. */

@@ -14,7 +14,9 @@ import dev.lockstep.expression.Expression.Literal;
 import dev.lockstep.expression.Expression.Parameter;
 import dev.lockstep.expression.ScalarFunction;
 import dev.lockstep.expression.evaluation.ConstantFolder;
+import dev.lockstep.expression.text.ArrayText;
 import dev.lockstep.expression.text.TextInput;
+import dev.lockstep.expression.value.SqlTimeZone;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -52,6 +54,12 @@ public final class Coercions {
     public static boolean canCoerce(DataType source, DataType target, CoercionContext context) {
         TypeKind sourceKind = source.kind();
         TypeKind targetKind = target.kind();
+        if (source.isArray() || target.isArray()) {
+            return source.equals(target)
+                    || sourceKind == TypeKind.UNKNOWN
+                    || (context == CoercionContext.EXPLICIT && source.isText() && target.isText())
+                    || haveSameText(source, target);
+        }
         boolean isImplicit = sourceKind == TypeKind.UNKNOWN
                 || (source.isText() && target.isText())
                 || TypeCategory.isWidening(sourceKind, targetKind);
@@ -65,6 +73,19 @@ public final class Coercions {
                         || source.isText()
                         || EnumSet.of(sourceKind, targetKind).equals(EnumSet.of(TypeKind.BOOLEAN, TypeKind.INTEGER));
         };
+    }
+
+    /** Gives {@code operand} another type of the same kind, without checking its value. */
+    public static Expression relabel(Expression operand, DataType target) {
+        return ConstantFolder.foldNode(new Cast(operand, target));
+    }
+
+    /** Throws for an array, whose text does not sort as its elements do. */
+    public static Expression checkOrdered(Expression operand) {
+        if (operand.type().isArray()) {
+            throw new LockstepException(ErrorCode.FEATURE_NOT_SUPPORTED, "the order of arrays is not supported");
+        }
+        return operand;
     }
 
     /** Converts the operand of {@code construct}, such as WHERE or AND, to boolean. */
@@ -133,7 +154,8 @@ public final class Coercions {
         for (Expression operand : operands) {
             if (operand instanceof Literal literal && literal.value() == null && !common.isText()) {
                 resolved.add(new Literal(null, common));
-            } else if (common.isPaddedText() && operand.type().kind() == TypeKind.UNKNOWN) {
+            } else if (common.derived() != null
+                    || (common.isPaddedText() && operand.type().kind() == TypeKind.UNKNOWN)) {
                 resolved.add(convert(operand, common));
             } else {
                 resolved.add(
@@ -180,12 +202,15 @@ public final class Coercions {
             return operand;
         }
         if (operand instanceof Parameter parameter && operand.type().kind() == TypeKind.UNKNOWN) {
-            DataType type = target.isPaddedText() ? target : DataType.of(target.kind());
+            DataType type = target.isPaddedText() ? target : target.withoutModifiers();
             return convert(new Parameter(parameter.index(), type), target);
         }
         if (operand.type().isPaddedText()) {
             return convert(
                     ConstantFolder.foldNode(new Call(ScalarFunction.RTRIM, List.of(operand), DataType.TEXT)), target);
+        }
+        if (target.isArray() && target.equals(DataType.arrayOf(target.getElementType()))) {
+            return convertToArray(operand, target);
         }
         if (operand instanceof Literal(String text, DataType source) && source.kind() == TypeKind.UNKNOWN) {
             if (checksDateSpelling(target)) {
@@ -222,6 +247,29 @@ public final class Coercions {
         return TypeCategory.forKind(target.kind()) == TypeCategory.DATE_TIME && !LenientBinding.isEnabled();
     }
 
+    private static Expression convertToArray(Expression operand, DataType target) {
+        if (operand instanceof Literal(String text, DataType _)
+                && !target.getElementType().equals(DataType.TIMESTAMPTZ)) {
+            return new Literal(ArrayText.normalizeArray(text, target.getElementType(), SqlTimeZone.UTC), target);
+        } else if (operand instanceof Literal || operand instanceof Parameter || haveSameText(operand.type(), target)) {
+            return relabel(operand, target);
+        }
+        throw LockstepException.format(
+                ErrorCode.FEATURE_NOT_SUPPORTED,
+                "a cast from %s to %s is supported only for constants",
+                operand.type(),
+                target);
+    }
+
+    /** Returns whether an array keeps its text format when it becomes one of type {@code target}. */
+    private static boolean haveSameText(DataType source, DataType target) {
+        return source.isArray()
+                && target.isArray()
+                && (target.getElementType().isInteger()
+                        || target.getElementType().isText())
+                && canCoerce(source.getElementType(), target.getElementType(), CoercionContext.IMPLICIT);
+    }
+
     /** Recognizes most constants that need no rounding or range error, and so no evaluator, to become a {@code type}. */
     private static boolean holdsExactly(DataType type, Number value) {
         if (type.isInteger()) {
@@ -242,6 +290,9 @@ public final class Coercions {
         }
         if (left.kind() == TypeKind.UNKNOWN) {
             return right;
+        }
+        if (left.isArray()) {
+            return haveSameText(left, right) ? right : left;
         }
         TypeKind kind = TypeCategory.isWidening(left.kind(), right.kind()) ? right.kind() : left.kind();
         if (kind == TypeKind.NUMERIC && left.isFixedPoint() && right.isFixedPoint()) {

@@ -39,7 +39,12 @@ final class OverloadResolver {
 
     static Overload resolveOverload(ScalarFunction function, List<DataType> argumentTypes) {
         List<TypeKind> kinds = new ArrayList<>(argumentTypes.size());
-        argumentTypes.forEach(type -> kinds.add(type.kind()));
+        for (DataType type : argumentTypes) {
+            if (type.isArray()) {
+                throw createUndefinedError(function.getDisplayName(), argumentTypes);
+            }
+            kinds.add(type.kind());
+        }
         return RESOLUTIONS.computeIfAbsent(
                 new Signature(function, kinds), _ -> new OverloadResolver(function, argumentTypes).selectCandidate());
     }
@@ -134,8 +139,9 @@ final class OverloadResolver {
 
     private static LockstepException createError(
             ErrorCode code, String name, List<DataType> argumentTypes, String problem) {
-        List<String> typeNames =
-                argumentTypes.stream().map(type -> type.kind().getSqlName()).toList();
+        List<String> typeNames = argumentTypes.stream()
+                .map(type -> type.withoutModifiers().toString())
+                .toList();
         return new LockstepException(
                 code,
                 Character.isLetter(name.charAt(0))

@@ -26,6 +26,7 @@ public final class FunctionRegistry {
             InexactDecimalFunctions.class,
             StringFunctions.class,
             PatternFunctions.class,
+            ArrayFunctions.class,
             DateTimeTemplate.class,
             TemplateDateTimeParser.class,
             Casts.class,

@@ -28,8 +28,12 @@ public final class TextInput {
     private TextInput() {}
 
     public static long parse(String text, DataType type, ValuePool pool) {
+        return parse(text, type, SqlTimeZone.UTC, pool);
+    }
+
+    static long parse(String text, DataType type, SqlTimeZone zone, ValuePool pool) {
         byte[] bytes = text.getBytes(UTF_8);
-        return parse(bytes, 0, bytes.length, type, pool);
+        return parse(bytes, 0, bytes.length, type, zone, pool);
     }
 
     /** Parses UTF-8 bytes. A timestamptz without a zone is in UTC. */

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * Parses the stream of a COPY FROM in text or CSV format, in constant memory, and passes on each row as words. A
  * failure names the line, and the column and value where there is one.
  */
-public final class CopyLoader {
+public final class CopyLoader implements CopyInput {
     private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
     private static final int MAX_SAMPLE_RECORD_COUNT = 16;
     private static final int MAX_SAMPLE_BYTES = 64 << 10;
@@ -71,13 +71,13 @@ public final class CopyLoader {
         this.memoryCheck = memoryCheck;
     }
 
-    /** Parses the next bytes, and may modify them. */
+    @Override
     public void appendChunk(byte[] chunk) {
         recordSplitter.appendChunk(chunk);
         memoryCheck.accept(COPIES_PER_RECORD * recordSplitter.getSizeBytes());
     }
 
-    /** Ends the input and returns the number of rows. */
+    @Override
     public long finish() {
         recordSplitter.finish();
         if (parser == null) {
@@ -114,6 +114,9 @@ public final class CopyLoader {
                         sampleRecords.get(index), 0, sampleRecords.get(index).length, sampleLineNumbers.get(index)))
                 .mapToObj(sampleRecords::get)
                 .toList();
+        if (options.matchesHeader()) {
+            checkHeader(dataRecords.isEmpty() ? new byte[0] : dataRecords.getFirst());
+        }
         CopyLayout layout = new LayoutDetector(dataRecords, columns, options, zone).detectLayout();
         RowParser created = new RowParser(columns, options, zone, layout);
         parser = created;
@@ -124,6 +127,16 @@ public final class CopyLoader {
             loadRecord(created, record, 0, record.length, sampleLineNumbers.get(index));
         }
         sampleRecords.clear();
+    }
+
+    private void checkHeader(byte[] record) {
+        List<String> expectedNames = columns.stream().map(Column::name).toList();
+        if (!new FieldSplitter(options, options.delimiter())
+                .splitToStrings(record)
+                .equals(expectedNames)) {
+            throw LockstepException.format(
+                    ErrorCode.BAD_COPY_FORMAT, "line 1: HEADER MATCH expects the column names %s", expectedNames);
+        }
     }
 
     private void loadRecord(RowParser rowParser, byte[] bytes, int start, int end, long lineNumber) {

@@ -11,9 +11,12 @@ import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Words;
 import dev.lockstep.expression.text.TextOutput;
 import dev.lockstep.expression.value.SqlTimeZone;
+import dev.lockstep.pgwire.format.DataRowEncoder;
+import dev.lockstep.pgwire.format.FormatCodes;
 import dev.lockstep.pgwire.format.RowEncoder;
 import dev.lockstep.pgwire.wire.MessageBuffer;
 import dev.lockstep.sql.statement.CopyOptions;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -25,9 +28,14 @@ public record CopyRowEncoder(List<Column> columns, CopyOptions options, SqlTimeZ
 
     static final String CONTROL_LETTERS = "bfnrtv";
 
-    /** Writes the line of column names, if the options ask for it. */
+    /** Writes the header of the binary format, or the line of column names if the options ask for it. */
     public void writeHeader(MessageBuffer output) {
-        if (options.header()) {
+        if (options.isBinary()) {
+            output.beginMessage('d')
+                    .getBytes()
+                    .writeRaw(BinaryCopyLoader.SIGNATURE.getBytes(StandardCharsets.ISO_8859_1));
+            output.writeInt(0).writeInt(0).endMessage();
+        } else if (options.header()) {
             ValuePool pool = new ValuePool();
             Batch names = new Batch(columns.size());
             names.appendRow(
@@ -36,12 +44,29 @@ public record CopyRowEncoder(List<Column> columns, CopyOptions options, SqlTimeZ
                             .toArray(),
                     1);
             List<Column> textColumns = Collections.nCopies(columns.size(), new Column("name", DataType.TEXT, false));
-            new CopyRowEncoder(textColumns, options, zone).writeRows(names, pool, output);
+            CopyOptions unforced = new CopyOptions(
+                    options.format(),
+                    options.delimiter(),
+                    options.nullText(),
+                    false,
+                    options.quote(),
+                    options.escape());
+            new CopyRowEncoder(textColumns, unforced, zone).writeRows(names, pool, output);
+        }
+    }
+
+    public void writeTrailer(MessageBuffer output) {
+        if (options.isBinary()) {
+            output.beginMessage('d').writeShort(-1).endMessage();
         }
     }
 
     @Override
     public void writeRow(Batch batch, int rowIndex, ValuePool pool, MessageBuffer output) {
+        if (options.isBinary()) {
+            new DataRowEncoder(columns, FormatCodes.BINARY, zone).writeMessage('d', batch, rowIndex, pool, output);
+            return;
+        }
         ByteWriter bytes = output.beginMessage('d').getBytes();
         for (int index = 0; index < columns.size(); index++) {
             if (index > 0) {
@@ -53,7 +78,8 @@ public record CopyRowEncoder(List<Column> columns, CopyOptions options, SqlTimeZ
             } else {
                 int start = bytes.getSize();
                 TextOutput.write(word, columns.get(index).type(), zone, pool, bytes);
-                if (needsEscaping(bytes.getArray(), start, bytes.getSize())) {
+                if (options.forced().quoted().contains(index)
+                        || needsEscaping(bytes.getArray(), start, bytes.getSize())) {
                     escapeSuffix(start, bytes);
                 }
             }

@@ -63,10 +63,10 @@ final class FieldSplitter {
             writeIndex = fieldStart;
             if (isAtNull(end)) {
                 readIndex += nullText.length;
-                addField(fieldStart, NULL_LENGTH);
+                addField(fieldStart, options.forced().notNull().contains(fieldCount) ? nullText.length : NULL_LENGTH);
             } else {
                 readField(end);
-                addField(fieldStart, writeIndex - fieldStart);
+                addField(fieldStart, isForcedNull(fieldStart) ? NULL_LENGTH : writeIndex - fieldStart);
             }
         }
     }
@@ -110,6 +110,12 @@ final class FieldSplitter {
         return lengths[index] == NULL_LENGTH
                 ? Words.NULL
                 : TextInput.parse(bytes, starts[index], lengths[index], type, zone, pool);
+    }
+
+    private boolean isForcedNull(int fieldStart) {
+        return writeIndex - fieldStart == nullText.length
+                && options.forced().nullable().contains(fieldCount)
+                && Arrays.equals(bytes, fieldStart, writeIndex, nullText, 0, nullText.length);
     }
 
     private boolean isAtNull(int end) {

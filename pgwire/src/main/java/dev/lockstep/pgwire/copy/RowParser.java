@@ -45,8 +45,10 @@ final class RowParser {
             return false;
         }
         if (!hasExpectedFields()) {
-            throw createFormatError("expected %d fields but found %d"
-                    .formatted(Math.max(columns.size(), layout.paddedFieldCount()), fieldCount));
+            int expectedCount = fields.areEmptyFrom(columns.size())
+                    ? Math.max(columns.size(), layout.paddedFieldCount())
+                    : columns.size();
+            throw createFormatError("expected %d fields but found %d".formatted(expectedCount, fieldCount));
         }
         if (fields.lacksSpace()) {
             throw createFormatError("expected a space after each delimiter, as in the header");

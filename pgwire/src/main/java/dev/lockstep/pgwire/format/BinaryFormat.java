@@ -27,6 +27,10 @@ public final class BinaryFormat {
 
     /** Appends a word that is neither NULL nor an error, without a length. */
     static void write(long word, DataType type, ValuePool pool, MessageBuffer output) {
+        if (type.isArray()) {
+            BinaryArrays.write(TextWords.toString(word, pool), type.getElementType(), output);
+            return;
+        }
         switch (type.kind()) {
             case BOOLEAN -> output.writeByte((int) word);
             case SMALLINT -> output.writeShort((int) word);
@@ -59,7 +63,7 @@ public final class BinaryFormat {
         return switch (type) {
             case BOOL -> Words.fromBoolean(input.get() != 0);
             case INT2 -> input.getShort();
-            case INT4 -> input.getInt();
+            case INT4, OID -> input.getInt();
             case INT8 -> IntegerWords.fromLong(input.getLong(), pool);
             case NUMERIC -> DecimalWords.fromBigDecimal(BinaryNumerics.read(input), pool);
             case FLOAT4 -> Words.fromDouble(input.getFloat());
@@ -69,6 +73,8 @@ public final class BinaryFormat {
             case TIMESTAMP, TIMESTAMPTZ -> decodeTimestamp(input.getLong());
             case INTERVAL -> new Interval(input.getInt(12), input.getInt(8), input.getLong(0)).toWord(pool);
             case UUID -> pool.intern(bytes);
+            case INT2VECTOR, OIDVECTOR -> throw createFormatError(type);
+            default -> TextWords.fromString(BinaryArrays.read(input, type), pool);
         };
     }
 

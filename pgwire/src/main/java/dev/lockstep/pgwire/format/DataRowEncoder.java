@@ -32,7 +32,12 @@ public record DataRowEncoder(List<Column> columns, FormatCodes formats, SqlTimeZ
 
     @Override
     public void writeRow(Batch batch, int rowIndex, ValuePool pool, MessageBuffer output) {
-        ByteWriter bytes = output.beginMessage('D').writeShort(columns.size()).getBytes();
+        writeMessage('D', batch, rowIndex, pool, output);
+    }
+
+    /** A row of a binary COPY has the same body as a DataRow. */
+    public void writeMessage(char type, Batch batch, int rowIndex, ValuePool pool, MessageBuffer output) {
+        ByteWriter bytes = output.beginMessage(type).writeShort(columns.size()).getBytes();
         for (int index = 0; index < columns.size(); index++) {
             long word = batch.getWord(index, rowIndex);
             int start = output.writeInt(-1).getBytes().getSize();

@@ -5,6 +5,8 @@ import java.util.List;
 
 /** The format codes of a Bind message: none (all text), one for all values, or one for each. */
 public record FormatCodes(List<Integer> codes) {
+    public static final FormatCodes BINARY = new FormatCodes(List.of(1));
+
     public static final FormatCodes TEXT = new FormatCodes(List.of());
 
     public FormatCodes {

@@ -10,6 +10,7 @@ import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Values;
 import dev.lockstep.core.Words;
 import dev.lockstep.expression.Expression.Literal;
+import dev.lockstep.expression.text.ArrayText;
 import dev.lockstep.expression.text.TextInput;
 import dev.lockstep.expression.value.SqlTimeZone;
 import dev.lockstep.pgwire.feed.FeedRows;
@@ -114,7 +115,7 @@ final class ExtendedQueries {
     }
 
     private SessionObjects.Prepared prepareStatement(String text, List<PostgresType> declaredTypes) {
-        ParsedScript script = CatalogQueries.parseScript(text, session);
+        ParsedScript script = session.parseScript(text);
         List<ParsedStatement> statements = script.statements();
         if (statements.size() > 1) {
             throw new LockstepException(
@@ -171,7 +172,12 @@ final class ExtendedQueries {
                         : TextInput.parseParameter(
                                 bytes, type, session.getSettings().getTimeZone(), parameterPool);
             }
-            literals.add(new Literal(Values.toObject(word, type, parameterPool), type));
+            Object value = Values.toObject(word, type, parameterPool);
+            if (type.isArray() && value instanceof String text) {
+                value = ArrayText.normalizeArray(
+                        text, type.getElementType(), session.getSettings().getTimeZone());
+            }
+            literals.add(new Literal(value, type));
         }
         return literals;
     }

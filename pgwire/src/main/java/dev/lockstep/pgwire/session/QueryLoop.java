@@ -46,6 +46,7 @@ final class QueryLoop {
         runner = new StatementRunner(session, feeds, client, objects);
         undoLog = new StatementUndoLog(session, output, objects.statements());
         extendedQueries = new ExtendedQueries(session, backend, output, objects, undoLog);
+        session.setSavepointRollbackHandler(objects::closeCursorsAfterSavepoint);
         session.setTransactionEndHandler(objects::closeCursors);
     }
 
@@ -71,7 +72,7 @@ final class QueryLoop {
         } finally {
             undoLog.clear();
             objects.clear();
-            session.abort();
+            session.close();
         }
     }
 
@@ -112,7 +113,7 @@ final class QueryLoop {
     private void runSimpleQuery(String text) {
         undoLog.recordChange("");
         objects.statements().removeObject("");
-        ParsedScript script = CatalogQueries.parseScript(text, session);
+        ParsedScript script = session.parseScript(text);
         try (QueryMemory.Reservation reservation = session.getWaiter().openHeapReservation()) {
             reservation.resize(script.sizeBytes());
             runStatements(script.statements());

@@ -28,9 +28,11 @@ record SessionObjects(Registry<Prepared> statements, Registry<BoundPortal> porta
     static final class NamedCursor implements Registry.Entry {
         private final ResultCursor cursor;
         private final boolean isHeld;
+        private final long savepointCount;
         private boolean isCommitted;
 
-        NamedCursor(ResultCursor cursor, boolean isHeld) {
+        NamedCursor(ResultCursor cursor, boolean isHeld, long savepointCount) {
+            this.savepointCount = savepointCount;
             this.cursor = cursor;
             this.isHeld = isHeld;
         }
@@ -71,6 +73,11 @@ record SessionObjects(Registry<Prepared> statements, Registry<BoundPortal> porta
             cursor.isCommitted |= isCommitted && cursor.isHeld;
             return !cursor.isCommitted;
         });
+    }
+
+    /** Closes the cursors that were declared after the savepoint with {@code sequence}. */
+    void closeCursorsAfterSavepoint(long sequence) {
+        cursors.removeMatching(cursor -> cursor.savepointCount > sequence);
     }
 
     void closePortals() {

@@ -4,6 +4,8 @@ import dev.lockstep.core.Column;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.expression.value.SqlTimeZone;
+import dev.lockstep.pgwire.copy.BinaryCopyLoader;
+import dev.lockstep.pgwire.copy.CopyInput;
 import dev.lockstep.pgwire.copy.CopyLoader;
 import dev.lockstep.pgwire.copy.CopyRowEncoder;
 import dev.lockstep.pgwire.feed.FeedRows;
@@ -18,7 +20,6 @@ import dev.lockstep.query.TransactionStatus;
 import dev.lockstep.query.budget.QueryMemory;
 import dev.lockstep.query.feed.FeedService;
 import dev.lockstep.query.write.PendingStatement;
-import dev.lockstep.sql.SqlErrors;
 import dev.lockstep.sql.statement.CopyOptions;
 import dev.lockstep.sql.statement.Statement;
 import java.util.List;
@@ -92,7 +93,9 @@ final class StatementRunner {
                         .addObject(
                                 declare.name(),
                                 () -> new SessionObjects.NamedCursor(
-                                        openCursor(declare.source(), declare.withHold()), declare.withHold()));
+                                        openCursor(declare.source(), declare.withHold()),
+                                        declare.withHold(),
+                                        session.getSavepointCount()));
                 yield "DECLARE CURSOR";
             }
             case Statement.CloseCursor close -> {
@@ -131,22 +134,24 @@ final class StatementRunner {
         List<Column> columns = statement.columnIndexes().stream()
                 .map(statement.table().columns()::get)
                 .toList();
-        checkTextual(statement.options());
-        writeCopyResponse('G', columns.size());
+        writeCopyResponse('G', columns.size(), statement.options());
         client.flush();
         try (QueryMemory.Reservation reservation = session.getWaiter().openHeapReservation()) {
-            readCopyData(new CopyLoader(
-                    columns,
-                    statement.options(),
-                    getTimeZone(),
-                    copy.writer()::getPool,
-                    copy.writer()::appendRow,
-                    reservation::resize));
+            readCopyData(
+                    statement.options().isBinary()
+                            ? new BinaryCopyLoader(columns, copy.writer(), reservation::resize)
+                            : new CopyLoader(
+                                    columns,
+                                    statement.options(),
+                                    getTimeZone(),
+                                    copy.writer()::getPool,
+                                    copy.writer()::appendRow,
+                                    reservation::resize));
         }
         return copy.writer().finishStatement();
     }
 
-    private void readCopyData(CopyLoader loader) {
+    private void readCopyData(CopyInput loader) {
         while (true) {
             FrontendMessage message = client.readMessage();
             session.getWaiter().checkCanceled();
@@ -168,7 +173,7 @@ final class StatementRunner {
     }
 
     private long copyToClient(Statement.CopyTo copy) {
-        checkTextual(copy.options());
+
         long rowCount = 0;
         if (copy.source() instanceof Statement.Subscribe subscribe) {
             streamSubscription(
@@ -180,6 +185,7 @@ final class StatementRunner {
                 CopyRowEncoder encoder = new CopyRowEncoder(cursor.getColumns(), copy.options(), getTimeZone());
                 beginCopyOut(encoder);
                 rowCount = cursor.sendRows(Long.MAX_VALUE, encoder, client);
+                encoder.writeTrailer(client.getOutput());
             }
         }
         client.getOutput().writeEmptyMessage('c');
@@ -196,20 +202,17 @@ final class StatementRunner {
     }
 
     private void beginCopyOut(CopyRowEncoder encoder) {
-        writeCopyResponse('H', encoder.columns().size());
+        writeCopyResponse('H', encoder.columns().size(), encoder.options());
         encoder.writeHeader(client.getOutput());
     }
 
-    private void writeCopyResponse(char type, int columnCount) {
+    private void writeCopyResponse(char type, int columnCount, CopyOptions options) {
+        int formatCode = options.isBinary() ? 1 : 0;
         MessageBuffer output =
-                client.getOutput().beginMessage(type).writeByte(0).writeShort(columnCount);
-        output.getBytes().writeRaw(new byte[columnCount * Short.BYTES]);
-        output.endMessage();
-    }
-
-    private static void checkTextual(CopyOptions options) {
-        if (options.format() == CopyOptions.Format.BINARY) {
-            throw SqlErrors.createUnsupported("COPY in binary format");
+                client.getOutput().beginMessage(type).writeByte(formatCode).writeShort(columnCount);
+        for (int index = 0; index < columnCount; index++) {
+            output.writeShort(formatCode);
         }
+        output.endMessage();
     }
 }

@@ -1,5 +1,7 @@
 package dev.lockstep.sql.binder;
 
+import static java.util.Objects.requireNonNullElseGet;
+
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
@@ -23,6 +25,7 @@ import dev.lockstep.sql.query.Constants;
 import dev.lockstep.sql.query.ParameterUses;
 import dev.lockstep.sql.query.QueryBinder;
 import dev.lockstep.sql.query.RowExpressionBinder;
+import dev.lockstep.sql.query.SetConfigBinder;
 import dev.lockstep.sql.statement.BoundStatement;
 import dev.lockstep.sql.statement.Statement;
 import dev.lockstep.sql.statement.StatementDescription;
@@ -173,13 +176,14 @@ public final class Binder {
         }
         Statement statement;
         try {
-            statement = bindStatement(parsed.syntax());
+            statement = requireNonNullElseGet(
+                    SetConfigBinder.findStatement(parsed.syntax(), context), () -> bindStatement(parsed.syntax()));
         } catch (StackOverflowError error) {
             // Views, common tables and subqueries multiply each other's depth, which no single limit sees in advance.
             throw SqlErrors.createTooDeep(error);
         }
-        if (context.readsSystemView() && parsed.syntax() instanceof SchemaChange) {
-            throw SqlErrors.createUnsupported("a system catalog in a definition");
+        if (context.getAdHocConstruct() != null && parsed.syntax() instanceof SchemaChange) {
+            throw SqlErrors.createUnsupported(context.getAdHocConstruct() + " in a definition");
         }
         context.getReferencedRelationIds().forEach(id -> access.requireGrant(Privilege.READ, id));
         return access.attachTo(statement, context.readsSystemView());
@@ -188,6 +192,12 @@ public final class Binder {
     private Statement bindStatement(StatementSyntax syntax) {
         return switch (syntax) {
             case SessionCommand command -> command.statement();
+            case StatementSyntax.ValidatedCommand command -> {
+                command.queries()
+                        .forEach(query -> QueryBinder.bind(
+                                query, new BindingContext(context.getCatalog(), List.of(), SqlTimeZone.UTC)));
+                yield command.statement();
+            }
             case QueryStatement query -> bindSelect(query);
             case SubscribeSyntax subscribe -> bindSubscribe(subscribe);
             case DeclareSyntax declare ->
@@ -197,8 +207,11 @@ public final class Binder {
                 yield new Statement.ExplainQuery(query.getVisiblePlan(), query.getColumns());
             }
             case ExplainViewSyntax explain -> bindExplainView(explain.viewName());
-            case CopyToSyntax copy ->
-                new Statement.CopyTo(bindStatement(copy.source()), CopyOptionsBinder.bind(copy.options()));
+            case CopyToSyntax copy -> {
+                Statement source = bindStatement(copy.source());
+                yield new Statement.CopyTo(
+                        source, CopyOptionsBinder.bind(copy.options(), source.getResultColumns(), false));
+            }
             case CopyFromSyntax copy -> new WriteBinder(context, access).bindCopyFrom(copy);
             case InsertSyntax insert -> new WriteBinder(context, access).bindInsert(insert);
             case UpdateSyntax update -> new WriteBinder(context, access).bindUpdate(update);

@@ -93,6 +93,17 @@ final class SchemaBinder {
                         create.name(),
                         create.ifNotExists(),
                         () -> bindView(create));
+            case StatementSyntax.AddPrimaryKey add -> {
+                CatalogTable table = catalog.getUserTable(add.tableName());
+                access.requireGrant(Privilege.ADMIN, table.id());
+                if (catalog.getConnectors().stream()
+                        .anyMatch(connector -> connector.relationIds().contains(table.id()))) {
+                    throw SqlErrors.createUnsupported("adding a primary key to the table of a source");
+                }
+                yield createChange(
+                        "ALTER TABLE",
+                        catalog.buildNextVersion().putRelation(TableBinder.addPrimaryKey(table, add.columnNames())));
+            }
             case AlterOptions alter -> alterOptions(alter);
             case AlterConnector alter -> {
                 access.requireSuperuser();

@@ -3,7 +3,9 @@ package dev.lockstep.sql.binder;
 import com.google.common.collect.ImmutableList;
 import dev.lockstep.core.Column;
 import dev.lockstep.core.DataType;
+import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.Interval;
+import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.core.TypeKind;
 import dev.lockstep.expression.Expression;
@@ -66,6 +68,24 @@ final class TableBinder {
         return table.withRetention(retention);
     }
 
+    static CatalogTable addPrimaryKey(CatalogTable table, List<String> keyNames) {
+        if (!table.definition().primaryKey().isEmpty()) {
+            throw LockstepException.format(
+                    ErrorCode.DUPLICATE_OBJECT, "table \"%s\" already has a primary key", table.name());
+        }
+        SchemaBinder.checkDistinctColumns(keyNames);
+        List<Column> columns = table.columns().stream()
+                .map(column ->
+                        keyNames.contains(column.name()) ? createKeyColumn(column.name(), column.type()) : column)
+                .toList();
+        List<Integer> key =
+                keyNames.stream().map(table.definition()::getColumnIndex).toList();
+        return new CatalogTable(
+                new TableDefinition(table.id(), table.name(), columns, key),
+                table.declaredDefaults(),
+                table.retention());
+    }
+
     /** Takes the retention options; one that is absent keeps its value in {@code current}. The zone goes with the column. */
     static @Nullable TableRetention bindRetention(
             CatalogTable catalogTable, Options options, @Nullable TableRetention current, SqlTimeZone sessionZone) {
@@ -118,16 +138,20 @@ final class TableBinder {
                 .findFirst();
     }
 
-    /** Keys compare by identity, so a type in which different values can be equal cannot be part of one. */
     private static Column bindColumn(ColumnSyntax syntax, boolean isKey) {
         DataType type = TypeNames.resolve(syntax.type());
         if (type.equals(DataType.REAL)) {
             throw SqlErrors.createUnsupported("a table column of type real (use double precision)");
         }
-        if (isKey && !WordComparator.forType(type).isEqualityIdentity()) {
+        return isKey ? createKeyColumn(syntax.name(), type) : new Column(syntax.name(), type, !syntax.notNull());
+    }
+
+    /** Keys compare by identity, so a type in which different values can be equal cannot be part of one. */
+    private static Column createKeyColumn(String name, DataType type) {
+        if (!WordComparator.forType(type).isEqualityIdentity()) {
             throw SqlErrors.createUnsupported("a primary key on column \"%s\" of type %s"
-                    .formatted(syntax.name(), type.kind() == TypeKind.NUMERIC ? "numeric without a precision" : type));
+                    .formatted(name, type.kind() == TypeKind.NUMERIC ? "numeric without a precision" : type));
         }
-        return new Column(syntax.name(), type, !isKey && !syntax.notNull());
+        return new Column(name, type, false);
     }
 }

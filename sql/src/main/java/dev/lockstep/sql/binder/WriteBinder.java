@@ -39,8 +39,14 @@ final class WriteBinder {
 
     Statement bindCopyFrom(CopyFromSyntax copy) {
         CatalogTable table = getWritableTable(copy.tableName());
+        List<Integer> indexes = resolveColumns(table, copy.columnNames());
         return new Statement.CopyFrom(
-                table, resolveColumns(table, copy.columnNames()), CopyOptionsBinder.bind(copy.options()));
+                table,
+                indexes,
+                CopyOptionsBinder.bind(
+                        copy.options(),
+                        indexes.stream().map(table.columns()::get).toList(),
+                        true));
     }
 
     Statement bindTruncate(TruncateSyntax truncate) {

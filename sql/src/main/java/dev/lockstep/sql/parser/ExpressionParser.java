@@ -3,6 +3,7 @@ package dev.lockstep.sql.parser;
 import dev.lockstep.sql.SqlErrors;
 import dev.lockstep.sql.parser.Token.Kind;
 import dev.lockstep.sql.syntax.ExpressionSyntax;
+import dev.lockstep.sql.syntax.ExpressionSyntax.ArrayConstructor;
 import dev.lockstep.sql.syntax.ExpressionSyntax.BooleanTest;
 import dev.lockstep.sql.syntax.ExpressionSyntax.ColumnName;
 import dev.lockstep.sql.syntax.ExpressionSyntax.Conjunction;
@@ -18,6 +19,7 @@ import dev.lockstep.sql.syntax.ExpressionSyntax.QuantifiedList;
 import dev.lockstep.sql.syntax.ExpressionSyntax.QuantifiedSubquery;
 import dev.lockstep.sql.syntax.ExpressionSyntax.RangeTest;
 import dev.lockstep.sql.syntax.ExpressionSyntax.SortItem;
+import dev.lockstep.sql.syntax.ExpressionSyntax.Subscript;
 import dev.lockstep.sql.syntax.ExpressionSyntax.TypeCast;
 import dev.lockstep.sql.syntax.ExpressionSyntax.TypeName;
 import java.util.ArrayList;
@@ -129,8 +131,7 @@ final class ExpressionParser {
             };
         }
         if (token.kind() != Kind.WORD) {
-            tokens.refuse("an array subscript", "[");
-            return token.matches("::") ? Precedence.CAST : Precedence.NONE;
+            return token.matches("::") || token.matches("[") ? Precedence.CAST : Precedence.NONE;
         }
         return switch (token.text()) {
             case "or" -> Precedence.OR;
@@ -162,10 +163,8 @@ final class ExpressionParser {
                 yield FunctionCall.of("timezone", List.of(parseAbove(precedence), left));
             }
             case COLLATE -> parseCollation(left);
-            case CAST -> {
-                tokens.expect("::");
-                yield new TypeCast(left, TypeNameParser.parseTypeName(tokens));
-            }
+            case CAST ->
+                tokens.accept("::") ? new TypeCast(left, TypeNameParser.parseTypeName(tokens)) : parseSubscript(left);
             default -> parseRightOperand(left, parseOperatorSymbol(), precedence);
         };
     }
@@ -204,26 +203,27 @@ final class ExpressionParser {
         if (tokens.isAtParenthesizedQuery()) {
             return new QuantifiedSubquery(symbol, isAll, left, queries.parseParenthesizedQuery());
         }
-        tokens.expect("(");
-        if (tokens.isAt(Kind.STRING) || tokens.isAt(Kind.PARAMETER)) {
-            ExpressionSyntax array = primaries.parsePrimary();
-            TypeName elementType = tokens.accept("::") ? TypeNameParser.parseArrayElementType(tokens) : null;
-            tokens.expect(")");
-            return new QuantifiedArray(symbol, isAll, left, array, elementType);
-        } else if (!tokens.accept("array", "[")) {
-            throw SqlErrors.createUnsupported(
-                    "ANY or ALL over anything but a subquery, ARRAY[...], a string or a parameter");
-        }
-        List<ExpressionSyntax> elements = parseExpressions();
-        tokens.expect("]");
-        if (tokens.accept("::")) {
-            TypeName elementType = TypeNameParser.parseArrayElementType(tokens);
-            elements = elements.stream()
+        ExpressionSyntax array = tokens.parseParenthesized(this::parseExpression);
+        if (array instanceof TypeCast(ArrayConstructor(List<ExpressionSyntax> elements), TypeName type)
+                && !elements.isEmpty()
+                && type.name().endsWith(TypeName.ARRAY_SUFFIX)) {
+            TypeName elementType = new TypeName(type.getElementName(), type.modifiers());
+            array = new ArrayConstructor(elements.stream()
                     .<ExpressionSyntax>map(element -> new TypeCast(element, elementType))
-                    .toList();
+                    .toList());
         }
-        tokens.expect(")");
-        return new QuantifiedList(symbol, isAll, left, elements, true);
+        return array instanceof ArrayConstructor constructor
+                        && !constructor.elements().isEmpty()
+                ? new QuantifiedList(symbol, isAll, left, constructor.elements(), true)
+                : new QuantifiedArray(symbol, isAll, left, array);
+    }
+
+    private ExpressionSyntax parseSubscript(ExpressionSyntax array) {
+        tokens.expect("[");
+        ExpressionSyntax index = parseExpression();
+        tokens.refuse("an array slice", ":");
+        tokens.expect("]");
+        return new Subscript(array, index);
     }
 
     private ExpressionSyntax parseIsTest(ExpressionSyntax left) {

@@ -39,6 +39,9 @@ final class FromParser {
     NamedTable parseNamedTable() {
         tokens.accept("only");
         boolean isQualified = tokens.peek(1).matches(".");
+        if (!isQualified && !tokens.peek(1).matches("(")) {
+            queries.addTableName(tokens.peek());
+        }
         return new NamedTable(tokens.expectRelationName(), isQualified);
     }
 

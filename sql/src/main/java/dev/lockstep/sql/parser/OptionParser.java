@@ -3,6 +3,7 @@ package dev.lockstep.sql.parser;
 import dev.lockstep.sql.parser.Token.Kind;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.StringJoiner;
 
 /** Parses option lists of the form {@code (name [=] [value], ...)}. */
@@ -20,13 +21,25 @@ final class OptionParser {
 
     /** Parses a parenthesized option list. An option without a value is {@code true}. */
     static Map<String, String> parseOptions(TokenStream tokens) {
+        return parseOptions(tokens, Set.of());
+    }
+
+    /** The options {@code columnListNames} take {@code *}, which becomes the empty string, or names, which NUL separates. */
+    static Map<String, String> parseOptions(TokenStream tokens, Set<String> columnListNames) {
         Map<String, String> options = new LinkedHashMap<>();
         tokens.expect("(");
         do {
             String name = parseName(tokens);
             tokens.accept("=");
-            tokens.refuse("a column list in the option " + name, "(");
-            String value = tokens.isAt(",") || tokens.isAt(")") ? "true" : parseValue(tokens);
+            String value;
+            if (columnListNames.contains(name)) {
+                value = tokens.accept("*")
+                        ? ""
+                        : String.join("\0", tokens.parseParenthesizedList(tokens::expectIdentifier));
+            } else {
+                tokens.refuse("a column list in the option " + name, "(");
+                value = tokens.isAt(",") || tokens.isAt(")") ? "true" : parseValue(tokens);
+            }
             if (options.put(name, value) != null) {
                 throw tokens.createSyntaxError("option \"%s\" is given twice".formatted(name));
             }

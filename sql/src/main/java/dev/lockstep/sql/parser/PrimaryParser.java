@@ -5,6 +5,8 @@ import dev.lockstep.sql.SqlLimits;
 import dev.lockstep.sql.parser.Token.Kind;
 import dev.lockstep.sql.syntax.ExpressionSyntax;
 import dev.lockstep.sql.syntax.ExpressionSyntax.AllColumns;
+import dev.lockstep.sql.syntax.ExpressionSyntax.ArrayConstructor;
+import dev.lockstep.sql.syntax.ExpressionSyntax.ArraySubquery;
 import dev.lockstep.sql.syntax.ExpressionSyntax.BooleanConstant;
 import dev.lockstep.sql.syntax.ExpressionSyntax.CaseBranch;
 import dev.lockstep.sql.syntax.ExpressionSyntax.CaseSyntax;
@@ -30,6 +32,7 @@ final class PrimaryParser {
     private static final Set<String> NILADIC_FUNCTIONS = Keywords.splitWords("""
             current_timestamp current_date localtimestamp current_time localtime current_user current_role session_user
             user current_catalog current_schema""");
+    private static final Set<String> SCHEMA_NAMES = Set.of("public", "pg_catalog", "information_schema", "lockstep");
     private static final Pattern INTEGER = Pattern.compile("\\s*[-+]?\\d+\\s*");
 
     private final TokenStream tokens;
@@ -63,13 +66,28 @@ final class PrimaryParser {
             return new ScalarSubquery(queries.parseParenthesizedQuery());
         }
         List<ExpressionSyntax> fields = tokens.parseParenthesized(expressions::parseExpressions);
+        if (fields.size() == 1 && tokens.peek(1).isIdentifier() && tokens.accept(".")) {
+            // As in PostgreSQL, a field's name is also a function of its record.
+            return FunctionCall.of(tokens.expectIdentifier(), fields);
+        }
         tokens.refuse("field selection from a composite value", ".");
         return fields.size() == 1 ? fields.getFirst() : new RowConstructor(fields);
     }
 
+    private ExpressionSyntax parseArray() {
+        if (!tokens.accept("[")) {
+            return new ArraySubquery(queries.parseParenthesizedQuery());
+        }
+        tokens.refuse("a multidimensional array", "[");
+        List<ExpressionSyntax> elements = tokens.isAt("]") ? List.of() : expressions.parseExpressions();
+        tokens.expect("]");
+        return new ArrayConstructor(elements);
+    }
+
     private ExpressionSyntax parseWord() {
-        tokens.refuse("ARRAY", "array");
-        if (tokens.accept("null")) {
+        if (tokens.accept("array")) {
+            return parseArray();
+        } else if (tokens.accept("null")) {
             return new NullConstant();
         } else if (tokens.isAt("true") || tokens.isAt("false")) {
             return new BooleanConstant(tokens.advance().matches("true"));
@@ -139,7 +157,7 @@ final class PrimaryParser {
         String name = tokens.expectIdentifier();
         String qualifier = null;
         while (tokens.accept(".")) {
-            qualifier = qualifier == null || qualifier.equals("public") ? name : qualifier + "." + name;
+            qualifier = qualifier == null || SCHEMA_NAMES.contains(qualifier) ? name : qualifier + "." + name;
             if (tokens.accept("*")) {
                 return new AllColumns(qualifier);
             }

@@ -1,5 +1,7 @@
 package dev.lockstep.sql.parser;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.sql.syntax.ExpressionSyntax;
@@ -19,7 +21,9 @@ import dev.lockstep.sql.syntax.QuerySyntax.SetOperation;
 import dev.lockstep.sql.syntax.QuerySyntax.SetOperator;
 import dev.lockstep.sql.syntax.QuerySyntax.ValuesSyntax;
 import dev.lockstep.sql.syntax.QuerySyntax.WithQuery;
+import dev.lockstep.sql.syntax.StatementSyntax.QueryStatement;
 import dev.lockstep.sql.syntax.TableSyntax;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -30,6 +34,8 @@ final class QueryParser {
     private static final Set<String> SELECT_LIST_TERMINATORS =
             Keywords.splitWords("from where group having window union intersect except order limit offset fetch ) ;");
 
+    private final Multiset<String> visibleCommonTables = HashMultiset.create();
+    private final List<Integer> relationNameOffsets = new ArrayList<>();
     private final TokenStream tokens;
     private final ExpressionParser expressions;
     private final FromParser tables;
@@ -59,8 +65,11 @@ final class QueryParser {
             if (!tokens.accept("with")) {
                 return parseOrderedQuery();
             }
-            tokens.refuse("WITH RECURSIVE", "recursive");
-            return new WithQuery(tokens.parseList(this::parseCommonTable), parseOrderedQuery());
+            boolean isRecursive = tokens.accept("recursive");
+            List<CommonTable> commonTables = tokens.parseList(() -> parseCommonTable(isRecursive));
+            QuerySyntax body = parseOrderedQuery();
+            commonTables.forEach(table -> visibleCommonTables.remove(table.name()));
+            return new WithQuery(isRecursive, commonTables, body);
         });
     }
 
@@ -68,14 +77,28 @@ final class QueryParser {
         return tokens.parseParenthesized(this::parseQuery);
     }
 
-    private CommonTable parseCommonTable() {
+    /** Notes an unqualified name in FROM. */
+    void addTableName(Token name) {
+        if (!visibleCommonTables.contains(name.text())) {
+            relationNameOffsets.add(name.start());
+        }
+    }
+
+    List<Integer> getRelationNameOffsets() {
+        return relationNameOffsets;
+    }
+
+    private CommonTable parseCommonTable(boolean isRecursive) {
         String name = tokens.expectIdentifier();
         List<String> columnNames = tokens.parseOptionalIdentifiers();
         tokens.expect("as");
         if (!tokens.accept("materialized")) {
             tokens.accept("not", "materialized");
         }
-        return new CommonTable(name, columnNames, parseParenthesizedQuery());
+        visibleCommonTables.add(name, isRecursive ? 1 : 0);
+        QuerySyntax query = parseParenthesizedQuery();
+        visibleCommonTables.add(name, isRecursive ? 0 : 1);
+        return new CommonTable(name, columnNames, query);
     }
 
     private QuerySyntax parseOrderedQuery() {
@@ -105,7 +128,7 @@ final class QueryParser {
     /** As in PostgreSQL, the clauses of {@code outer} belong to {@code body} itself, also if that is in parentheses. */
     private static QuerySyntax mergeClauses(QuerySyntax body, OrderedQuery outer) {
         if (body instanceof WithQuery with) {
-            return new WithQuery(with.tables(), mergeClauses(with.body(), outer));
+            return new WithQuery(with.isRecursive(), with.tables(), mergeClauses(with.body(), outer));
         }
         OrderedQuery inner =
                 body instanceof OrderedQuery ordered ? ordered : new OrderedQuery(body, List.of(), null, null, false);
@@ -205,5 +228,12 @@ final class QueryParser {
         boolean hasAlias =
                 !tokens.isAtAsOf() && (tokens.accept("as") || tokens.peek().isIdentifier());
         return new SelectItem(expression, hasAlias ? tokens.expectLabel() : null);
+    }
+
+    /** Parses a query with its optional AS OF. */
+    QueryStatement parseQueryStatement() {
+        QuerySyntax query = parseQuery();
+        return new QueryStatement(
+                query, tokens.accept("as", "of") ? getExpressionParser().parseExpression() : null);
     }
 }

@@ -71,7 +71,17 @@ final class SchemaParser {
 
     StatementSyntax parseAlter() {
         ObjectKind kind = parseObjectKind("ALTER");
+        tokens.accept("only");
         String name = tokens.expectRelationName();
+        if (tokens.accept("owner", "to")) {
+            return new ValidatedCommandParser(tokens, queries).parseOwner("ALTER " + kind.getKeywords(), name);
+        } else if (kind == ObjectKind.TABLE && tokens.accept("add")) {
+            skipConstraintName();
+            if (!tokens.accept("primary", "key")) {
+                throw SqlErrors.createUnsupported("ALTER TABLE ... ADD");
+            }
+            return new StatementSyntax.AddPrimaryKey(name, tokens.parseParenthesizedList(tokens::expectIdentifier));
+        }
         if (kind != ObjectKind.SOURCE && kind != ObjectKind.SINK) {
             return parseAlterOptions(kind, name);
         }
@@ -172,8 +182,10 @@ final class SchemaParser {
         Token first = tokens.peek();
         QuerySyntax query = queries.parseQuery();
         String queryText = tokens.getTextSince(first);
-        tokens.refuse("WITH NO DATA", "with", "no", "data");
-        tokens.accept("with", "data");
+        // A view is always maintained, so the REFRESH that follows in a dump has nothing to do.
+        if (!tokens.accept("with", "no", "data")) {
+            tokens.accept("with", "data");
+        }
         return new CreateView(name, materialized, ifNotExists, orReplace, columnNames, options, query, queryText);
     }
 

@@ -32,6 +32,14 @@ final class SessionParser {
             }
             case "commit", "end" -> parseTransactionEnd(new Statement.Commit());
             case "rollback", "abort" -> parseTransactionEnd(new Statement.Rollback());
+            case "savepoint" -> new Statement.CreateSavepoint(tokens.expectIdentifier());
+            case "release" -> new Statement.ReleaseSavepoint(parseSavepointName());
+            case "unlisten" -> {
+                if (!tokens.accept("*")) {
+                    tokens.expectIdentifier();
+                }
+                yield new Statement.NoOperation("UNLISTEN");
+            }
             case "set" -> parseSet();
             case "reset" -> new Statement.SetVariable(parseVariableName(), null, false);
             case "show" -> new Statement.ShowVariable(parseVariableName());
@@ -47,6 +55,11 @@ final class SessionParser {
             }
             default -> null;
         };
+    }
+
+    private String parseSavepointName() {
+        tokens.accept("savepoint");
+        return tokens.expectIdentifier();
     }
 
     private @Nullable String parseNameOrAll() {
@@ -83,7 +96,9 @@ final class SessionParser {
 
     private Statement parseTransactionEnd(Statement statement) {
         tokens.acceptAny("work", "transaction");
-        tokens.refuse("ROLLBACK TO SAVEPOINT", "to");
+        if (statement instanceof Statement.Rollback && tokens.accept("to")) {
+            return new Statement.RollbackToSavepoint(parseSavepointName());
+        }
         tokens.refuse("a prepared transaction", "prepared");
         tokens.refuse("AND CHAIN", "and", "chain");
         tokens.accept("and", "no", "chain");

@@ -25,8 +25,8 @@ import java.util.Set;
 /** Dispatches on a statement's first keyword, and parses the statements that wrap a query or a subscription. */
 final class StatementParser {
     private static final Set<String> UNSUPPORTED_COMMANDS = Keywords.splitWords("""
-            call checkpoint cluster comment do execute import listen load lock merge move notify prepare reassign
-            reindex release savepoint security unlisten""");
+            call checkpoint cluster comment do execute import listen load merge move notify prepare reassign
+            reindex security""");
     private static final Set<String> LEGACY_COPY_OPTIONS = Set.of("delimiter", "null", "quote", "escape", "encoding");
 
     private final TokenStream tokens;
@@ -50,6 +50,7 @@ final class StatementParser {
             case "truncate" -> new WriteParser(tokens, queries).parseTruncate();
             case "create", "alter", "drop" -> parseDefinition(keyword);
             case "grant", "revoke" -> new AccessParser(tokens).parseGrants(keyword.equals("grant"));
+            case "lock" -> new ValidatedCommandParser(tokens, queries).parseLock();
             case "copy" -> parseCopy();
             case "declare" -> parseDeclare();
             case "explain" -> parseExplain();
@@ -87,7 +88,9 @@ final class StatementParser {
                     : parser.parseUserDefinition(keyword.equals("create"));
         }
         if (keyword.equals("create") && tokens.accept("index")) {
-            return skipStatement("CREATE INDEX", "views build the indexes that they need");
+            return new ValidatedCommandParser(tokens, queries).parseCreateIndex();
+        } else if (keyword.equals("drop") && tokens.accept("index")) {
+            return skipStatement("DROP INDEX", "CREATE INDEX stores nothing");
         }
         SchemaParser parser = new SchemaParser(tokens, queries);
         return switch (keyword) {
@@ -171,7 +174,9 @@ final class StatementParser {
         }
         tokens.expect(stream);
         tokens.accept("with");
-        Map<String, String> options = tokens.isAt("(") ? OptionParser.parseOptions(tokens) : parseLegacyCopyOptions();
+        Map<String, String> options = tokens.isAt("(")
+                ? OptionParser.parseOptions(tokens, Set.of("force_quote", "force_null", "force_not_null"))
+                : parseLegacyCopyOptions();
         tokens.refuse("COPY with WHERE", "where");
         return options;
     }
@@ -188,6 +193,7 @@ final class StatementParser {
                 tokens.accept("as");
                 options.put(name, tokens.expectString());
             } else {
+                tokens.refuse("FORCE outside a parenthesized option list", "force");
                 return options;
             }
         }

@@ -15,16 +15,8 @@ final class TypeNameParser {
 
     static TypeName parseTypeName(TokenStream tokens) {
         TypeName type = parseScalarType(tokens);
-        tokens.refuse("an array type", "[");
         tokens.refuse("an array type", "array");
-        return type;
-    }
-
-    /** Parses {@code type[]} and returns {@code type}. */
-    static TypeName parseArrayElementType(TokenStream tokens) {
-        TypeName type = parseScalarType(tokens);
-        tokens.expect("[", "]");
-        return type;
+        return tokens.accept("[", "]") ? new TypeName(type.name() + TypeName.ARRAY_SUFFIX, type.modifiers()) : type;
     }
 
     private static TypeName parseScalarType(TokenStream tokens) {
@@ -62,7 +54,11 @@ final class TypeNameParser {
         } else if (tokens.accept("character", "varying") || tokens.accept("char", "varying")) {
             return "varchar";
         }
+        boolean isQuoted = tokens.isAt(Kind.QUOTED_IDENTIFIER);
         String name = tokens.expectIdentifier();
+        if (isQuoted && name.equals("char")) {
+            return name;
+        }
         return switch (name) {
             case "boolean" -> "bool";
             case "smallint" -> "int2";

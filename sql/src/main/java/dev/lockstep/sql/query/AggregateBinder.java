@@ -1,5 +1,6 @@
 package dev.lockstep.sql.query;
 
+import com.google.common.collect.Lists;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
@@ -55,7 +56,7 @@ final class AggregateBinder {
                                 scope.context().getResolvedColumns().size()));
         List<SortKey> concatenationOrdering = (ordering.isEmpty() && !call.distinct()
                         ? owner.getInputOrdering()
-                        : ordering)
+                        : ordering.isEmpty() ? getDistinctOrdering(call, arguments) : ordering)
                 .stream()
                         .map(key -> key.mapExpression(value -> Aggregates.guardOperand(value, filter)))
                         .toList();
@@ -70,6 +71,13 @@ final class AggregateBinder {
                                     _ -> createResult(owner, type));
                 })
                 .expand();
+    }
+
+    /** PostgreSQL finds distinct values by sorting them. Without an ordering, they would sort as text. */
+    private static List<SortKey> getDistinctOrdering(FunctionCall call, List<Expression> arguments) {
+        return call.name().equals("array_agg")
+                ? Lists.transform(arguments, value -> new SortKey(Coercions.resolveUnknown(value), false, false))
+                : List.of();
     }
 
     Expression bindGrouping(List<Expression> arguments) {

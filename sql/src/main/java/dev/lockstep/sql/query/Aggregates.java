@@ -35,6 +35,7 @@ final class Aggregates {
             "every",
             "bool_or",
             "string_agg",
+            "array_agg",
             "variance",
             "var_samp",
             "var_pop",
@@ -101,6 +102,15 @@ final class Aggregates {
                                 applyFilter(coerceArgument(0, DataType.TEXT)),
                                 guardOperand(coerceArgument(1, DataType.TEXT), filter)),
                         DataType.TEXT);
+            case "array_agg" ->
+                ArrayExpressions.encloseElements(
+                        primitives.create(
+                                AggregateFunction.STRING_AGG,
+                                List.of(
+                                        applyFilter(ArrayExpressions.formatElement(countedValue)),
+                                        new Literal(",", DataType.TEXT)),
+                                DataType.TEXT),
+                        value.type());
             default -> computeDispersion(countedValue);
         };
     }
@@ -142,7 +152,7 @@ final class Aggregates {
             return StringTypes.decodeSortableText(primitives.create(
                     function, List.of(applyFilter(StringTypes.encodeSortableText(value))), DataType.TEXT));
         }
-        Expression argument = value.type().isText() ? coerceArgument(0, DataType.TEXT) : value;
+        Expression argument = Coercions.checkOrdered(value).type().isText() ? coerceArgument(0, DataType.TEXT) : value;
         return primitives.create(function, List.of(applyFilter(argument)), argument.type());
     }
 

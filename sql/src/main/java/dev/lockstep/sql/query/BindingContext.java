@@ -55,6 +55,8 @@ public final class BindingContext {
     private boolean guardsOperands = true;
     private boolean hasGuardedSubquery;
     private boolean usesZone;
+
+    private @Nullable String adHocConstruct;
     private boolean defersZone;
     private boolean readsSystemView;
     private int levelCount;
@@ -89,6 +91,15 @@ public final class BindingContext {
      */
     public void deferZone() {
         defersZone = true;
+    }
+
+    /** Notes a construct that a definition cannot store. */
+    void requireAdHoc(String construct) {
+        adHocConstruct = construct;
+    }
+
+    public @Nullable String getAdHocConstruct() {
+        return readsSystemView ? "a system catalog" : adHocConstruct;
     }
 
     boolean defersZone() {

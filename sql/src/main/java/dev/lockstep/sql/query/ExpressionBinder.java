@@ -1,6 +1,5 @@
 package dev.lockstep.sql.query;
 
-import com.google.common.base.Ascii;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
@@ -9,6 +8,7 @@ import dev.lockstep.expression.Expression.And;
 import dev.lockstep.expression.Expression.Literal;
 import dev.lockstep.expression.Expression.Now;
 import dev.lockstep.expression.Expression.Or;
+import dev.lockstep.expression.Expression.Parameter;
 import dev.lockstep.expression.Expression.When;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.expression.ScalarFunction;
@@ -16,11 +16,15 @@ import dev.lockstep.expression.binding.Calls;
 import dev.lockstep.expression.binding.CoercionContext;
 import dev.lockstep.expression.binding.Coercions;
 import dev.lockstep.expression.binding.LenientBinding;
+import dev.lockstep.expression.text.ArrayText;
 import dev.lockstep.sql.SqlErrors;
 import dev.lockstep.sql.SqlLimits;
 import dev.lockstep.sql.decorrelation.Plans;
+import dev.lockstep.sql.decorrelation.Variables;
 import dev.lockstep.sql.syntax.ExpressionSyntax;
 import dev.lockstep.sql.syntax.ExpressionSyntax.AllColumns;
+import dev.lockstep.sql.syntax.ExpressionSyntax.ArrayConstructor;
+import dev.lockstep.sql.syntax.ExpressionSyntax.ArraySubquery;
 import dev.lockstep.sql.syntax.ExpressionSyntax.BooleanConstant;
 import dev.lockstep.sql.syntax.ExpressionSyntax.BooleanTest;
 import dev.lockstep.sql.syntax.ExpressionSyntax.CaseBranch;
@@ -45,13 +49,19 @@ import dev.lockstep.sql.syntax.ExpressionSyntax.RangeTest;
 import dev.lockstep.sql.syntax.ExpressionSyntax.RowConstructor;
 import dev.lockstep.sql.syntax.ExpressionSyntax.ScalarSubquery;
 import dev.lockstep.sql.syntax.ExpressionSyntax.StringConstant;
+import dev.lockstep.sql.syntax.ExpressionSyntax.Subscript;
 import dev.lockstep.sql.syntax.ExpressionSyntax.TypeCast;
+import dev.lockstep.sql.syntax.ExpressionSyntax.TypeName;
 import dev.lockstep.sql.syntax.ExpressionSyntax.WindowSyntax;
-import dev.lockstep.sql.system.SystemViews;
+import dev.lockstep.sql.syntax.QuerySyntax;
+import dev.lockstep.sql.syntax.QuerySyntax.SelectSyntax;
+import dev.lockstep.sql.syntax.TableSyntax;
+import dev.lockstep.sql.syntax.TableSyntax.AliasedTable;
+import dev.lockstep.sql.syntax.TableSyntax.DerivedTable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Set;
 
 /** Resolves the names and types of a scalar expression. Subqueries, aggregates and window functions become variables. */
 final class ExpressionBinder {
@@ -62,6 +72,9 @@ final class ExpressionBinder {
             DataType.TIMESTAMP,
             "current_date",
             DataType.DATE);
+
+    private static final Map<String, Long> CATALOG_TEXT_LENGTHS = Map.of("name", 63L, "char", 1L);
+    private static final Set<String> CONCATENATIONS = Set.of("||", "concat", "concat_ws");
 
     private final Scope scope;
 
@@ -74,6 +87,9 @@ final class ExpressionBinder {
         Expression bound = scope.context()
                 .bindNested(() -> keys == null ? bindNode(syntax) : keys.bindNode(syntax, () -> bindNode(syntax)));
         scope.context().getParameterUses().recordOperandTypes(bound);
+        if (bound.type().derived() != null) {
+            scope.context().requireAdHoc("a value of type " + bound.type());
+        }
         return bound;
     }
 
@@ -113,8 +129,10 @@ final class ExpressionBinder {
             case ExistsTest test -> new SubqueryBinder(scope).bindExists(test.query());
             case ScalarSubquery subquery -> new SubqueryBinder(scope).bindScalar(subquery.query());
             case CaseSyntax caseSyntax -> bindCase(caseSyntax);
-            case TypeCast cast ->
-                Coercions.coerce(bind(cast.operand()), TypeNames.resolve(cast.type()), CoercionContext.EXPLICIT);
+            case TypeCast cast -> bindCast(cast);
+            case ArrayConstructor array -> ArrayExpressions.createArray(scope.bindAll(array.elements()));
+            case ArraySubquery subquery -> bind(aggregateRows(subquery.query()));
+            case Subscript subscript -> bindSubscript(bind(subscript.array()), bind(subscript.index()));
             case FunctionCall call -> bindFunction(call);
             case RowConstructor _, AllColumns _ ->
                 throw SqlErrors.createUnsupported("a row value outside a comparison");
@@ -172,6 +190,8 @@ final class ExpressionBinder {
         List<ExpressionSyntax> operands = call.operands();
         if (operands.getFirst() instanceof RowConstructor && operands.getLast() instanceof ScalarSubquery) {
             throw SqlErrors.createUnsupported("a comparison of a row with a subquery other than by IN, ANY or ALL");
+        } else if (call.symbol().equals("||") && operands.size() == 2) {
+            return bindScalarFunction(call.symbol(), scope.bindAll(operands));
         } else if (operands.size() != 2) {
             return Calls.bindOperator(call.symbol(), scope.bindAll(operands));
         }
@@ -207,22 +227,78 @@ final class ExpressionBinder {
                 Comparisons.applyOperator(">=", operand, start), Comparisons.applyOperator("<=", operand, end)));
     }
 
-    /** A NULL array compares as one NULL element does, and so does a parameter while a statement is only described. */
+    /** A constant array becomes a list, so that it can name keys and stand in a view. */
     private Expression bindQuantifiedArray(QuantifiedArray syntax) {
-        Expression array = Coercions.coerce(bind(syntax.array()), DataType.TEXT, CoercionContext.IMPLICIT);
-        List<Expression> elements = array instanceof Literal(String text, DataType _)
-                ? ArrayText.parseElements(text)
-                : List.of(Constants.createUntyped(null));
-        DataType elementType =
-                syntax.elementType() == null ? DataType.UNKNOWN : TypeNames.resolve(syntax.elementType());
-        return Comparisons.applyQuantified(
-                syntax.symbol(),
-                syntax.isAll(),
-                bindFields(syntax.operand()),
-                elements.stream()
-                        .map(element -> List.of(Coercions.coerce(element, elementType, CoercionContext.EXPLICIT)))
-                        .toList(),
-                true);
+        List<Expression> operand = bindFields(syntax.operand());
+        if (syntax.array() instanceof TypeCast(StringConstant(String text), TypeName type)
+                && type.name().endsWith(TypeName.ARRAY_SUFFIX)) {
+            TypeName elementType = new TypeName(type.getElementName(), type.modifiers());
+            List<List<Expression>> elements = ArrayText.parseElements(text).stream()
+                    .map(element -> List.of(bind(new TypeCast(
+                            element == null ? new NullConstant() : new StringConstant(element), elementType))))
+                    .toList();
+            return Comparisons.applyQuantified(syntax.symbol(), syntax.isAll(), operand, elements, true);
+        }
+        Expression array = scope.context().bindNested(() -> bindNode(syntax.array()));
+        if (array.type().equals(DataType.UNKNOWN) && array instanceof Parameter) {
+            DataType elementType = Coercions.resolveUnknown(operand.getFirst()).type();
+            array = Coercions.coerce(array, DataType.arrayOf(elementType), CoercionContext.IMPLICIT);
+        }
+        if (Variables.collect(List.of(array)).isEmpty()
+                && Expressions.containsNode(array, Parameter.class::isInstance)) {
+            // The statement is only described, which needs the parameter's type.
+            array = new Literal(null, scope.context().finish(array).type());
+        }
+        if (array instanceof Literal constant && array.type().isText()) {
+            return Comparisons.applyQuantified(
+                    syntax.symbol(),
+                    syntax.isAll(),
+                    operand,
+                    ArrayExpressions.listElements(constant).stream()
+                            .map(List::of)
+                            .toList(),
+                    true);
+        }
+        scope.context().requireAdHoc("an array");
+        return ArrayExpressions.testMembership(syntax.symbol(), syntax.isAll(), bind(syntax.operand()), array);
+    }
+
+    /** The catalogs' type {@code name} is text here. Its subscripts select a character, from 0. */
+    private Expression bindSubscript(Expression value, Expression index) {
+        Expression one = new Literal(1L, DataType.INTEGER);
+        return value.type().equals(DataType.TEXT) && scope.context().readsSystemView()
+                ? Calls.bindFunction("substr", List.of(value, Calls.bind(ScalarFunction.ADD, index, one), one))
+                : ArrayExpressions.getElement(value, index);
+    }
+
+    private Expression bindCast(TypeCast cast) {
+        DataType type = TypeNames.resolveInExpression(cast.type());
+        SystemCallBinder casts = new SystemCallBinder(scope);
+        if (!(cast.operand() instanceof ArrayConstructor(List<ExpressionSyntax> elements)) || !type.isArray()) {
+            Expression value = casts.bindCast(bind(cast.operand()), type);
+            Long maxLength = CATALOG_TEXT_LENGTHS.get(cast.type().name());
+            if (maxLength == null) {
+                return value;
+            }
+            scope.context().requireAdHoc("type " + cast.type().name());
+            return Calls.bind(ScalarFunction.LEFT, value, new Literal(maxLength, DataType.INTEGER));
+        }
+        return elements.isEmpty()
+                ? new Literal("{}", type)
+                : ArrayExpressions.createArray(elements.stream()
+                        .map(element -> casts.bindCast(bind(element), type.getElementType()))
+                        .toList());
+    }
+
+    /** Returns {@code (SELECT coalesce(array_agg(element), '{}') FROM (query) elements (element))}. */
+    private static ExpressionSyntax aggregateRows(QuerySyntax query) {
+        ExpressionSyntax array = FunctionCall.of(
+                "coalesce",
+                List.of(
+                        FunctionCall.of("array_agg", List.of(new ColumnName(null, "element"))),
+                        new StringConstant("{}")));
+        TableSyntax rows = new AliasedTable(new DerivedTable(query, false), "elements", List.of("element"));
+        return new ScalarSubquery(SelectSyntax.of(array, List.of(rows)));
     }
 
     private Expression bindCase(CaseSyntax syntax) {
@@ -277,21 +353,20 @@ final class ExpressionBinder {
     }
 
     private Expression bindScalarFunction(String name, List<Expression> arguments) {
-        if (name.equals("current_setting")
-                && arguments.size() == 1
-                && arguments.getFirst() instanceof Literal(String setting, DataType _)
-                && Ascii.equalsIgnoreCase(setting, "timezone")
-                && !scope.context().defersZone()) {
-            return new Literal(scope.context().getZone().name(), DataType.TEXT);
-        }
-        Optional<Expression> serverConstant =
-                SystemViews.findFunctionValue(name).filter(_ -> arguments.isEmpty());
-        if (serverConstant.isPresent()) {
-            return serverConstant.get();
+        Expression call = ArrayExpressions.findCall(name, arguments);
+        call = call != null ? call : new SystemCallBinder(scope).findCall(name, arguments);
+        if (call != null) {
+            return call;
         }
         DataType clockType = arguments.isEmpty() ? CLOCK_FUNCTION_TYPES.get(name) : null;
         return clockType == null
-                ? Calls.bindFunction(name, StringTypes.alignArguments(name, arguments, scope.context()))
+                ? Calls.bindFunction(
+                        name,
+                        CONCATENATIONS.contains(name)
+                                ? arguments.stream()
+                                        .map(new SystemCallBinder(scope)::formatOidAlias)
+                                        .toList()
+                                : StringTypes.alignArguments(name, arguments, scope.context()))
                 : Coercions.coerce(new Now(), clockType, CoercionContext.EXPLICIT);
     }
 }

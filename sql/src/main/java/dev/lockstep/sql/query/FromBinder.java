@@ -64,10 +64,8 @@ final class FromBinder {
                         List.of());
             case TableFunction function ->
                 createItem(
-                        function.name(),
-                        BoundQuery.of(
-                                SeriesBinder.bindSeries(function, scope.withNamespace(lateralNames)),
-                                List.of(function.name())),
+                        SetReturningCalls.removeSchema(function.name()),
+                        SetReturningCalls.bindTable(function, scope.withNamespace(lateralNames)),
                         List.of());
             case AliasedTable aliased -> applyAlias(bindTable(aliased.table(), lateralNames), aliased);
             case JoinedTable join -> {
@@ -137,7 +135,8 @@ final class FromBinder {
     private static FromItem applyAlias(FromItem item, AliasedTable aliased) {
         List<NamedValue> columns = item.namespace().columns();
         boolean namesColumn = aliased.table() instanceof TableFunction
-                && aliased.columnNames().isEmpty();
+                && aliased.columnNames().isEmpty()
+                && columns.size() == 1;
         List<String> names = Namespace.applyAliases(
                 columns.stream().map(NamedValue::name).toList(),
                 namesColumn ? List.of(aliased.alias()) : aliased.columnNames(),

@@ -153,7 +153,7 @@ public final class ParameterUses {
 
     /** A varchar differs from text only in a comparison with a bpchar. */
     private DataType getInferredType(DataType useType) {
-        if (useType.isPaddedText()) {
+        if (useType.isPaddedText() || useType.derived() != null) {
             return useType;
         }
         return useType.isText() && !hasPaddedParameter ? DataType.TEXT : DataType.of(useType.kind());

@@ -44,7 +44,8 @@ public final class QueryBinder {
 
     /** Binds a top-level query and finishes its plan. */
     public static BoundQuery bind(QuerySyntax query, BindingContext context) {
-        BoundQuery bound = bindQuery(query, Scope.createRoot(context, Namespace.EMPTY));
+        Scope scope = Scope.createRoot(context, Namespace.EMPTY);
+        BoundQuery bound = new SystemCallBinder(scope).formatOidAliases(bindQuery(query, scope));
         return new BoundQuery(
                 ScaledSums.rewrite(context.finish(bound.plan()), context.getCatalog()),
                 bound.names(),
@@ -59,7 +60,7 @@ public final class QueryBinder {
 
     private static BoundQuery bindSorted(QuerySyntax query, List<SortItem> ordering, Scope scope) {
         return scope.context().bindNested(() -> switch (query) {
-            case SelectSyntax select -> SelectBinder.bindSelect(select, ordering, scope);
+            case SelectSyntax select -> SetReturningCalls.bindSelect(select, ordering, scope);
             case WithQuery with -> bindWith(with, ordering, scope);
             case ValuesSyntax values -> sortOutput(ValuesBinder.bindValues(values, scope), ordering, scope);
             case SetOperation operation -> sortOutput(bindSetOperations(operation, scope), ordering, scope);
@@ -76,7 +77,9 @@ public final class QueryBinder {
         Map<String, BoundQuery> boundTables = new HashMap<>();
         Scope scope = enclosingScope.withCommonTables(boundTables);
         for (CommonTable table : with.tables()) {
-            BoundQuery query = bindQuery(table.query(), scope).withAliases(table.columnNames(), table.name());
+            BoundQuery query = with.isRecursive()
+                    ? RecursiveTables.bindTable(table, scope)
+                    : bindQuery(table.query(), scope).withAliases(table.columnNames(), table.name());
             scope.context().getParameterUses().recordTypes(query.plan());
             ownNodes.addAll(scope.context().listUnsharedNodes(query.plan()));
             if (boundTables.put(table.name(), query) != null) {

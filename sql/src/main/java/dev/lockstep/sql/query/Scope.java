@@ -102,7 +102,9 @@ record Scope(
     List<SortKey> bindOrdering(List<SortItem> items) {
         return items.stream()
                 .map(item -> new SortKey(
-                        StringTypes.trimSortKey(bindTyped(item.expression())), item.descending(), item.nullsFirst()))
+                        StringTypes.trimSortKey(Coercions.checkOrdered(bindTyped(item.expression()))),
+                        item.descending(),
+                        item.nullsFirst()))
                 .toList();
     }
 }

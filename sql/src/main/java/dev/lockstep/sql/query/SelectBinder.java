@@ -33,7 +33,7 @@ final class SelectBinder {
     private RowSource rows;
     private boolean hasCollatedInputKey;
 
-    private SelectBinder(SelectSyntax select, Scope enclosingScope) {
+    SelectBinder(SelectSyntax select, Scope enclosingScope) {
         Scope levelScope = enclosingScope.enterLevel();
         FromItem from = new FromBinder(levelScope).bindFrom(select.from());
         this.select = select;
@@ -62,7 +62,7 @@ final class SelectBinder {
         }
     }
 
-    private BoundQuery bind(List<SortItem> sortItems) {
+    BoundQuery bind(List<SortItem> sortItems) {
         ParameterUses parameterUses = scope.context().getParameterUses();
         int useCountBeforeWhere = parameterUses.getUseCount();
         level.setClause(Clause.WHERE);
@@ -115,6 +115,13 @@ final class SelectBinder {
         }
         addWindows(isGrouped ? List.of() : level.getInputOrdering());
         return projectColumns(selectList, columns, ordering, distinctKeys, tieBreakers);
+    }
+
+    /** Returns whether the bound SELECT has groups or windows. */
+    boolean combinesRows() {
+        return select.grouping() != null
+                || !level.getAggregates().isEmpty()
+                || !level.getWindows().isEmpty();
     }
 
     /** Returns the output values, followed by the other values that sorting and DISTINCT ON need. */

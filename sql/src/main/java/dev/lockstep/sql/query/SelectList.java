@@ -10,6 +10,8 @@ import dev.lockstep.sql.SqlLimits;
 import dev.lockstep.sql.query.Namespace.NamedValue;
 import dev.lockstep.sql.syntax.ExpressionSyntax;
 import dev.lockstep.sql.syntax.ExpressionSyntax.AllColumns;
+import dev.lockstep.sql.syntax.ExpressionSyntax.ArrayConstructor;
+import dev.lockstep.sql.syntax.ExpressionSyntax.ArraySubquery;
 import dev.lockstep.sql.syntax.ExpressionSyntax.BooleanConstant;
 import dev.lockstep.sql.syntax.ExpressionSyntax.CaseSyntax;
 import dev.lockstep.sql.syntax.ExpressionSyntax.ColumnName;
@@ -20,6 +22,7 @@ import dev.lockstep.sql.syntax.ExpressionSyntax.NumberConstant;
 import dev.lockstep.sql.syntax.ExpressionSyntax.ScalarSubquery;
 import dev.lockstep.sql.syntax.ExpressionSyntax.SortItem;
 import dev.lockstep.sql.syntax.ExpressionSyntax.StringConstant;
+import dev.lockstep.sql.syntax.ExpressionSyntax.Subscript;
 import dev.lockstep.sql.syntax.ExpressionSyntax.TypeCast;
 import dev.lockstep.sql.syntax.QuerySyntax;
 import dev.lockstep.sql.syntax.QuerySyntax.OrderedQuery;
@@ -127,7 +130,9 @@ final class SelectList {
     List<SortKey> bindOrdering(List<SortItem> items) {
         return items.stream()
                 .map(item -> new SortKey(
-                        StringTypes.trimSortKey(bindSortKey(item.expression())), item.descending(), item.nullsFirst()))
+                        StringTypes.trimSortKey(Coercions.checkOrdered(bindSortKey(item.expression()))),
+                        item.descending(),
+                        item.nullsFirst()))
                 .toList();
     }
 
@@ -185,7 +190,7 @@ final class SelectList {
             return name;
         }
         return switch (item.expression()) {
-            case TypeCast cast -> cast.type().name();
+            case TypeCast cast -> cast.type().getElementName();
             case CaseSyntax _ -> "case";
             default -> DEFAULT_NAME;
         };
@@ -198,6 +203,8 @@ final class SelectList {
             case FunctionCall call -> call.name();
             case TypeCast cast -> findName(cast.operand());
             case CaseSyntax caseSyntax -> findName(caseSyntax.otherwise());
+            case Subscript subscript -> findName(subscript.array());
+            case ArrayConstructor _, ArraySubquery _ -> "array";
             case ExistsTest _ -> "exists";
             case ScalarSubquery subquery -> getFirstColumnName(subquery.query());
             default -> null;

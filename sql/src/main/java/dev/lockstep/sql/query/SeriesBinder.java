@@ -11,8 +11,10 @@ import dev.lockstep.core.Words;
 import dev.lockstep.core.WorkBudget;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.ColumnReference;
+import dev.lockstep.expression.Expression.Failure;
 import dev.lockstep.expression.Expression.Literal;
 import dev.lockstep.expression.Expression.Parameter;
+import dev.lockstep.expression.Expression.When;
 import dev.lockstep.expression.ExpressionCosts;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.expression.ScalarFunction;
@@ -25,19 +27,24 @@ import dev.lockstep.expression.value.SqlTimeZone;
 import dev.lockstep.expression.value.TimeZoneNames;
 import dev.lockstep.plan.logical.LogicalPlan;
 import dev.lockstep.plan.logical.LogicalPlan.ConstantRows;
+import dev.lockstep.plan.logical.LogicalPlan.Filter;
 import dev.lockstep.sql.SqlErrors;
 import dev.lockstep.sql.SqlLimits;
 import dev.lockstep.sql.decorrelation.Plans;
+import dev.lockstep.sql.decorrelation.Variables;
 import dev.lockstep.sql.syntax.TableSyntax.TableFunction;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
-/** Expands {@code generate_series} over constant numbers or timestamps into its rows. */
+/** Expands {@code generate_series} over constant numbers or timestamps, or over a few integers, into its rows. */
 final class SeriesBinder {
     private static final int MAX_SERIES_LENGTH = 100_000;
+
+    private static final int MAX_VARIABLE_LENGTH = 100;
 
     private SeriesBinder() {}
 
@@ -57,11 +64,35 @@ final class SeriesBinder {
                 && step.microseconds() == 0) {
             return bindCalendarDays(operands);
         }
+        if (arguments.size() == 2
+                && operands.getFirst().type().isInteger()
+                && !Variables.collect(operands).isEmpty()) {
+            scope.context().requireAdHoc("a non-constant argument of generate_series");
+            return filterRows(operands.getFirst(), operands.get(1));
+        }
         boolean hasInstants =
                 operands.stream().anyMatch(operand -> Expressions.containsNode(operand, SessionZones::isInstant));
         SqlTimeZone zone = hasInstants ? scope.context().getZone() : SqlTimeZone.UTC;
         ConstantRows rows = createRows(operands, zone);
         return hasInstants && scope.context().defersZone() ? checkReaderZone(rows, operands, zone) : rows;
+    }
+
+    /** Selects the series from a fixed number of rows. A longer one is an error. */
+    private static LogicalPlan filterRows(Expression start, Expression stop) {
+        LogicalPlan offsets = new ConstantRows(
+                LongStream.range(0, MAX_VARIABLE_LENGTH)
+                        .mapToObj(offset -> List.<Expression>of(new Literal(offset, start.type())))
+                        .toList(),
+                List.of(start.type()));
+        Expression offset = Plans.getColumns(offsets).getFirst();
+        Expression lastOffset = Calls.bind(ScalarFunction.SUBTRACT, stop, start);
+        Expression isIncluded = Calls.bindCase(
+                List.of(new When(
+                        Calls.bind(
+                                ScalarFunction.GREATER_OR_EQUAL, lastOffset, Plans.createBigint(MAX_VARIABLE_LENGTH)),
+                        new Failure(ErrorCode.LIMIT_EXCEEDED, DataType.BOOLEAN))),
+                Calls.bind(ScalarFunction.LESS_OR_EQUAL, offset, lastOffset));
+        return Plans.project(new Filter(offsets, isIncluded), List.of(Calls.bind(ScalarFunction.ADD, start, offset)));
     }
 
     /** Returns whether {@code bound} is read in a zone that is not applied yet. A text with an offset is not. */

@@ -4,6 +4,7 @@ import dev.lockstep.core.DataType;
 import dev.lockstep.core.TypeKind;
 import dev.lockstep.sql.SqlErrors;
 import dev.lockstep.sql.syntax.ExpressionSyntax.TypeName;
+import dev.lockstep.sql.system.CatalogTypes;
 import java.util.List;
 
 /** Resolves type names and their modifiers. */
@@ -13,6 +14,19 @@ public final class TypeNames {
     private static final int MICROSECOND_PRECISION = 6;
 
     private TypeNames() {}
+
+    /** Also resolves arrays and the types of the catalogs, which no column can have. */
+    static DataType resolveInExpression(TypeName type) {
+        DataType catalogType = CatalogTypes.findType(type.getElementName());
+        DataType base =
+                catalogType != null ? catalogType : resolve(new TypeName(type.getElementName(), type.modifiers()));
+        if (type.name().equals(type.getElementName())) {
+            return base;
+        } else if (!type.modifiers().isEmpty() || (base.derived() != null && !base.equals(CatalogTypes.OID))) {
+            throw SqlErrors.createUnsupported("an array of " + base);
+        }
+        return DataType.arrayOf(base);
+    }
 
     public static DataType resolve(TypeName type) {
         DataType base = resolveName(type.name());
@@ -59,6 +73,8 @@ public final class TypeNames {
             case "interval" -> DataType.INTERVAL;
             case "uuid" -> DataType.UUID;
             case "float4" -> DataType.REAL;
+            case String _
+            when name.endsWith(TypeName.ARRAY_SUFFIX) -> throw SqlErrors.createUnsupported("an array type");
             case "bpchar" -> throw SqlErrors.createUnsupported("type character (use text or varchar)");
             default -> throw SqlErrors.createUnsupported("type \"" + name + "\"");
         };

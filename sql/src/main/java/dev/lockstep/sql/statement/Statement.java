@@ -184,4 +184,21 @@ public sealed interface Statement {
     record Deallocate(@Nullable String name) implements Statement {}
 
     record DiscardAll() implements Statement {}
+
+    record CreateSavepoint(String name) implements Statement {}
+
+    record ReleaseSavepoint(String name) implements Statement {}
+
+    record RollbackToSavepoint(String name) implements Statement {}
+
+    /** {@code SELECT set_config(...)}, whose result is the new value. */
+    record SetConfig(SetVariable assignment, String columnName) implements Statement {
+        @Override
+        public List<Column> getResultColumns() {
+            return List.of(new Column(columnName, DataType.TEXT, true));
+        }
+    }
+
+    /** A statement that has nothing to do, and is allowed in a read-only transaction. */
+    record NoOperation(String commandTag) implements Statement {}
 }

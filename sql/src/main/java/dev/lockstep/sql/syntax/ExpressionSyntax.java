@@ -63,13 +63,8 @@ public sealed interface ExpressionSyntax {
             String symbol, boolean isAll, ExpressionSyntax operand, List<ExpressionSyntax> elements, boolean isArray)
             implements ExpressionSyntax {}
 
-    /** {@code operand symbol ANY|ALL (array)}, where a string constant or a parameter gives the array in text format. */
-    record QuantifiedArray(
-            String symbol,
-            boolean isAll,
-            ExpressionSyntax operand,
-            ExpressionSyntax array,
-            @Nullable TypeName elementType)
+    /** {@code operand symbol ANY|ALL (array)}. */
+    record QuantifiedArray(String symbol, boolean isAll, ExpressionSyntax operand, ExpressionSyntax array)
             implements ExpressionSyntax {}
 
     /** {@code operand symbol ANY|ALL (query)}; IN is {@code = ANY}. */
@@ -88,7 +83,19 @@ public sealed interface ExpressionSyntax {
     record TypeCast(ExpressionSyntax operand, TypeName type) implements ExpressionSyntax {}
 
     /** A type by its name in PostgreSQL's catalog, such as {@code int4}, with modifiers such as a precision. */
-    record TypeName(String name, List<Integer> modifiers) {}
+    record TypeName(String name, List<Integer> modifiers) {
+        public static final String ARRAY_SUFFIX = "[]";
+
+        public String getElementName() {
+            return name.replace(ARRAY_SUFFIX, "");
+        }
+    }
+
+    record ArrayConstructor(List<ExpressionSyntax> elements) implements ExpressionSyntax {}
+
+    record ArraySubquery(QuerySyntax query) implements ExpressionSyntax {}
+
+    record Subscript(ExpressionSyntax array, ExpressionSyntax index) implements ExpressionSyntax {}
 
     record RowConstructor(List<ExpressionSyntax> fields) implements ExpressionSyntax {}
 

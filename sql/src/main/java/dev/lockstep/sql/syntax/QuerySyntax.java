@@ -22,7 +22,13 @@ public sealed interface QuerySyntax {
             @Nullable GroupingSyntax grouping,
             @Nullable ExpressionSyntax having,
             Map<String, WindowSyntax> windows)
-            implements QuerySyntax {}
+            implements QuerySyntax {
+        /** Returns a SELECT of one value without further clauses. */
+        public static SelectSyntax of(ExpressionSyntax value, List<TableSyntax> from) {
+            return new SelectSyntax(
+                    false, List.of(), List.of(new SelectItem(value, null)), from, null, null, null, Map.of());
+        }
+    }
 
     record SelectItem(ExpressionSyntax expression, @Nullable String alias) {}
 
@@ -40,7 +46,7 @@ public sealed interface QuerySyntax {
         EXCEPT
     }
 
-    record WithQuery(List<CommonTable> tables, QuerySyntax body) implements QuerySyntax {}
+    record WithQuery(boolean isRecursive, List<CommonTable> tables, QuerySyntax body) implements QuerySyntax {}
 
     record CommonTable(String name, List<String> columnNames, QuerySyntax query) {}
 

@@ -14,6 +14,9 @@ public sealed interface StatementSyntax {
     /** A statement that needs no name resolution, such as BEGIN or SET. */
     record SessionCommand(Statement statement) implements StatementSyntax {}
 
+    /** A statement without effect, which is valid if {@code queries} are. */
+    record ValidatedCommand(List<QuerySyntax> queries, Statement statement) implements StatementSyntax {}
+
     record QueryStatement(QuerySyntax query, @Nullable ExpressionSyntax asOf) implements StatementSyntax {}
 
     record SubscribeSyntax(
@@ -108,6 +111,8 @@ public sealed interface StatementSyntax {
     /** ALTER ... SET (options) or RESET (resetNames). */
     record AlterOptions(ObjectKind kind, String name, Map<String, String> options, List<String> resetNames)
             implements SchemaChange {}
+
+    record AddPrimaryKey(String tableName, List<String> columnNames) implements SchemaChange {}
 
     /** REFRESH MATERIALIZED VIEW. */
     record RefreshView(String name) implements SchemaChange {

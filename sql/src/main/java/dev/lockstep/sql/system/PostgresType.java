@@ -1,9 +1,13 @@
 package dev.lockstep.sql.system;
 
+import com.google.common.base.Ascii;
+import com.google.common.base.Enums;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.TypeKind;
 import dev.lockstep.sql.SqlErrors;
 import java.util.Arrays;
+import java.util.Objects;
+import java.util.UUID;
 
 /** The PostgreSQL types that clients may name by object id, and the Lockstep type of each. */
 public enum PostgresType {
@@ -21,7 +25,25 @@ public enum PostgresType {
     INTERVAL(1186, 16, DataType.INTERVAL),
     UUID(2950, 16, DataType.UUID),
     FLOAT4(700, 4, DataType.REAL),
-    // No column of a table or view has these types.
+    OID(26, 4, CatalogTypes.OID),
+    INT2VECTOR(22, -1, CatalogTypes.INT2VECTOR),
+    OIDVECTOR(30, -1, CatalogTypes.OIDVECTOR),
+    BOOL_ARRAY(1000, BOOL),
+    INT2_ARRAY(1005, INT2),
+    INT4_ARRAY(1007, INT4),
+    INT8_ARRAY(1016, INT8),
+    NUMERIC_ARRAY(1231, NUMERIC),
+    FLOAT8_ARRAY(1022, FLOAT8),
+    TEXT_ARRAY(1009, TEXT),
+    VARCHAR_ARRAY(1015, VARCHAR),
+    DATE_ARRAY(1182, DATE),
+    TIMESTAMP_ARRAY(1115, TIMESTAMP),
+    TIMESTAMPTZ_ARRAY(1185, TIMESTAMPTZ),
+    INTERVAL_ARRAY(1187, INTERVAL),
+    UUID_ARRAY(2951, UUID),
+    FLOAT4_ARRAY(1021, FLOAT4),
+    OID_ARRAY(1028, OID),
+    // These occur only as the declared types of parameters.
     BPCHAR(1042, -1, DataType.PADDED_TEXT),
     NAME(19, 64, DataType.TEXT),
     UNKNOWN(705, -2, DataType.UNKNOWN);
@@ -30,12 +52,18 @@ public enum PostgresType {
 
     private final int oid;
     private final int sizeBytes;
-    private final TypeKind kind;
+
+    @SuppressWarnings("ImmutableEnumChecker") // DataType is deeply immutable.
+    private final DataType dataType;
 
     PostgresType(int oid, int sizeBytes, DataType type) {
         this.oid = oid;
         this.sizeBytes = sizeBytes;
-        this.kind = type.kind();
+        this.dataType = type;
+    }
+
+    PostgresType(int oid, PostgresType elementType) {
+        this(oid, -1, DataType.arrayOf(elementType.dataType));
     }
 
     /** Returns the type with an object id, where 0 means unspecified. */
@@ -52,7 +80,9 @@ public enum PostgresType {
             return BPCHAR;
         }
         for (PostgresType candidate : values()) {
-            if (candidate.kind == type.kind() && candidate != UNKNOWN) {
+            if (candidate.dataType.kind() == type.kind()
+                    && Objects.equals(candidate.dataType.derived(), type.derived())
+                    && candidate != UNKNOWN) {
                 return candidate;
             }
         }
@@ -77,6 +107,23 @@ public enum PostgresType {
     }
 
     public DataType getDataType() {
-        return this == BPCHAR ? DataType.PADDED_TEXT : DataType.of(kind);
+        return dataType;
+    }
+
+    /** Returns {@code typarray}. */
+    int getArrayOid() {
+        return Enums.getIfPresent(PostgresType.class, name() + "_ARRAY")
+                .transform(PostgresType::getOid)
+                .or(0);
+    }
+
+    /** Returns {@code typname}. */
+    String getCatalogName() {
+        return Ascii.toLowerCase(name().replaceFirst("(.*)_ARRAY", "_$1"));
+    }
+
+    /** Returns the name that {@code format_type} prints. */
+    String getSqlName() {
+        return this == BPCHAR ? "character" : this == NAME ? "name" : dataType.toString();
     }
 }

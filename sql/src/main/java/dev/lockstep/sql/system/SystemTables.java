@@ -1,23 +1,30 @@
 package dev.lockstep.sql.system;
 
-import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
+import com.google.common.collect.MapMaker;
 import dev.lockstep.core.Column;
 import dev.lockstep.core.DataType;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.Literal;
 import dev.lockstep.expression.ExpressionFormatter;
+import dev.lockstep.expression.text.ArrayText;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogRelation;
 import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.plan.catalog.CatalogUser;
 import dev.lockstep.plan.catalog.CatalogView;
+import dev.lockstep.plan.catalog.Grant;
+import dev.lockstep.plan.catalog.Privilege;
 import dev.lockstep.plan.logical.LogicalPlan;
+import dev.lockstep.sql.parser.SqlParser;
 import dev.lockstep.sql.query.BoundQuery;
+import dev.lockstep.sql.query.SessionVariables;
 import dev.lockstep.sql.query.ViewText;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -27,6 +34,10 @@ import org.jspecify.annotations.Nullable;
 final class SystemTables {
     /** PostgreSQL's first object id for user objects. */
     private static final int FIRST_OID = 16_384;
+
+    /** pg_dump sends one query for each view. Weak keys compare by identity. */
+    private static final Map<String, String> QUALIFIED_DEFINITIONS =
+            new MapMaker().weakKeys().makeMap();
 
     private record Field<T>(String name, DataType type, Function<T, @Nullable Object> getter) {}
 
@@ -50,7 +61,17 @@ final class SystemTables {
                         DataType.TEXT,
                         relation ->
                                 relation instanceof CatalogView view ? ViewText.formatDefinition(view, catalog) : null),
-                new Field<>("primary_key", DataType.TEXT, SystemTables::formatPrimaryKey));
+                new Field<>("primary_key", DataType.TEXT, SystemTables::formatPrimaryKey),
+                new Field<>(
+                        "key_ordinals",
+                        DataType.arrayOf(DataType.SMALLINT),
+                        relation -> formatArray(
+                                getPrimaryKey(relation).stream().map(index -> Integer.toString(index + 1)))),
+                new Field<>(
+                        "column_count",
+                        DataType.INTEGER,
+                        relation -> relation.columns().size()),
+                new Field<>("grants", DataType.arrayOf(DataType.TEXT), relation -> formatGrants(relation, catalog)));
     }
 
     private static final List<Field<Attribute>> COLUMN_FIELDS = List.of(
@@ -77,7 +98,8 @@ final class SystemTables {
             new Field<>(
                     "key_ordinal",
                     DataType.INTEGER,
-                    attribute -> getPrimaryKey(attribute.relation()).indexOf(attribute.index()) + 1));
+                    attribute -> getPrimaryKey(attribute.relation()).indexOf(attribute.index()) + 1),
+            new Field<>("relation_kind", DataType.TEXT, attribute -> getKind(attribute.relation())));
 
     private static final List<Field<CatalogUser>> USER_FIELDS = List.of(
             new Field<>("name", DataType.TEXT, CatalogUser::name),
@@ -86,10 +108,43 @@ final class SystemTables {
 
     private static final List<Field<PostgresType>> TYPE_FIELDS = List.of(
             new Field<>("oid", DataType.INTEGER, PostgresType::getOid),
-            new Field<>("name", DataType.TEXT, type -> Ascii.toLowerCase(type.name())),
-            new Field<>("size_bytes", DataType.INTEGER, PostgresType::getSizeBytes));
+            new Field<>("name", DataType.TEXT, PostgresType::getCatalogName),
+            new Field<>("size_bytes", DataType.INTEGER, PostgresType::getSizeBytes),
+            new Field<>("sql_name", DataType.TEXT, PostgresType::getSqlName),
+            new Field<>(
+                    "element_oid",
+                    DataType.INTEGER,
+                    type -> type.getDataType().isArray()
+                            ? PostgresType.forDataType(type.getDataType().getElementType())
+                                    .getOid()
+                            : 0),
+            new Field<>("array_oid", DataType.INTEGER, PostgresType::getArrayOid));
+
+    private static final List<Field<Map.Entry<Integer, Integer>>> DEPENDENCY_FIELDS = List.of(
+            new Field<>("view_oid", DataType.INTEGER, entry -> FIRST_OID + entry.getKey()),
+            new Field<>("relation_oid", DataType.INTEGER, entry -> FIRST_OID + entry.getValue()));
+
+    private static final List<Field<Map.Entry<String, String>>> SETTING_FIELDS = List.of(
+            new Field<>("name", DataType.TEXT, Map.Entry::getKey),
+            new Field<>("value", DataType.TEXT, Map.Entry::getValue));
 
     private SystemTables() {}
+
+    /** The definitions are valid under the session's {@code search_path}. */
+    private static List<Field<CatalogView>> listDefinitionFields(Catalog catalog) {
+        UnaryOperator<String> qualifier =
+                SessionVariables.isPublicSchemaVisible() ? UnaryOperator.identity() : SystemTables::qualifyNames;
+        return List.of(
+                new Field<>("oid", DataType.INTEGER, SystemTables::getOid),
+                new Field<>(
+                        "definition",
+                        DataType.TEXT,
+                        view -> qualifier.apply(ViewText.formatDefinition(view, catalog))));
+    }
+
+    private static String qualifyNames(String definition) {
+        return QUALIFIED_DEFINITIONS.computeIfAbsent(definition, SqlParser::qualifyRelationNames);
+    }
 
     static @Nullable BoundQuery findTable(String name, Catalog catalog) {
         return switch (name) {
@@ -101,6 +156,13 @@ final class SystemTables {
                                 .flatMap(relation -> IntStream.range(
                                                 0, relation.columns().size())
                                         .mapToObj(index -> new Attribute(relation, index))));
+            case "lockstep.view_definitions" -> createTable(listDefinitionFields(catalog), catalog.getViews().stream());
+            case "lockstep.dependencies" ->
+                createTable(
+                        DEPENDENCY_FIELDS,
+                        catalog.getViews().stream()
+                                .flatMap(view -> view.dependencyIds().stream().map(id -> Map.entry(view.id(), id))));
+            case "lockstep.settings" -> createTable(SETTING_FIELDS, SessionVariables.getValues().entrySet().stream());
             case "lockstep.users" -> createTable(USER_FIELDS, catalog.getUsers().stream());
             case "lockstep.types" -> createTable(TYPE_FIELDS, Arrays.stream(PostgresType.values()));
             default -> null;
@@ -138,6 +200,30 @@ final class SystemTables {
         return Strings.emptyToNull(getPrimaryKey(relation).stream()
                 .map(index -> relation.columns().get(index).name())
                 .collect(Collectors.joining(", ")));
+    }
+
+    /** Returns PostgreSQL's {@code relacl}. */
+    private static @Nullable String formatGrants(CatalogRelation relation, Catalog catalog) {
+        return formatArray(catalog.getUsers().stream()
+                .filter(user -> !user.superuser())
+                .flatMap(user -> {
+                    boolean canRead = user.hasGrant(new Grant(Privilege.READ, relation.id()));
+                    boolean canWrite = user.hasGrant(new Grant(Privilege.WRITE, relation.id()));
+                    String letters = (canWrite ? "a" : "") + (canRead ? "r" : "") + (canWrite ? "wd" : "");
+                    return letters.isEmpty()
+                            ? Stream.empty()
+                            : Stream.of(quoteUserName(user.name()) + "=" + letters + "/lockstep");
+                }));
+    }
+
+    private static String quoteUserName(String name) {
+        return name.matches("\\w+") ? name : ViewText.quoteName(name);
+    }
+
+    /** Returns null for no elements. */
+    private static @Nullable String formatArray(Stream<String> elements) {
+        String text = elements.map(ArrayText::quoteElement).collect(Collectors.joining(","));
+        return text.isEmpty() ? null : "{" + text + "}";
     }
 
     private static @Nullable String formatDefault(Attribute attribute) {

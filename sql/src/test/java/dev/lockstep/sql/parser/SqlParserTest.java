@@ -44,9 +44,9 @@ class SqlParserTest {
 
     @ParameterizedTest
     @CsvSource(delimiterString = " => ", quoteCharacter = '`', textBlock = """
-            WITH RECURSIVE r AS (SELECT 1) SELECT * FROM r => WITH RECURSIVE
+            LOCK t IN EXCLUSIVE MODE => LOCK
             SELECT * FROM t FOR UPDATE => FOR UPDATE
-            SELECT ARRAY[1] => ARRAY
+            SELECT ARRAY[[1]] => multidimensional array
             SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY a) => WITHIN GROUP
             SELECT sum(a) OVER (ROWS 1 PRECEDING EXCLUDE TIES) => EXCLUDE
             CREATE UNIQUE INDEX i ON t (a) => CREATE UNIQUE INDEX
@@ -54,7 +54,7 @@ class SqlParserTest {
             ALTER TABLE t ADD b int => ALTER TABLE ... ADD
             DELETE FROM t RETURNING a => RETURNING
             COPY t FROM 'rows.csv' => file
-            SAVEPOINT s => SAVEPOINT
+            LISTEN c => LISTEN
             """)
     void namesUnsupportedConstruct(String text, String construct) {
         LockstepException failure = assertThrows(LockstepException.class, () -> SqlParser.parse(text));
