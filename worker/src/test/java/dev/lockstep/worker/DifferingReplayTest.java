@@ -13,17 +13,13 @@ import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
-/** The only worker publishes a checksum that its replay does not reproduce. No input is known to do that, so its memory is corrupted. */
+/** A group's only worker publishes a checksum that its replay does not reproduce. No input is known to do that, so its memory is corrupted. */
 class DifferingReplayTest {
     /** Shorter than the interval of the topology's seal. */
     private static final Duration SHORT_DURATION = Duration.ofMillis(100);
 
     @AutoClose
-    private final TestCluster cluster = new TestCluster(
-            1,
-            1,
-            TestCluster.WORKER,
-            TestCluster.COORDINATOR.withReplicaCount(1).withCheckpointInterval(Duration.ofMinutes(5)));
+    private final TestCluster cluster = createCluster(1);
 
     @Test
     void discardsRecentCursorsIfAGatewaySurvives() throws ReflectiveOperationException {
@@ -42,6 +38,37 @@ class DifferingReplayTest {
         checkCursorIsDiscarded(
                 SHORT_DURATION,
                 List.of(cluster.getGateway(), cluster.getWorkers().getFirst()));
+    }
+
+    /** The other groups have applied messages of the lost group that its replay may not reproduce. */
+    @Test
+    void rollsBackAllGroupsIfTheReplayOfOneDiffers() throws ReflectiveOperationException {
+        try (TestCluster twoGroups = createCluster(2)) {
+            SimulatedNode lost = twoGroups.getWorkers().getFirst();
+            SimulatedNode survivor = twoGroups.getWorkers().getLast();
+            List<Long> generations = twoGroups.getGenerations(survivor);
+            List<Long> discardedTimestamps = new ArrayList<>();
+            twoGroups.getClient().getWorkers().setDiscardListener(discardedTimestamps::add);
+            corruptChecksums(twoGroups.getProcess(lost));
+            twoGroups.runForSeconds(2);
+            long corruptTimestamp = twoGroups.getClient().getPublishedTimestamp();
+
+            lost.kill();
+            lost.start();
+            twoGroups.runForSeconds(10);
+
+            assertThat(twoGroups.getGenerations(survivor)).doesNotContainAnyElementsOf(generations);
+            assertThat(discardedTimestamps).anyMatch(timestamp -> timestamp >= corruptTimestamp);
+            assertThat(twoGroups.getClient().getPublishedTimestamp()).isGreaterThan(corruptTimestamp + 9_000);
+        }
+    }
+
+    private static TestCluster createCluster(int groupCount) {
+        return new TestCluster(
+                1,
+                groupCount,
+                TestCluster.WORKER,
+                TestCluster.COORDINATOR.withReplicaCount(1).withCheckpointInterval(Duration.ofMinutes(5)));
     }
 
     private void checkCursorIsDiscarded(Duration corruptDuration, List<SimulatedNode> lostNodes)

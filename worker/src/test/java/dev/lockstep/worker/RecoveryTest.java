@@ -82,19 +82,6 @@ class RecoveryTest {
     }
 
     @Test
-    void rollsBackWhenBothReplicasRestart() {
-        try (TestCluster cluster = new TestCluster(5, 6)) {
-            cluster.runForSeconds(12);
-            List<SimulatedNode> replicas = cluster.getReplicas(1);
-            replicas.forEach(SimulatedNode::kill);
-            replicas.forEach(SimulatedNode::start);
-            cluster.runForSeconds(5);
-            assertThat(cluster.getClient().getMaxStallMillis()).isLessThan(3_000);
-            cluster.verifyResults();
-        }
-    }
-
-    @Test
     void borrowsReplicaWhenGroupIsDestroyed() {
         try (TestCluster cluster = new TestCluster(6, 4)) {
             cluster.runForSeconds(7);

@@ -30,12 +30,16 @@ class SlowRestoreTest {
     @Test
     void catchesUpFromMessagesOnTheDisksOfNeighbors() {
         startSlowRestore();
+        long leasedBytes = neighbors.getFirst().getDisk().getUsedBytes();
         resumeRestore();
 
         assertThat(cluster.observePhases(restarted, Duration.ofSeconds(15)))
                 .containsExactly(Phase.RESTORING, Phase.RUNNING);
         cluster.waitForState(restarted, State.SERVING);
-        assertThat(neighbors).allMatch(node -> node.getDisk().getUsedBytes() == 0);
+        // Only the messages after the newest checkpoint remain, and directly after its commit those are few.
+        long checkpointTimestamp = cluster.getStatus().checkpointTimestamp();
+        cluster.waitUntil(status -> status.checkpointTimestamp() > checkpointTimestamp);
+        assertThat(neighbors).allMatch(node -> node.getDisk().getUsedBytes() < leasedBytes / 10);
         verifyRestartedReplica();
     }
 
@@ -68,7 +72,6 @@ class SlowRestoreTest {
         assertThat(neighbor.getDisk().getUsedBytes()).isZero();
     }
 
-    /** The first checkpoint precedes what the former process had acknowledged, so the restore starts from the second. */
     private void startSlowRestore() {
         restarted.kill();
         cluster.setWorkerDecorator(this::suspendComputeTasks);

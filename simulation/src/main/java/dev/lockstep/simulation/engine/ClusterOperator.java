@@ -1,5 +1,9 @@
 package dev.lockstep.simulation.engine;
 
+import dev.lockstep.worker.topology.OutputSeal;
+import dev.lockstep.worker.status.TopologyUpdate;
+import java.util.function.Supplier;
+import static java.util.Objects.requireNonNull;
 import dev.lockstep.sequencer.ClusterStatus;
 import dev.lockstep.sequencer.NodeRole;
 import dev.lockstep.sequencer.NodeStatus;
@@ -30,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 final class ClusterOperator {
     private static final int OPERATION_COUNT = 3;
     private static final int MAX_DELAY_MILLIS = 18_000;
+    private static final int MAX_GROUP_OUTAGE_MILLIS = 4_000;
     private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration STATUS_INTERVAL = Duration.ofMillis(500);
 
@@ -62,6 +67,47 @@ final class ClusterOperator {
             NodeRole role = random.nextInt(3) == 0 ? NodeRole.LOG : NodeRole.WORKER;
             simulation.schedule(Duration.ofMillis(random.nextInt(MAX_DELAY_MILLIS)), () -> resizeRole(role));
         }
+    }
+
+    /** Restarts all replicas of a group of a healthy cluster, and checks that {@code progress} resumes in the same generation. */
+    void checkGroupRecoversAlone(CoordinatorConfiguration configuration, Supplier<BooleanSupplier> progress) {
+        waitUntilSettled(configuration);
+        long settledTimestamp = simulation.getWallMillis();
+        waitForWorkers("a checkpoint", () -> workerStatus.checkpointTimestamp() > settledTimestamp);
+        simulation.runFor(Duration.ofMillis(random.nextLong(configuration.checkpointInterval().toMillis())));
+        long generation = getServingGeneration();
+        restartRandomGroup(Duration.ZERO);
+        Scenario.waitUntil(simulation, Invariant.RECOVERY, "the replay of a lost group", progress.get());
+        Invariant.RECOVERY.check(
+                getServingGeneration() == generation, "the loss of one group rolled back generation=%s", generation);
+    }
+
+    /** Restarts whole groups at random moments, whatever faults are under way. */
+    void scheduleGroupLosses() {
+        for (int count = 0; count < OPERATION_COUNT; count++) {
+            simulation.schedule(
+                    Duration.ofMillis(random.nextInt(MAX_DELAY_MILLIS - MAX_GROUP_OUTAGE_MILLIS)),
+                    () -> restartRandomGroup(Duration.ofMillis(random.nextInt(MAX_GROUP_OUTAGE_MILLIS))));
+        }
+    }
+
+    private void restartRandomGroup(Duration outage) {
+        List<Address> replicas = listRemainingWorkers(random.nextInt(Math.max(1, workerStatus.groupCount())));
+        for (SimulatedNode node : cluster.getNodes(NodeRole.WORKER)) {
+            if (replicas.contains(node.getAddress())) {
+                node.losePower();
+                simulation.schedule(outage, () -> {
+                    if (!node.isRunning() && cluster.getNodes().contains(node)) {
+                        node.start();
+                    }
+                });
+            }
+        }
+    }
+
+    private long getServingGeneration() {
+        TopologyUpdate update = simulation.runUntilComplete(coordinator.getTopology(0, OutputSeal.NONE), STATUS_TIMEOUT);
+        return requireNonNull(requireNonNull(update.topology()).serving()).generation();
     }
 
     /** Starts to grow or shrink by one group, and runs until the new layout is pending or up to 2 s after the switch. */

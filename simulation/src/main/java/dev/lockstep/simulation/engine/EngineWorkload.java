@@ -29,6 +29,7 @@ public final class EngineWorkload implements Workload {
     private final List<BankClient> clients;
     private final SchemaChanger schemaChanger;
     private final ClusterOperator operator;
+    private boolean hasGroupLosses;
 
     public EngineWorkload(Simulation simulation, EnvironmentDecorator decorator) {
         this(simulation, decorator, EngineShape.createRandom(simulation.getRandom()));
@@ -63,6 +64,11 @@ public final class EngineWorkload implements Workload {
         return cluster;
     }
 
+    /** Adds the loss of whole replica groups to the faults: first of one alone, and then of several among the other faults. */
+    public void enableGroupLosses() {
+        hasGroupLosses = true;
+    }
+
     /** Returns the newest timestamp that each gateway has published. */
     public LongStream getPublishedTimestamps() {
         return engine.getPublishedTimestamps();
@@ -77,6 +83,13 @@ public final class EngineWorkload implements Workload {
 
     @Override
     public void prepareFaults() {
+        if (hasGroupLosses) {
+            // With resizing, a restarted worker may draw limits under which it cannot replay.
+            if (shape.resizing() == EngineShape.Resizing.NONE) {
+                operator.checkGroupRecoversAlone(shape.coordinator(), this::expectProgress);
+            }
+            operator.scheduleGroupLosses();
+        }
         switch (shape.resizing()) {
             case NONE -> {}
             case AT_RANDOM_MOMENTS -> operator.scheduleOperations();

@@ -7,8 +7,8 @@ import java.time.Duration;
 /**
  * The settings of the workers' coordinator; all sequencers should agree on them.
  *
- * @param replicaCount the workers in each group. 1 halves the cost, but any slow worker then stalls every view and any
- *     lost worker rolls the cluster back to a checkpoint; see journal/worker-recovery.md
+ * @param replicaCount the workers in each group. 1 halves the cost, but any slow worker then stalls every view, and a
+ *     lost one until its successor has replayed the log; see journal/worker-recovery.md
  * @param initialWorkerCount a new cluster waits for this many workers, spares aside; if 0, it starts with those that
  *     have joined when none has for {@code settleTime}
  * @param settleTime how long the set of workers must be unchanged before the number of groups is chosen

@@ -324,8 +324,10 @@ public final class WorkerCoordinator {
         long timestamp = Math.max(sequencer.getLatestTimestamp(), knownDiscardedTimestamp + 1);
         LOGGER.error(
                 "A replay contradicts published output; discarding the feed cursors up to timestamp={}", timestamp);
-        return current.withSeal(new OutputSeal(
-                requireNonNull(current.serving()).generation(), timestamp, OutputChecksum.UNKNOWN, timestamp));
+        // If one group has replayed alone, the others hold the effects of messages that it may not have reproduced.
+        Topology next = requireNonNull(current.serving()).getGroupCount() > 1 ? rollBack(current, "a replay differs") : current;
+        return next.withSeal(new OutputSeal(
+                requireNonNull(next.serving()).generation(), timestamp, OutputChecksum.UNKNOWN, timestamp));
     }
 
     /** Every commit advances the seal. One for the seal alone reaches all workers, which only a small cluster can afford. */

@@ -1,5 +1,7 @@
 package dev.lockstep.worker.exchange;
 
+import java.util.function.ToLongFunction;
+import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
@@ -36,6 +38,9 @@ public final class Exchange {
     private static final long TOTAL_WINDOW_BYTES = 32 << 20;
     private static final int PROBE_INTERVAL_TICKS = 5;
 
+    /** Acknowledged messages exist in a healthy cluster too, so they move to the disk beyond this part of the heap's share. */
+    private static final int ACKNOWLEDGED_SHARE_DIVISOR = 4;
+
     /** The exchange in progress: its current round, and the parcels that stay in this group during that round. */
     private record Transfer(Round round, List<Parcel> localParcels, Consumer<List<Parcel>> receiver) {}
 
@@ -55,7 +60,6 @@ public final class Exchange {
     private @Nullable Round lastRequestedRound;
     private Round lastFinishedRound;
     private long completedTimestamp;
-    private long checkpointTimestamp;
     private int idleTickCount;
     private @Nullable Runnable acknowledgmentListener;
 
@@ -97,8 +101,7 @@ public final class Exchange {
 
     /** Sets the timestamp of the newest checkpoint, after which a restarted neighbor needs the messages. */
     public void setCheckpointTimestamp(long timestamp) {
-        checkpointTimestamp = timestamp;
-        links.values().forEach(link -> link.discardUnleasedBatches(timestamp));
+        links.values().forEach(link -> link.setCheckpointTimestamp(timestamp));
     }
 
     public void setRetentionBytes(long sizeBytes) {
@@ -134,21 +137,31 @@ public final class Exchange {
     public void completeTimestamp(long timestamp) {
         completedTimestamp = timestamp;
         links.values().forEach(link -> sendStatus(link, link.getReplicasAtOrAfter(timestamp), false, null));
-        while (acknowledgmentListener == null && getRetainedBytes() > retentionBytes) {
-            NeighborLink largest =
-                    Collections.max(links.values(), Comparator.comparingLong(NeighborLink::getRetainedBytes));
-            if (!largest.evictOldestMessages(timestamp, checkpointTimestamp)) {
+        if (acknowledgmentListener == null) {
+            evictMessages(
+                    NeighborLink::getAcknowledgedBytes,
+                    retentionBytes / ACKNOWLEDGED_SHARE_DIVISOR,
+                    link -> link.trySpoolAcknowledgedMessages(timestamp));
+            evictMessages(NeighborLink::getRetainedBytes, retentionBytes, link -> link.evictOldestMessages(timestamp));
+        }
+    }
+
+    /** Applies {@code eviction} to the largest link until the sum of {@code size} is within {@code limitBytes}, or it fails. */
+    private void evictMessages(ToLongFunction<NeighborLink> size, long limitBytes, Predicate<NeighborLink> eviction) {
+        while (links.values().stream().mapToLong(size).sum() > limitBytes) {
+            if (!eviction.test(Collections.max(links.values(), Comparator.comparingLong(size)))) {
                 break;
             }
         }
     }
 
     /**
-     * While {@code listener} is set, no message is discarded before it is acknowledged. The owner instead starts no step
+     * While {@code listener} is set, a message is discarded exactly when it is acknowledged. The owner starts no step
      * while {@link #isFull}, and {@code listener} runs when that may have ended.
      */
     public void setAcknowledgmentListener(@Nullable Runnable listener) {
         acknowledgmentListener = listener;
+        links.values().forEach(link -> link.setRetainsAcknowledgedMessages(listener == null));
     }
 
     /** The last timestamp does not count, because only the next one's messages would acknowledge it. */

@@ -21,6 +21,9 @@ import java.util.TreeSet;
  * <p>A message is retained until every replica has completed its timestamp. The same window therefore repairs a lost
  * message, feeds a replica that is catching up at its own pace, and limits what a paused replica is sent.
  *
+ * <p>Acknowledged messages after the newest checkpoint are retained too, so that a restarted replica, or a whole restarted group,
+ * replays from that checkpoint while the other groups keep their state.
+ *
  * <p>The messages after the newest checkpoint, and those that a live replica needs, are leased: when the heap's share is
  * exhausted, the oldest move to the disk instead of being discarded.
  */
@@ -65,6 +68,8 @@ final class NeighborLink {
 
     private final Set<Long> loadedBatchTimestamps = new TreeSet<>();
     private long retainedAfterTimestamp;
+    private long checkpointTimestamp;
+    private boolean retainsAcknowledgedMessages = true;
     private long nextSequence;
     private long nextOffsetBytes;
 
@@ -81,6 +86,10 @@ final class NeighborLink {
         peers.keySet().retainAll(replicas);
         replicas.forEach(address ->
                 peers.computeIfAbsent(address, _ -> new Peer(address, retainedAfterTimestamp, getNowMillis())));
+    }
+
+    void setRetainsAcknowledgedMessages(boolean retains) {
+        retainsAcknowledgedMessages = retains;
     }
 
     int getGroupIndex() {
@@ -108,6 +117,20 @@ final class NeighborLink {
         return entries.isEmpty()
                 ? 0
                 : nextOffsetBytes - entries.firstEntry().getValue().offsetBytes();
+    }
+
+    /** Returns the part of {@link #getRetainedBytes} that every replica has acknowledged. */
+    long getAcknowledgedBytes() {
+        Map.Entry<Round, RetainedMessage> next = entries.higherEntry(Round.getEndOf(getAcknowledgedTimestamp()));
+        return getRetainedBytes() - (next == null ? 0 : nextOffsetBytes - next.getValue().offsetBytes());
+    }
+
+    private long getAcknowledgedTimestamp() {
+        long timestamp = Long.MAX_VALUE;
+        for (Peer peer : peers.values()) {
+            timestamp = Math.min(timestamp, peer.completedTimestamp);
+        }
+        return timestamp;
     }
 
     void queueMessage(Round round, EncodedMessage message) {
@@ -162,26 +185,33 @@ final class NeighborLink {
     }
 
     /** Frees the heap of the oldest messages if they precede {@code limitTimestamp}, and returns whether it did. */
-    boolean evictOldestMessages(long limitTimestamp, long checkpointTimestamp) {
+    boolean evictOldestMessages(long limitTimestamp) {
         if (!retainsMessagesBefore(limitTimestamp)) {
             return false;
         }
         long oldestTimestamp = entries.firstKey().timestamp();
-        if (oldestTimestamp <= getLeasedAfterTimestamp(checkpointTimestamp) || !trySpoolBatch(limitTimestamp)) {
+        if (oldestTimestamp <= getLeasedAfterTimestamp() || !trySpoolBatch(limitTimestamp)) {
             discardThrough(oldestTimestamp);
         }
         return true;
     }
 
-    /** Deletes the batches on the disk that are no longer leased. */
-    void discardUnleasedBatches(long checkpointTimestamp) {
-        Long timestamp = spooledBatches.floorKey(getLeasedAfterTimestamp(checkpointTimestamp));
+    /** Moves the oldest acknowledged messages up to {@code completedTimestamp} to the disk, and returns whether it did. */
+    boolean trySpoolAcknowledgedMessages(long completedTimestamp) {
+        long limitTimestamp = Math.min(completedTimestamp, getAcknowledgedTimestamp()) + 1;
+        return retainsMessagesBefore(limitTimestamp) && trySpoolBatch(limitTimestamp);
+    }
+
+    /** Sets the timestamp of the newest checkpoint, and deletes the batches on the disk that are no longer leased. */
+    void setCheckpointTimestamp(long newCheckpointTimestamp) {
+        checkpointTimestamp = newCheckpointTimestamp;
+        Long timestamp = spooledBatches.floorKey(getLeasedAfterTimestamp());
         if (timestamp != null) {
             discardThrough(timestamp);
         }
     }
 
-    private long getLeasedAfterTimestamp(long checkpointTimestamp) {
+    private long getLeasedAfterTimestamp() {
         return peers.values().stream()
                 .filter(peer -> getNowMillis() - peer.leaseRenewalMillis < LEASE_MILLIS)
                 .mapToLong(peer -> peer.completedTimestamp)
@@ -210,14 +240,10 @@ final class NeighborLink {
         return true;
     }
 
-    /** Sends what the windows and the network's queues admit, and discards what every replica has acknowledged. */
+    /** Sends what the windows and the network's queues admit, and discards the acknowledged messages that no replay needs. */
     void sendAndTrim() {
-        long acknowledgedTimestamp = Long.MAX_VALUE;
-        for (Peer peer : peers.values()) {
-            sendWindow(peer);
-            acknowledgedTimestamp = Math.min(acknowledgedTimestamp, peer.completedTimestamp);
-        }
-        discardThrough(acknowledgedTimestamp);
+        peers.values().forEach(this::sendWindow);
+        discardThrough(Math.min(getAcknowledgedTimestamp(), retainsAcknowledgedMessages ? checkpointTimestamp : Long.MAX_VALUE));
         loadedBatchTimestamps.removeIf(this::tryUnloadBatch);
     }
 

@@ -2,5 +2,5 @@ package dev.lockstep.worker.exchange;
 
 import dev.lockstep.transport.rpc.Messenger.EncodedMessage;
 
-/** An unacknowledged message; {@code sequence} and {@code offsetBytes} count what its link queued before it. */
+/** A message that may be sent again; {@code sequence} and {@code offsetBytes} count what its link queued before it. */
 record RetainedMessage(EncodedMessage message, long sequence, long offsetBytes) {}

@@ -8,10 +8,10 @@ import java.util.concurrent.atomic.AtomicLong;
  * position in the queue but lose their views' deltas, which feeds then read from the history. Thread-safe.
  */
 public final class OutputBudget {
-    private static final long LIMIT_BYTES = Runtime.getRuntime().maxMemory() / 16;
+    static final long LIMIT_BYTES = Runtime.getRuntime().maxMemory() / 16;
 
     /** The queue's limit on its length bounds smaller outputs, so they cost no history read after a single large one. */
-    private static final long MIN_LIMITED_BYTES = 16 << 10;
+    static final long MIN_LIMITED_BYTES = 16 << 10;
 
     private final AtomicLong queuedBytes = new AtomicLong();
 

@@ -1,5 +1,6 @@
 package dev.lockstep.worker.output;
 
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.dataflow.output.OutputChecksum;
@@ -25,7 +26,8 @@ import org.slf4j.LoggerFactory;
  * <p>The first copy from each range is used, and the checksum of each later copy is compared with it. Timestamps are
  * emitted in increasing order. Their selection versions never decrease. Nothing is resent: a timestamp that is still
  * incomplete when a later one completes is skipped, and the gateway reads it from the history. After a checksum
- * mismatch nothing more is emitted.
+ * mismatch nothing more is emitted. Incomplete timestamps are also skipped beyond a count, and beyond the size of an
+ * {@link OutputBudget} unless there is only one.
  *
  * <p>Where outputs are relayed, only one replica of each range sends large deltas, and the others send digests. The role
  * passes to a replica whose digest is not followed by the deltas within a short delay.
@@ -167,9 +169,33 @@ public final class OutputCollector {
                     .values()
                     .forEach(later -> later.values().removeIf(other -> other.selectionVersion() < emittedVersion));
             receiver.accept(merged);
-        } else if (incompleteParts.size() > MAX_INCOMPLETE_COUNT) {
+            return;
+        }
+        if (incompleteParts.size() > MAX_INCOMPLETE_COUNT) {
             incompleteParts.pollFirstEntry();
         }
+        if (part.getSizeBytes() >= OutputBudget.MIN_LIMITED_BYTES) {
+            while (incompleteParts.size() > 1 && getIncompleteBytes() > OutputBudget.LIMIT_BYTES) {
+                incompleteParts.remove(selectEvictedTimestamp());
+            }
+        }
+    }
+
+    long getIncompleteBytes() {
+        return incompleteParts.values().stream()
+                .flatMap(parts -> parts.values().stream())
+                .mapToLong(CompletedTimestamp::getSizeBytes)
+                .sum();
+    }
+
+    /**
+     * Returns the oldest timestamp if a range that it lacks has sent a later one, so that its part is probably lost. Otherwise it
+     * returns the newest, because a range that lags would complete no timestamp if the oldest were always evicted.
+     */
+    private long selectEvictedTimestamp() {
+        Set<Integer> receivedHeads = incompleteParts.firstEntry().getValue().keySet();
+        boolean hasLostPart = incompleteParts.values().stream().anyMatch(parts -> !receivedHeads.containsAll(parts.keySet()));
+        return hasLostPart ? incompleteParts.firstKey() : incompleteParts.lastKey();
     }
 
     private void compareChecksum(int headGroup, CompletedTimestamp part) {

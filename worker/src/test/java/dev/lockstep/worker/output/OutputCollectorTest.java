@@ -1,5 +1,7 @@
 package dev.lockstep.worker.output;
 
+import java.util.stream.LongStream;
+import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.dataflow.output.OutputChecksum;
@@ -82,6 +84,31 @@ class OutputCollectorTest {
         collector.acceptPart(1, createPart(5, 0, 2));
         collector.acceptPart(1, createPart(6, 0, 2));
         assertThat(emitted).extracting(CompletedTimestamp::timestamp).containsExactly(5L);
+    }
+
+    @Test
+    void boundsIncompleteBytesAndCompletesTheOldestTimestampsOfALaggingRange() {
+        for (long timestamp = 1; timestamp <= 20; timestamp++) {
+            collector.acceptPart(0, createLargePart(timestamp, OutputBudget.LIMIT_BYTES * 2 / 5));
+            assertThat(collector.getIncompleteBytes()).isLessThanOrEqualTo(OutputBudget.LIMIT_BYTES);
+        }
+        LongStream.rangeClosed(1, 20).forEach(timestamp -> collector.acceptPart(1, createPart(timestamp, 0)));
+        assertThat(emitted).extracting(CompletedTimestamp::timestamp).containsExactly(1L, 2L);
+    }
+
+    @Test
+    void completesATimestampAboveTheLimitAfterALostPart() {
+        collector.acceptPart(0, createLargePart(1, 2 * OutputBudget.LIMIT_BYTES));
+        collector.acceptPart(1, createLargePart(2, 2 * OutputBudget.LIMIT_BYTES));
+        assertThat(collector.getIncompleteBytes()).isLessThan(3 * OutputBudget.LIMIT_BYTES);
+        collector.acceptPart(0, createLargePart(2, 2 * OutputBudget.LIMIT_BYTES));
+        assertThat(emitted).extracting(CompletedTimestamp::timestamp).containsExactly(2L);
+    }
+
+    /** The deltas share one array, so the part takes far less heap than {@code sizeBytes}. */
+    private static CompletedTimestamp createLargePart(long timestamp, long sizeBytes) {
+        ViewDelta delta = new ViewDelta(1, 1, 0, new byte[1 << 16]);
+        return createPart(timestamp, 0).withDeltas(0, Collections.nCopies((int) (sizeBytes >> 16), delta));
     }
 
     private static CompletedTimestamp createPart(long timestamp, long checksum) {
