@@ -40,12 +40,15 @@ public final class CombineOperator extends StreamOperator implements Accumulatin
     private final RowAccumulator sums;
 
     private final BitSet readColumns = new BitSet();
+    private final boolean mergesAdjacentRows;
     private boolean isHashed;
     private long summedRowCount;
     private int bypassStepCount;
 
-    public CombineOperator(OperatorContext context, Operator.Combine combine) {
+    /** Which rows are adjacent differs between replicas. Without {@code mergesAdjacentRows}, their unconsolidated outputs stay equal. */
+    public CombineOperator(OperatorContext context, Operator.Combine combine, boolean mergesAdjacentRows) {
         super(context);
+        this.mergesAdjacentRows = mergesAdjacentRows;
         keyCount = combine.keys().size();
         inputValueCount = context.getInput(0).valueTypes().size();
         measures = combine.measures();
@@ -111,9 +114,9 @@ public final class CombineOperator extends StreamOperator implements Accumulatin
 
     private Batch combineRows(Batch rows) {
         Batch combined = evaluateRows(rows);
-        if (Updates.areUpdates(combined, keyCount)) {
+        if (mergesAdjacentRows && Updates.areUpdates(combined, keyCount)) {
             combined = mergeUpdates(combined);
-        } else if (Batches.containsRetraction(combined)) {
+        } else if (mergesAdjacentRows && Batches.containsRetraction(combined)) {
             combined = mergeAdjacentRows(combined);
         }
         return Sums.dropZeroRows(combined, keyCount, scratch);

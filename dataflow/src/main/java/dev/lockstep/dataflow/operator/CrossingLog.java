@@ -1,5 +1,7 @@
 package dev.lockstep.dataflow.operator;
 
+import dev.lockstep.state.BlockCodec;
+import java.util.Arrays;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.ByteReader;
 import dev.lockstep.core.ByteWriter;
@@ -18,12 +20,20 @@ import java.util.List;
 import java.util.stream.LongStream;
 
 /**
- * Rows that wait for a timestamp, their crossing, stored without an index entry of their own. One step's rows with one
- * crossing are a single encoded value. Nothing is consolidated: a row and its retraction both wait, and cancel when they
+ * Rows that wait for a timestamp, their crossing, stored without an index entry of their own. One step's rows whose crossings
+ * are in one bucket are a single encoded value, under the first of those crossings. Nothing is consolidated: a row and its retraction both wait, and cancel when they
  * are taken. A restore into another shard count moves the rows to any shard.
  */
 final class CrossingLog {
-    /** The key is the crossing, the step's timestamp and the origin. */
+    /** Entries of single milliseconds would hold a row or two. With larger buckets, more rows are taken before they are due. */
+    private static final long BUCKET_MILLIS = 32;
+
+    /**
+     * The key is the first crossing, the step's negated timestamp and the origin. Entries up to build 2bbc5462 have a positive timestamp,
+     * and their rows have no column for the crossing, which is that of the key.
+     */
+    private static final int STEP_COLUMN = 1;
+
     private static final int ORIGIN_COLUMN = 2;
 
     private static final int ROWS_COLUMN = 3;
@@ -31,12 +41,13 @@ final class CrossingLog {
     private final ShardContext shard;
     private final ValuePool pool;
     private final RowTable table;
+    private final BlockCodec codec = new BlockCodec();
 
     /** A number that hashes to this shard, which is where a partitioned table's rows must be. */
     private final long origin;
 
-    /** Consecutive rows with one crossing. */
-    private record Run(long crossing, int from, int count) {}
+    /** Consecutive rows whose crossings are in one bucket. */
+    private record Run(long bucket, int from, int count) {}
 
     CrossingLog(OperatorContext context) {
         shard = context.getShard();
@@ -59,23 +70,23 @@ final class CrossingLog {
     }
 
     /** Stores all of a step's rows, whose last column is the crossing. It is called at most once per step. */
-    void storeStep(Batch rowsWithCrossings) {
-        int valueCount = rowsWithCrossings.getColumnCount() - 1;
-        Batch stepRows = Batches.projectColumns(rowsWithCrossings, Batches.listRange(0, valueCount));
-        List<Run> runs = listRuns(rowsWithCrossings.getColumn(valueCount), stepRows.getRowCount());
-        Batch crossingRows = new Batch(valueCount);
+    void storeStep(Batch stepRows) {
+        int crossingColumn = stepRows.getColumnCount() - 1;
+        List<Run> runs = listRuns(stepRows.getColumn(crossingColumn), stepRows.getRowCount());
+        Batch crossingRows = new Batch(stepRows.getColumnCount());
         Scratch scratch = shard.scratch();
         Batch entries = scratch.allocateBatch(ROWS_COLUMN + 1);
         int[] rowIds = scratch.allocateIndexes();
         for (int index = 0; index < runs.size(); index++) {
             Run run = runs.get(index);
             Batches.appendRange(stepRows, run.from(), run.count(), crossingRows);
-            if (index + 1 == runs.size() || runs.get(index + 1).crossing() != run.crossing()) {
+            if (index + 1 == runs.size() || runs.get(index + 1).bucket() != run.bucket()) {
+                long firstCrossing = Arrays.stream(crossingRows.getColumn(crossingColumn), 0, crossingRows.getRowCount()).min().orElseThrow();
                 ByteWriter writer = scratch.getEmptyWriter();
-                scratch.getCodec().encodeBatch(crossingRows, pool, writer);
+                encodeRows(crossingRows, writer);
                 crossingRows.clear();
                 long handle = pool.intern(writer.getArray(), 0, writer.getSize());
-                entries.appendRow(new long[] {run.crossing(), shard.store().getTimestamp(), origin, handle}, 1);
+                entries.appendRow(new long[] {firstCrossing, -shard.store().getTimestamp(), origin, handle}, 1);
             }
             if (index + 1 == runs.size() || entries.getRowCount() == Scratch.CHUNK_ROWS) {
                 table.findOrInsertAll(entries.getColumns(), entries.getRowCount(), rowIds);
@@ -87,21 +98,22 @@ final class CrossingLog {
         }
     }
 
-    /** Returns the runs in the order of their crossings. */
+    /** Returns the runs in the order of their buckets. */
     private static List<Run> listRuns(long[] crossings, int rowCount) {
         List<Run> runs = new ArrayList<>();
         for (int from = 0, to = 0; from < rowCount; from = to) {
-            while (to < rowCount && crossings[to] == crossings[from]) {
+            while (to < rowCount && crossings[to] / BUCKET_MILLIS == crossings[from] / BUCKET_MILLIS) {
                 to++;
             }
-            runs.add(new Run(crossings[from], from, to - from));
+            runs.add(new Run(crossings[from] / BUCKET_MILLIS, from, to - from));
         }
-        runs.sort(Comparator.comparingLong(Run::crossing));
+        runs.sort(Comparator.comparingLong(Run::bucket));
         return runs;
     }
 
     /**
-     * Moves the rows of {@code crossings[0..count)} to {@code rows}, with the cache misses of their entries overlapped.
+     * Moves the rows of the entries under {@code crossings[0..count)} to {@code rows}, with their cache misses overlapped. Each row's
+     * last column is its own crossing, which may be later.
      *
      * @param crossings at most a chunk of distinct crossings; the array is overwritten
      * @param listener runs after each entry, and may empty {@code rows}
@@ -121,11 +133,45 @@ final class CrossingLog {
             }
             pool.prefetchHandles(handles, 0, foundCount);
             for (int index = 0; index < foundCount; index++) {
-                shard.scratch().getCodec().decodeBatch(new ByteReader(pool.getBytes(handles[index])), rows, pool);
+                decodeEntry(rowIds[index], rows);
                 listener.run();
             }
             table.removeAll(rowIds, foundCount);
             remainingCount = foundCount;
+        }
+    }
+
+    private void encodeRows(Batch rows, ByteWriter writer) {
+        writer.writeVarint(rows.getRowCount());
+        for (long[] column : rows.getColumns()) {
+            codec.encodeColumn(column, 0, rows.getRowCount(), pool, writer);
+        }
+        codec.encodeColumn(rows.getWeights(), 0, rows.getRowCount(), pool, writer);
+    }
+
+    private void decodeRows(ByteReader reader, Batch rows) {
+        int offset = rows.getRowCount();
+        int count = reader.readVarintAsInt();
+        rows.ensureCapacity(offset + count);
+        for (long[] column : rows.getColumns()) {
+            codec.decodeColumn(reader, column, offset, count, pool);
+        }
+        codec.decodeColumn(reader, rows.getWeights(), offset, count, pool);
+        rows.setRowCount(offset + count);
+    }
+
+    private void decodeEntry(int rowId, Batch rows) {
+        ByteReader reader = new ByteReader(pool.getBytes(table.get(rowId, ROWS_COLUMN)));
+        if (table.get(rowId, STEP_COLUMN) < 0) {
+            decodeRows(reader, rows);
+            return;
+        }
+        Batch values = new Batch(rows.getColumnCount() - 1);
+        shard.scratch().getCodec().decodeBatch(reader, values, pool);
+        for (int row = 0; row < values.getRowCount(); row++) {
+            long[] words = Arrays.copyOf(values.copyRow(row), rows.getColumnCount());
+            words[values.getColumnCount()] = table.get(rowId, 0);
+            rows.appendRow(words, values.getWeight(row));
         }
     }
 }

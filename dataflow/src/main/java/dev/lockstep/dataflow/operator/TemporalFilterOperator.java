@@ -1,5 +1,6 @@
 package dev.lockstep.dataflow.operator;
 
+import dev.lockstep.dataflow.runtime.Batches;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.Words;
 import dev.lockstep.dataflow.runtime.Arrangement;
@@ -106,14 +107,14 @@ public final class TemporalFilterOperator extends StreamOperator {
 
     @Override
     protected void flush() {
+        if (hasDueCrossing()) {
+            emitDueRows();
+        }
         if (!logRows.isEmpty()) {
             log.storeStep(logRows);
             discardLogRows();
         }
         logStepBytes = 0;
-        if (hasDueCrossing()) {
-            emitDueRows();
-        }
     }
 
     private void discardLogRows() {
@@ -122,7 +123,7 @@ public final class TemporalFilterOperator extends StreamOperator {
     }
 
     private void emitDueRows() {
-        Batch crossedRows = new Batch(valueCount);
+        Batch takenRows = new Batch(valueCount + 1);
         while (hasDueCrossing()) {
             long mark = scratch.getMark();
             long[] dueCrossings = scratch.allocateColumn();
@@ -130,23 +131,23 @@ public final class TemporalFilterOperator extends StreamOperator {
             while (count < Scratch.CHUNK_ROWS && hasDueCrossing()) {
                 long crossing = crossings.removeFirst();
                 dueCrossings[count++] = crossing;
-                while (pendingRows.getTable().getRowCount() > 0 && takeIndexedRows(crossing, crossedRows)) {
-                    emitCrossedRowsIfFull(crossedRows);
+                while (pendingRows.getTable().getRowCount() > 0 && takeIndexedRows(crossing, takenRows)) {
+                    emitTakenRowsIfFull(takenRows);
                 }
             }
-            log.takeRows(dueCrossings, count, crossedRows, () -> emitCrossedRowsIfFull(crossedRows));
+            log.takeRows(dueCrossings, count, takenRows, () -> emitTakenRowsIfFull(takenRows));
             scratch.release(mark);
         }
-        emitCrossedRows(crossedRows);
+        emitTakenRows(takenRows);
     }
 
     private boolean hasDueCrossing() {
         return crossings.hasDueCrossing(getTimestamp());
     }
 
-    private void emitCrossedRowsIfFull(Batch crossedRows) {
-        if (crossedRows.getRowCount() >= Scratch.CHUNK_ROWS / 2) {
-            emitCrossedRows(crossedRows);
+    private void emitTakenRowsIfFull(Batch takenRows) {
+        if (takenRows.getRowCount() >= Scratch.CHUNK_ROWS / 2) {
+            emitTakenRows(takenRows);
         }
     }
 
@@ -212,8 +213,8 @@ public final class TemporalFilterOperator extends StreamOperator {
         }
     }
 
-    /** Moves up to a chunk of the indexed rows with this crossing to the crossed rows; false if there were none. */
-    private boolean takeIndexedRows(long crossing, Batch crossedRows) {
+    /** Moves up to a chunk of the indexed rows with this crossing to the taken rows; false if there were none. */
+    private boolean takeIndexedRows(long crossing, Batch takenRows) {
         RowTable table = pendingRows.getTable();
         long mark = scratch.getMark();
         int[] rows = scratch.allocateIndexes();
@@ -222,7 +223,7 @@ public final class TemporalFilterOperator extends StreamOperator {
         for (int row = table.findGroup(new long[] {crossing});
                 row != RowTable.ABSENT && count < rows.length;
                 row = table.getNextInGroup(row)) {
-            crossedRows.appendRow(pendingRows.readValues(row, words), pendingRows.getWeight(row));
+            takenRows.appendRow(pendingRows.readValues(row, words), pendingRows.getWeight(row));
             rows[count++] = row;
         }
         table.removeAll(rows, count);
@@ -230,15 +231,25 @@ public final class TemporalFilterOperator extends StreamOperator {
         return count > 0;
     }
 
-    private void emitCrossedRows(Batch crossedRows) {
-        if (holdsBeforeCrossing) {
-            long[] weights = crossedRows.getWeights();
-            for (int row = 0; row < crossedRows.getRowCount(); row++) {
-                weights[row] = -weights[row];
-            }
+    private void emitTakenRows(Batch takenRows) {
+        scratch.forEachChunk(takenRows, this::emitOrStoreRows);
+        takenRows.clear();
+    }
+
+    /** Emits the rows whose crossing, the last column, is due. The others shared a log entry with those, and are stored again. */
+    private void emitOrStoreRows(Batch rowsWithCrossings) {
+        long mark = scratch.getMark();
+        Batch rows = Batches.projectColumns(rowsWithCrossings, Batches.listRange(0, valueCount));
+        long[] rowCrossings = rowsWithCrossings.getColumn(valueCount);
+        storePendingRows(rows, rowCrossings);
+        long[] weights = scratch.allocateColumn();
+        long timestamp = getTimestamp();
+        int sign = holdsBeforeCrossing ? -1 : 1;
+        for (int row = 0; row < rows.getRowCount(); row++) {
+            weights[row] = rowCrossings[row] <= timestamp ? sign * rows.getWeight(row) : 0;
         }
-        scratch.forEachChunk(crossedRows, this::emit);
-        crossedRows.clear();
+        emit(scratch.selectNonzeroRows(new Batch(rows.getColumns(), weights, rows.getRowCount()), weights));
+        scratch.release(mark);
     }
 
     /** Returns the first timestamp at which the comparison's result differs from its result in the distant past. */
