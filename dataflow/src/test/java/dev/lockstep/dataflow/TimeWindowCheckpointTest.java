@@ -1,34 +1,34 @@
 package dev.lockstep.dataflow;
 
-import dev.lockstep.core.ColumnCodec;
-import dev.lockstep.core.ByteWriter;
-import dev.lockstep.core.Batch;
-import dev.lockstep.state.RowTable;
-import dev.lockstep.state.TableSummary;
-import dev.lockstep.dataflow.graph.PlanState;
-import dev.lockstep.state.StateStore;
 import static com.google.common.collect.MoreCollectors.onlyElement;
-import java.util.stream.IntStream;
-import dev.lockstep.core.DataType;
 import static dev.lockstep.dataflow.PlanFixtures.call;
 import static dev.lockstep.dataflow.PlanFixtures.createSink;
 import static dev.lockstep.dataflow.PlanFixtures.literal;
 import static dev.lockstep.dataflow.PlanFixtures.number;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lockstep.core.Batch;
+import dev.lockstep.core.ByteWriter;
+import dev.lockstep.core.ColumnCodec;
+import dev.lockstep.core.DataType;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.core.ValuePool;
+import dev.lockstep.dataflow.graph.PlanState;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.physical.Operator;
 import dev.lockstep.plan.physical.PhysicalNode;
 import dev.lockstep.plan.physical.PhysicalPlan;
 import dev.lockstep.plan.physical.PhysicalPlanBuilder;
+import dev.lockstep.state.RowTable;
+import dev.lockstep.state.StateStore;
+import dev.lockstep.state.TableSummary;
 import dev.lockstep.state.checkpoint.CheckpointManifest;
 import dev.lockstep.state.checkpoint.CheckpointWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -50,7 +50,11 @@ final class TimeWindowCheckpointTest {
                 .mapToObj(index -> totalBytes.get(index) - tableBytes.get(index))
                 .toList();
 
-        assertThat(windowBytes.stream().skip(1).mapToLong(Long::longValue).average().orElseThrow())
+        assertThat(windowBytes.stream()
+                        .skip(1)
+                        .mapToLong(Long::longValue)
+                        .average()
+                        .orElseThrow())
                 .as("the mean increment of windowBytes=%s", windowBytes)
                 .isLessThan(windowBytes.getFirst() / 3.0);
     }
@@ -75,7 +79,8 @@ final class TimeWindowCheckpointTest {
                     while (!writer.isComplete()) {
                         parts.addAll(writer.writeSlice());
                     }
-                    checkpointBytes.add(parts.stream().mapToLong(part -> part.length).sum());
+                    checkpointBytes.add(
+                            parts.stream().mapToLong(part -> part.length).sum());
                     manifest = writer.finish(parts);
                     shard.confirmCheckpoint(manifest);
                 }
@@ -90,11 +95,14 @@ final class TimeWindowCheckpointTest {
         TestTables tables = new TestTables(new Random(1), 1);
         ShardConfiguration configuration = ShardConfiguration.of(0, 1);
         StateStore store = configuration.createStore();
-        try (LocalEngine engine = new LocalEngine(List.of(new Shard(configuration, store, PlanState.EMPTY, false)), false)) {
+        try (LocalEngine engine =
+                new LocalEngine(List.of(new Shard(configuration, store, PlanState.EMPTY, false)), false)) {
             engine.step(1, List.of(), TestTables.createCatalog(Catalog.EMPTY, plan));
             tables.insertRow(EVENTS, 1, 3L, 50L, null);
             engine.step(2, List.of(tables.buildSegment()), null);
-            TableSummary summary = store.listTableSummaries().stream().filter(table -> table.name().endsWith("log")).collect(onlyElement());
+            TableSummary summary = store.listTableSummaries().stream()
+                    .filter(table -> table.name().endsWith("log"))
+                    .collect(onlyElement());
             RowTable log = store.openTable(summary.name(), summary.layout());
             log.removeAll(new int[] {log.getNextRow(0)}, 1);
             Batch rows = new Batch(2);
@@ -106,7 +114,11 @@ final class TimeWindowCheckpointTest {
             log.set(rowIds[0], 3, store.getPool().intern(writer.getArray(), 0, writer.getSize()));
 
             assertThat(engine.step(49, List.of(), null).getFirst().deltas()).isEmpty();
-            Batch delta = engine.step(50, List.of(), null).getFirst().deltas().getFirst().decodeRows(new ValuePool());
+            Batch delta = engine.step(50, List.of(), null)
+                    .getFirst()
+                    .deltas()
+                    .getFirst()
+                    .decodeRows(new ValuePool());
 
             assertThat(delta.copyRow(0)).containsExactly(3, 3);
             assertThat(delta.getWeight(0)).isEqualTo(-1);
@@ -129,10 +141,13 @@ final class TimeWindowCheckpointTest {
                     }
                     tables.insertRow(EVENTS, random.nextInt(10), random.nextLong(3), timestamp / 8 * 8 + 30, null);
                 }
-                int shardCount = engine.step(timestamp, List.of(tables.buildSegment()), null).size();
+                int shardCount = engine.step(timestamp, List.of(tables.buildSegment()), null)
+                        .size();
                 assertThat(engine.readView(VIEW_ID, timestamp, pool))
                         .as("timestamp=%d", timestamp)
-                        .isEqualTo(new ReferenceEvaluator(plan, tables, timestamp, pool).getRowsByView().get(VIEW_ID));
+                        .isEqualTo(new ReferenceEvaluator(plan, tables, timestamp, pool)
+                                .getRowsByView()
+                                .get(VIEW_ID));
                 if (random.nextInt(4) == 0) {
                     engine.restoreFromCheckpoint(random.nextInt(5) > 0 ? shardCount : 1 + random.nextInt(4));
                 }
@@ -147,7 +162,8 @@ final class TimeWindowCheckpointTest {
         Expression key = call("%", number(0), literal(7));
         for (Operator operator : List.of(
                 new Operator.Combine(List.of(number(1), call("*", number(2), literal(1000))), List.of(), false),
-                new Operator.TemporalFilter(Operator.Comparison.LESS, new Expression.ColumnReference(1, DataType.TIMESTAMP)),
+                new Operator.TemporalFilter(
+                        Operator.Comparison.LESS, new Expression.ColumnReference(1, DataType.TIMESTAMP)),
                 new Operator.Project(List.of(key)),
                 new Operator.Exchange(List.of(0)),
                 createSink(VIEW_ID, List.of(number(0), number(0)), List.of(), false))) {

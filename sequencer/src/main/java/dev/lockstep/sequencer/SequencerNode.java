@@ -167,6 +167,14 @@ public final class SequencerNode {
         }
     }
 
+    /** Lets the log, which has room for {@code logFreeBytes}, buffer input. Call it regularly while a replica group is down. */
+    public void reportWorkerOutage(long logFreeBytes) {
+        Leadership leader = getLeadership();
+        if (leader != null) {
+            leader.getIssuer().reportWorkerOutage(logFreeBytes);
+        }
+    }
+
     /** Spaces timestamps so that a worker which replays a step in at most {@code millis} catches up; 0 ends that. */
     public void setReplayStepMillis(int millis) {
         Leadership leader = getLeadership();

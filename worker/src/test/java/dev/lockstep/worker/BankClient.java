@@ -100,6 +100,10 @@ final class BankClient {
         return published.timestamp();
     }
 
+    long getAcknowledgedTimestamp() {
+        return acknowledged.lastKey();
+    }
+
     CompletedTimestamp getPublished() {
         return published;
     }

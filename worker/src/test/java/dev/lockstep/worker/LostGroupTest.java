@@ -3,7 +3,6 @@ package dev.lockstep.worker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.transport.simulation.SimulatedNode;
-import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -81,7 +80,8 @@ class LostGroupTest {
         long maxBytes = 0;
         for (int second = 0; second < durationSeconds; second++) {
             cluster.runForSeconds(1);
-            maxBytes = Math.max(maxBytes, cluster.getWorkers().getFirst().getDisk().getUsedBytes());
+            maxBytes =
+                    Math.max(maxBytes, cluster.getWorkers().getFirst().getDisk().getUsedBytes());
         }
         return maxBytes;
     }

@@ -72,7 +72,8 @@ public final class OperatorFactory {
             case Operator.Constant constant -> new ConstantOperator(context, constant);
             case Operator.Filter filter -> new FilterOperator(context, filter);
             case Operator.Project project -> new ProjectOperator(context, project);
-            case Operator.Combine combine -> new CombineOperator(context, combine, !isDerivedFromKeylessRows(plan, node));
+            case Operator.Combine combine ->
+                new CombineOperator(context, combine, !isDerivedFromKeylessRows(plan, node));
             case Operator.Exchange exchange -> new ExchangeOperator(context, exchange, outboxes);
             case Operator.Aggregate _ -> new AggregateOperator(context);
             case Operator.OrderedAggregate aggregate -> OrderedAggregateOperator.create(context, aggregate);
@@ -93,7 +94,9 @@ public final class OperatorFactory {
             case Operator.Filter _, Operator.Project _, Operator.TemporalFilter _ ->
                 isDerivedFromKeylessRows(plan, plan.getInput(node, 0));
             case Operator.Combine combine ->
-                !combine.hashed() && combine.measures().isEmpty() && isDerivedFromKeylessRows(plan, plan.getInput(node, 0));
+                !combine.hashed()
+                        && combine.measures().isEmpty()
+                        && isDerivedFromKeylessRows(plan, plan.getInput(node, 0));
             default -> false;
         };
     }

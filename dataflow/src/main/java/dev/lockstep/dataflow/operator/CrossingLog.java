@@ -1,7 +1,5 @@
 package dev.lockstep.dataflow.operator;
 
-import dev.lockstep.state.BlockCodec;
-import java.util.Arrays;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.ByteReader;
 import dev.lockstep.core.ByteWriter;
@@ -11,10 +9,12 @@ import dev.lockstep.dataflow.runtime.Batches;
 import dev.lockstep.dataflow.runtime.OperatorContext;
 import dev.lockstep.dataflow.runtime.Scratch;
 import dev.lockstep.dataflow.runtime.ShardContext;
+import dev.lockstep.state.BlockCodec;
 import dev.lockstep.state.Partitioning;
 import dev.lockstep.state.RowTable;
 import dev.lockstep.state.TableLayout;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -81,7 +81,10 @@ final class CrossingLog {
             Run run = runs.get(index);
             Batches.appendRange(stepRows, run.from(), run.count(), crossingRows);
             if (index + 1 == runs.size() || runs.get(index + 1).bucket() != run.bucket()) {
-                long firstCrossing = Arrays.stream(crossingRows.getColumn(crossingColumn), 0, crossingRows.getRowCount()).min().orElseThrow();
+                long firstCrossing = Arrays.stream(
+                                crossingRows.getColumn(crossingColumn), 0, crossingRows.getRowCount())
+                        .min()
+                        .orElseThrow();
                 ByteWriter writer = scratch.getEmptyWriter();
                 encodeRows(crossingRows, writer);
                 crossingRows.clear();

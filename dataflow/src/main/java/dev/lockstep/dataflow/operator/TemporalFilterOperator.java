@@ -1,9 +1,9 @@
 package dev.lockstep.dataflow.operator;
 
-import dev.lockstep.dataflow.runtime.Batches;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.Words;
 import dev.lockstep.dataflow.runtime.Arrangement;
+import dev.lockstep.dataflow.runtime.Batches;
 import dev.lockstep.dataflow.runtime.ColumnEvaluator;
 import dev.lockstep.dataflow.runtime.HeapLedger;
 import dev.lockstep.dataflow.runtime.OperatorContext;

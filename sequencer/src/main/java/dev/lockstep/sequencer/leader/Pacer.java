@@ -3,9 +3,6 @@ package dev.lockstep.sequencer.leader;
 import dev.lockstep.core.CatchUpSteps;
 import dev.lockstep.transport.Clock;
 import java.time.Duration;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.function.IntSupplier;
 
 /**
@@ -13,7 +10,7 @@ import java.util.function.IntSupplier;
  *
  * <p>While the workers keep up, timestamps follow at the configured interval. When a step takes longer, the next
  * timestamp waits until they are ready for it, so input collects into larger timestamps and not into a queue.
- * While the workers stall, input is still saved, up to a bounded backlog; after that it waits, and the clients
+ * While the workers stall, input is still saved, up to a bounded {@link Backlog}; after that it waits, and the clients
  * refuse new submissions.
  *
  * <p>The interval lets streams of input collect. Clients that wait for each commit send nothing in the meantime, so if
@@ -26,7 +23,6 @@ final class Pacer {
     /** No timestamp is due until work arrives or the workers advance. */
     static final long NEVER = Long.MAX_VALUE;
 
-    private static final int MAX_BACKLOG_COUNT = 64;
     private static final long TIMESTAMP_BYTES_PER_NODE = 256 << 10;
     private static final long MIN_TIMESTAMP_LIMIT_BYTES = 4 << 20;
     private static final long MAX_TIMESTAMP_LIMIT_BYTES = 64 << 20;
@@ -39,17 +35,18 @@ final class Pacer {
     private static final int SLACK_INTERVAL_FACTOR = 3;
     private static final int SYNCHRONOUS_INTERVAL_DIVISOR = 10;
     private static final long MAX_SLACK_MILLIS = 100;
+    private static final long BUFFERED_CHECKPOINT_INTERVAL_MILLIS = 30_000;
 
     private final Clock clock;
     private final long intervalMillis;
     private final IntSupplier nodeCount;
-    private final NavigableMap<Long, Long> backlogBytesByTimestamp = new TreeMap<>();
+    private final Backlog backlog = new Backlog(this::getMaxTimestampBytes);
     private long lastIssueMillis;
     private long lastCommitDurationMillis;
     private long stepStartMillis;
     private long stepMillis;
     private long replayStepMillis;
-    private long lastCatchUpTimestamp;
+    private long bufferedCheckpointMillis;
 
     Pacer(Clock clock, Duration interval, IntSupplier nodeCount) {
         this.nodeCount = nodeCount;
@@ -99,26 +96,43 @@ final class Pacer {
         replayStepMillis = millis;
     }
 
+    /** See {@link Backlog#recordOutage}. */
+    void recordOutage(long logFreeBytes) {
+        if (!backlog.isBuffering()) {
+            bufferedCheckpointMillis = clock.getMonotonicMillis() + BUFFERED_CHECKPOINT_INTERVAL_MILLIS;
+        }
+        backlog.recordOutage(logFreeBytes);
+    }
+
+    /**
+     * Returns whether the next timestamp is a checkpoint within buffered input. The coordinator requests none during an outage, so
+     * a second failure would otherwise repeat the whole backlog.
+     */
+    boolean takeBufferedCheckpoint() {
+        boolean isDue = backlog.isBuffering() && clock.getMonotonicMillis() >= bufferedCheckpointMillis;
+        if (isDue) {
+            bufferedCheckpointMillis = clock.getMonotonicMillis() + BUFFERED_CHECKPOINT_INTERVAL_MILLIS;
+        }
+        return isDue;
+    }
+
     void recordIssue() {
         lastIssueMillis = clock.getMonotonicMillis();
     }
 
     void recordCommit(long timestamp, long inputBytes, boolean isCatchUpStep) {
         lastCommitDurationMillis = clock.getMonotonicMillis() - lastIssueMillis;
-        stepStartMillis = backlogBytesByTimestamp.isEmpty() ? lastIssueMillis : stepStartMillis;
-        backlogBytesByTimestamp.remove(lastCatchUpTimestamp);
-        lastCatchUpTimestamp = isCatchUpStep ? timestamp : 0;
-        backlogBytesByTimestamp.put(timestamp, inputBytes);
+        stepStartMillis = backlog.isEmpty() ? lastIssueMillis : stepStartMillis;
+        backlog.addTimestamp(timestamp, inputBytes, isCatchUpStep);
     }
 
     /** Removes the timestamps whose successors the workers are ready for from the backlog. */
     void recordProgress(long readyTimestamp) {
-        Map<Long, Long> completed = backlogBytesByTimestamp.headMap(readyTimestamp, true);
-        if (!completed.isEmpty()) {
+        int completedCount = backlog.removeThrough(readyTimestamp);
+        if (completedCount > 0) {
             long nowMillis = clock.getMonotonicMillis();
-            stepMillis = (stepMillis + Math.min(nowMillis - stepStartMillis, STALL_MILLIS) / completed.size()) / 2;
+            stepMillis = (stepMillis + Math.min(nowMillis - stepStartMillis, STALL_MILLIS) / completedCount) / 2;
             stepStartMillis = nowMillis;
-            completed.clear();
         }
     }
 
@@ -129,12 +143,7 @@ final class Pacer {
     }
 
     boolean isBacklogFull() {
-        int catchUpStepCount = backlogBytesByTimestamp.containsKey(lastCatchUpTimestamp) ? 1 : 0;
-        return backlogBytesByTimestamp.size() - catchUpStepCount >= MAX_BACKLOG_COUNT
-                || backlogBytesByTimestamp.values().stream()
-                                .mapToLong(Long::longValue)
-                                .sum()
-                        >= 2 * getMaxTimestampBytes();
+        return backlog.isFull();
     }
 
     /** Returns the monotonic time at which the next timestamp is due, or {@link #NEVER}. */
@@ -145,10 +154,10 @@ final class Pacer {
                 Math.max(inputIntervalMillis, isCatchingUp ? 0 : getSlackIntervalMillis(inputIntervalMillis));
         long dueMillis =
                 lastIssueMillis + Math.max(minIntervalMillis, hasWork || isCatchingUp ? 0 : IDLE_INTERVAL_MILLIS);
-        if (backlogBytesByTimestamp.isEmpty()) {
+        if (backlog.isEmpty()) {
             return dueMillis;
         }
-        return hasWork ? Math.max(dueMillis + STALLED_DELAY_MILLIS, stepStartMillis + STALL_MILLIS) : NEVER;
+        return hasWork ? Math.max(dueMillis + STALLED_DELAY_MILLIS, getStallMillis()) : NEVER;
     }
 
     /**
@@ -157,10 +166,15 @@ final class Pacer {
      */
     long getCatchUpDueMillis(boolean hasWork, boolean hasCatalogChange) {
         long dueMillis = lastIssueMillis + CatchUpSteps.REAL_STEP_MILLIS;
-        if (backlogBytesByTimestamp.isEmpty() || hasCatalogChange) {
+        if (backlog.isEmpty() || hasCatalogChange) {
             return dueMillis;
         }
-        return hasWork ? Math.max(dueMillis, stepStartMillis + STALL_MILLIS) : NEVER;
+        return hasWork ? Math.max(dueMillis, getStallMillis()) : NEVER;
+    }
+
+    /** Returns the monotonic time from which work no longer waits for the workers. */
+    private long getStallMillis() {
+        return backlog.isBuffering() ? lastIssueMillis : stepStartMillis + STALL_MILLIS;
     }
 
     private long getSlackIntervalMillis(long inputIntervalMillis) {

@@ -125,6 +125,11 @@ public final class TimestampIssuer {
         pacer.setReplayStepMillis(millis);
     }
 
+    public void reportWorkerOutage(long logFreeBytes) {
+        pacer.recordOutage(logFreeBytes);
+        issueWhenDue();
+    }
+
     /** Commits the next timestamp if it is due, and otherwise sets the timer. */
     public void issueWhenDue() {
         pacer.recordProgress(followers.getReadyTimestamp());
@@ -220,7 +225,7 @@ public final class TimestampIssuer {
                 timestamp,
                 selected,
                 change,
-                isCheckpointRequested,
+                pacer.takeBufferedCheckpoint() || isCheckpointRequested,
                 configuration.retention().toMillis(),
                 previousTimestamp == 0 ? initialControl : nextControl,
                 elapsedMillis,

@@ -1,9 +1,7 @@
 package dev.lockstep.simulation.engine;
 
-import dev.lockstep.worker.topology.OutputSeal;
-import dev.lockstep.worker.status.TopologyUpdate;
-import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
+
 import dev.lockstep.sequencer.ClusterStatus;
 import dev.lockstep.sequencer.NodeRole;
 import dev.lockstep.sequencer.NodeStatus;
@@ -20,12 +18,15 @@ import dev.lockstep.worker.coordinator.CoordinatorClient;
 import dev.lockstep.worker.coordinator.CoordinatorConfiguration;
 import dev.lockstep.worker.coordinator.WorkerClusterStatus;
 import dev.lockstep.worker.coordinator.WorkerClusterStatus.State;
+import dev.lockstep.worker.status.TopologyUpdate;
+import dev.lockstep.worker.topology.OutputSeal;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -74,7 +75,8 @@ final class ClusterOperator {
         waitUntilSettled(configuration);
         long settledTimestamp = simulation.getWallMillis();
         waitForWorkers("a checkpoint", () -> workerStatus.checkpointTimestamp() > settledTimestamp);
-        simulation.runFor(Duration.ofMillis(random.nextLong(configuration.checkpointInterval().toMillis())));
+        simulation.runFor(Duration.ofMillis(
+                random.nextLong(configuration.checkpointInterval().toMillis())));
         long generation = getServingGeneration();
         restartRandomGroup(Duration.ZERO);
         Scenario.waitUntil(simulation, Invariant.RECOVERY, "the replay of a lost group", progress.get());
@@ -106,7 +108,8 @@ final class ClusterOperator {
     }
 
     private long getServingGeneration() {
-        TopologyUpdate update = simulation.runUntilComplete(coordinator.getTopology(0, OutputSeal.NONE), STATUS_TIMEOUT);
+        TopologyUpdate update =
+                simulation.runUntilComplete(coordinator.getTopology(0, OutputSeal.NONE), STATUS_TIMEOUT);
         return requireNonNull(requireNonNull(update.topology()).serving()).generation();
     }
 

@@ -62,6 +62,17 @@ final class LogSpaceCheck {
         return computeMissingBytes(measuredBytes);
     }
 
+    /** Returns how many more bytes the log can store with all their copies, if every node is like the median one. */
+    long getFreeBytes() {
+        long[] freeBytes =
+                listDisks().stream().mapToLong(DiskUsage::freeBytes).sorted().toArray();
+        if (freeBytes.length == 0) {
+            return 0;
+        }
+        int copyCount = Math.clamp(log.getPlacement().getView().copyCount(), 1, freeBytes.length);
+        return freeBytes[(freeBytes.length - 1) / 2] / copyCount * freeBytes.length;
+    }
+
     /** Returns the median over the nodes, because a write quorum tolerates a minority of full disks. */
     private long computeMissingBytes(long checkpointBytes) {
         LogView view = log.getPlacement().getView();

@@ -72,6 +72,7 @@ public final class WorkerCoordinator {
     private final WorkerHealth health;
     private final CheckpointScheduler checkpoints;
     private final GarbageSearch garbageSearch;
+    private final LogSpaceCheck logSpace;
     private final Rescaler rescaler;
     private final FailureArbiter arbiter;
     private final CheckpointRetention retention = new CheckpointRetention();
@@ -95,8 +96,8 @@ public final class WorkerCoordinator {
         this.health = new WorkerHealth(environment.getClock(), configuration);
         this.checkpoints = new CheckpointScheduler(environment.getClock(), health, configuration.checkpointInterval());
         this.garbageSearch = new GarbageSearch(messenger, sequencer.getClient().getLogClient(), health, () -> topology);
-        this.rescaler =
-                new Rescaler(environment.getClock(), health, new LogSpaceCheck(environment, sequencer), configuration);
+        this.logSpace = new LogSpaceCheck(environment, sequencer);
+        this.rescaler = new Rescaler(environment.getClock(), health, logSpace, configuration);
         this.arbiter = new FailureArbiter(health, configuration.replicaCount(), sequencer::getLatestTimestamp);
         sequencer.setInitialControl(ControlCodec.encode(ControlRecord.NONE.withSemantics(SemanticsVersion.CURRENT)));
         registerHandlers();
@@ -230,6 +231,9 @@ public final class WorkerCoordinator {
         }
         health.refresh(topology);
         sequencer.setReplayStepMillis(health.getReplayStepMillis(topology));
+        if (health.hasGroupOutage(topology)) {
+            sequencer.reportWorkerOutage(logSpace.getFreeBytes());
+        }
         decideFailures();
         releaseGarbage();
         if (isCommitting) {
@@ -325,7 +329,8 @@ public final class WorkerCoordinator {
         LOGGER.error(
                 "A replay contradicts published output; discarding the feed cursors up to timestamp={}", timestamp);
         // If one group has replayed alone, the others hold the effects of messages that it may not have reproduced.
-        Topology next = requireNonNull(current.serving()).getGroupCount() > 1 ? rollBack(current, "a replay differs") : current;
+        Topology next =
+                requireNonNull(current.serving()).getGroupCount() > 1 ? rollBack(current, "a replay differs") : current;
         return next.withSeal(new OutputSeal(
                 requireNonNull(next.serving()).generation(), timestamp, OutputChecksum.UNKNOWN, timestamp));
     }

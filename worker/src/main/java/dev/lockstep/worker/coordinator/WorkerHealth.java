@@ -215,6 +215,14 @@ final class WorkerHealth {
         return replica != null && replica.phase() == Phase.RUNNING;
     }
 
+    /** Returns whether a serving group has no responsive replica that runs, so that no timestamp can be computed. */
+    boolean hasGroupOutage(Topology topology) {
+        Layout serving = topology.serving();
+        return serving != null
+                && serving.groups().stream()
+                        .anyMatch(group -> group.stream().noneMatch(worker -> isRunning(serving, worker)));
+    }
+
     /** Returns whether {@code worker} could replace its peer. */
     boolean isCaughtUp(Layout layout, Address worker) {
         return isWithinLag(layout, worker, CAUGHT_UP_LAG_MILLIS);

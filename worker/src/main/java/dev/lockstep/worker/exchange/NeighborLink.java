@@ -122,7 +122,8 @@ final class NeighborLink {
     /** Returns the part of {@link #getRetainedBytes} that every replica has acknowledged. */
     long getAcknowledgedBytes() {
         Map.Entry<Round, RetainedMessage> next = entries.higherEntry(Round.getEndOf(getAcknowledgedTimestamp()));
-        return getRetainedBytes() - (next == null ? 0 : nextOffsetBytes - next.getValue().offsetBytes());
+        return getRetainedBytes()
+                - (next == null ? 0 : nextOffsetBytes - next.getValue().offsetBytes());
     }
 
     private long getAcknowledgedTimestamp() {
@@ -243,7 +244,8 @@ final class NeighborLink {
     /** Sends what the windows and the network's queues admit, and discards the acknowledged messages that no replay needs. */
     void sendAndTrim() {
         peers.values().forEach(this::sendWindow);
-        discardThrough(Math.min(getAcknowledgedTimestamp(), retainsAcknowledgedMessages ? checkpointTimestamp : Long.MAX_VALUE));
+        discardThrough(Math.min(
+                getAcknowledgedTimestamp(), retainsAcknowledgedMessages ? checkpointTimestamp : Long.MAX_VALUE));
         loadedBatchTimestamps.removeIf(this::tryUnloadBatch);
     }
 

@@ -1,6 +1,5 @@
 package dev.lockstep.worker.output;
 
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.dataflow.output.OutputChecksum;
@@ -14,6 +13,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -194,7 +194,8 @@ public final class OutputCollector {
      */
     private long selectEvictedTimestamp() {
         Set<Integer> receivedHeads = incompleteParts.firstEntry().getValue().keySet();
-        boolean hasLostPart = incompleteParts.values().stream().anyMatch(parts -> !receivedHeads.containsAll(parts.keySet()));
+        boolean hasLostPart =
+                incompleteParts.values().stream().anyMatch(parts -> !receivedHeads.containsAll(parts.keySet()));
         return hasLostPart ? incompleteParts.firstKey() : incompleteParts.lastKey();
     }
 

@@ -1,7 +1,5 @@
 package dev.lockstep.worker.output;
 
-import java.util.stream.LongStream;
-import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.dataflow.output.OutputChecksum;
@@ -11,8 +9,10 @@ import dev.lockstep.transport.rpc.Messenger;
 import dev.lockstep.transport.simulation.Simulation;
 import dev.lockstep.worker.topology.GroupRange;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
