@@ -16,6 +16,8 @@ import dev.lockstep.dataflow.table.RowSelector;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.expression.evaluation.RowFilter;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -91,6 +93,12 @@ final class PageBuilder implements AutoCloseable {
 
     BoundsFilter createBoundsFilter() {
         return new BoundsFilter(Expressions.guardFallibleConjuncts(predicate));
+    }
+
+    BitSet getNeededColumns() {
+        BitSet needed = Expressions.getReferencedColumns(predicate);
+        Arrays.stream(columns).forEach(needed::set);
+        return needed;
     }
 
     long getMaxSizeBytes() {

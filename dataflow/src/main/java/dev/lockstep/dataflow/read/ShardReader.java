@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
@@ -164,6 +165,7 @@ public final class ShardReader {
                     later.withPosition(offset - DELETED_ROWS_OFFSET),
                     page,
                     _ -> true,
+                    _ -> true,
                     rows -> DeletedMissedUpdates.selectDeletedAfter(rows, request.timestamp()));
             return position == ReadPage.END ? position : origin + DELETED_ROWS_OFFSET + position;
         });
@@ -219,15 +221,16 @@ public final class ShardReader {
     }
 
     private long readChunks(KeylessTable table, ReadRequest request, PageBuilder page) {
-        return readChunks(table, request, page, page.createBoundsFilter(), rows -> rows);
+        return readChunks(table, request, page, page.createBoundsFilter(), page.getNeededColumns()::get, rows -> rows);
     }
 
-    /** {@code filter} refers to the stored columns, and the request to those that {@code selector} returns. */
+    /** {@code filter} and {@code isColumnNeeded} refer to the stored columns, and the request to those that {@code selector} returns. */
     private long readChunks(
             KeylessTable table,
             ReadRequest request,
             PageBuilder page,
             Predicate<ColumnBounds> filter,
+            IntPredicate isColumnNeeded,
             UnaryOperator<Batch> selector) {
 
         Batch rows = new Batch(table.getDefinition().columns().size());
@@ -242,7 +245,7 @@ public final class ShardReader {
                 return position;
             }
             rows.clear();
-            table.readChunk(position, request.timestamp(), rows);
+            table.readChunk(position, request.timestamp(), isColumnNeeded, rows);
             page.countExaminedRows(CHUNK_COST_IN_ROWS + rows.getRowCount());
             page.tryAddRows(selector.apply(rows), Long.MAX_VALUE);
         }

@@ -1,6 +1,5 @@
 package dev.lockstep.dataflow.table;
 
-import dev.lockstep.core.ByteReader;
 import dev.lockstep.core.ByteWriter;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Words;
@@ -12,7 +11,7 @@ import java.util.Arrays;
 import java.util.stream.IntStream;
 
 /**
- * Re-encodes the bytes of a {@link KeylessTable}'s chunk: the row count, the columns and the weights. A step encodes them with the fast
+ * Re-encodes the bytes of a {@link KeylessTable}'s chunk for a {@link ChunkReader}. A step encodes the columns with the fast
  * {@link dev.lockstep.core.ColumnCodec}, and a checkpoint again with the smaller {@link BlockCodec}, which decodes both.
  */
 final class ChunkCompressor implements ChunkEncoder {
@@ -22,6 +21,7 @@ final class ChunkCompressor implements ChunkEncoder {
     private final BlockCodec codec = new BlockCodec();
     private final ValuePool pool = new ValuePool();
     private final ByteWriter writer = new ByteWriter();
+    private final ByteWriter columnWriter = new ByteWriter();
     private final int[] timestampColumns;
     private final ColumnRange[] ranges;
     private long[] words = new long[0];
@@ -49,17 +49,19 @@ final class ChunkCompressor implements ChunkEncoder {
 
     @Override
     public byte[] encodeChunk(byte[] bytes) {
-        ByteReader reader = new ByteReader(bytes);
-        int rowCount = reader.readVarintAsInt();
+        ChunkReader reader = new ChunkReader(bytes, codec, pool);
+        int rowCount = reader.getRowCount();
         words = LongArrays.grow(words, rowCount, 0);
         writer.clear();
-        writer.writeVarint(rowCount);
+        writer.writeVarint(ChunkReader.PACKED_MARKER).writeVarint(rowCount);
         for (ColumnRange range : ranges) {
-            codec.decodeColumn(reader, words, 0, rowCount, pool);
+            reader.readColumn(words, 0, true);
             range.addWords(words, rowCount);
-            codec.encodeColumn(words, 0, rowCount, pool, writer);
+            columnWriter.clear();
+            codec.encodeColumn(words, 0, rowCount, pool, columnWriter);
+            writer.writeVarint(columnWriter.getSize()).writeRaw(columnWriter.getArray(), 0, columnWriter.getSize());
         }
-        writer.writeRaw(bytes, reader.getPosition(), reader.getRemaining());
+
         pool.sweep();
         return writer.toByteArray();
     }

@@ -3,13 +3,14 @@ package dev.lockstep.dataflow.table;
 import dev.lockstep.change.ChangeKind;
 import dev.lockstep.change.ChangeList;
 import dev.lockstep.core.Batch;
-import dev.lockstep.core.ByteReader;
 import dev.lockstep.core.ByteWriter;
 import dev.lockstep.core.Handles;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.core.TypeKind;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Words;
+import dev.lockstep.expression.Expression;
+import dev.lockstep.expression.Expressions;
 import dev.lockstep.state.BlockCodec;
 import dev.lockstep.state.StateStore;
 import dev.lockstep.state.chunk.Chunk;
@@ -18,11 +19,14 @@ import dev.lockstep.state.chunk.ColumnBounds;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -120,7 +124,7 @@ public final class KeylessTable extends BaseTable {
         for (long sequence = Math.max(fromPosition, log.getFirstSequence()); sequence < end; sequence++) {
             log.readAhead(sequence, _ -> true);
             rows.clear();
-            readChunk(sequence, store.getTimestamp(), rows);
+            readChunk(sequence, store.getTimestamp(), _ -> true, rows);
             if (!rows.isEmpty()) {
                 consumer.accept(rows);
             }
@@ -137,41 +141,50 @@ public final class KeylessTable extends BaseTable {
         return log.prefetchChunk(position, timestamp);
     }
 
-    /** Appends the rows that were at a position at a readable timestamp. */
-    public void readChunk(long position, long timestamp, Batch rows) {
-        readChunk(position, timestamp, rows, store.getPool());
+    /** Appends the rows that were at a position at a readable timestamp. Columns that are not needed may be NULL. */
+    public void readChunk(long position, long timestamp, IntPredicate isColumnNeeded, Batch rows) {
+        decodeChunk(log.read(position, timestamp), isColumnNeeded, rows, store.getPool());
     }
 
     /**
-     * Passes at least the chunks whose bounds satisfy {@code mayMatch}, and their positions, to {@code visitor} until that returns false. The values are in {@code scanPool}, which is
-     * swept after each chunk, so a scan needs no memory for the table's values.
+     * Passes each chunk in which {@code predicate} is true or fails for a row, and its position, to {@code visitor} until that returns
+     * false. The values are in {@code scanPool}, which is swept after each chunk, so a scan needs no memory for the table's values.
      */
-    public void scanChunks(ValuePool scanPool, Predicate<ColumnBounds> mayMatch, BiPredicate<Batch, Long> visitor) {
+    public void scanChunks(ValuePool scanPool, Expression predicate, BiPredicate<Supplier<Batch>, Long> visitor) {
         Batch rows = new Batch(getDefinition().columns().size());
-        boolean continues = true;
-        for (long sequence = log.seekChunk(log.getFirstSequence(), mayMatch), limit = log.getSequenceLimit();
-                continues && sequence < limit;
-                sequence = log.seekChunk(sequence + 1, mayMatch)) {
-            rows.clear();
-            readChunk(sequence, store.getTimestamp(), rows, scanPool);
-            continues = rows.isEmpty() || visitor.test(rows, sequence);
-            scanPool.sweep();
+        BitSet predicateColumns = Expressions.getReferencedColumns(predicate);
+        BoundsFilter filter = new BoundsFilter(predicate);
+        try (RowSelector selector = new RowSelector(predicate, 0, scanPool)) {
+            boolean continues = true;
+            for (long sequence = log.seekChunk(log.getFirstSequence(), filter), limit = log.getSequenceLimit();
+                    continues && sequence < limit;
+                    sequence = log.seekChunk(sequence + 1, filter)) {
+                Chunk chunk = log.read(sequence, store.getTimestamp());
+                Supplier<Batch> decoder = () -> {
+                    rows.clear();
+                    decodeChunk(chunk, _ -> true, rows, scanPool);
+                    return rows;
+                };
+                rows.clear();
+                decodeChunk(chunk, predicateColumns::get, rows, scanPool);
+                continues = rows.isEmpty() || !selector.selectRows(rows) || visitor.test(decoder, sequence);
+                scanPool.sweep();
+            }
         }
     }
 
-    private void readChunk(long position, long timestamp, Batch rows, ValuePool pool) {
-        Chunk chunk = log.read(position, timestamp);
+    private void decodeChunk(Chunk chunk, IntPredicate isColumnNeeded, Batch rows, ValuePool pool) {
         if (chunk.isEmpty()) {
             return;
         }
-        ByteReader reader = new ByteReader(chunk.bytes());
+        ChunkReader reader = new ChunkReader(chunk.bytes(), codec, pool);
         int offset = rows.getRowCount();
-        int end = offset + reader.readVarintAsInt();
+        int end = offset + reader.getRowCount();
         rows.ensureCapacity(end);
-        for (long[] words : rows.getColumns()) {
-            codec.decodeColumn(reader, words, offset, end - offset, pool);
+        for (int column = 0; column < rows.getColumnCount(); column++) {
+            reader.readColumn(rows.getColumn(column), offset, isColumnNeeded.test(column));
         }
-        codec.decodeColumn(reader, rows.getWeights(), offset, end - offset, pool);
+        Arrays.fill(rows.getWeights(), offset, end, 1);
         rows.setRowCount(end);
     }
 
@@ -304,10 +317,10 @@ public final class KeylessTable extends BaseTable {
     }
 
     private long readFirstWord(long sequence) {
-        ByteReader reader =
-                new ByteReader(log.read(sequence, store.getTimestamp()).bytes());
-        long[] words = new long[reader.readVarintAsInt()];
-        codec.decodeColumn(reader, words, 0, words.length, store.getPool());
+        ChunkReader reader =
+                new ChunkReader(log.read(sequence, store.getTimestamp()).bytes(), codec, store.getPool());
+        long[] words = new long[reader.getRowCount()];
+        reader.readColumn(words, 0, true);
         return words[0];
     }
 
@@ -316,21 +329,15 @@ public final class KeylessTable extends BaseTable {
         RowEditor editor = group.shape().getKind().isDelete()
                 ? deleteIf(rule::matches)
                 : row -> rule.assign(row) ? Verdict.UPDATE : Verdict.KEEP;
-        ValuePool scanPool = new ValuePool();
-        try (RowSelector selector =
-                new RuleEvaluator(group.shape().getRule(), getDefinition(), scanPool, context).createSelector(0)) {
-            scanChunks(scanPool, rule.createBoundsFilter(), (rows, sequence) -> {
-                if (selector.selectRows(rows)) {
-                    editChunk(sequence, loadChunk(sequence), editor, context);
-                }
-                return true;
-            });
-        }
+        scanChunks(new ValuePool(), rule.getPredicate(), (_, sequence) -> {
+            editChunk(sequence, loadChunk(sequence), editor, context);
+            return true;
+        });
     }
 
     private Batch loadChunk(long sequence) {
         Batch loadedRows = new Batch(getDefinition().columns().size());
-        readChunk(sequence, store.getTimestamp(), loadedRows);
+        readChunk(sequence, store.getTimestamp(), _ -> true, loadedRows);
         return loadedRows;
     }
 

@@ -48,8 +48,8 @@ final class RuleEvaluator {
         return new RowSelector(boundPredicate, rowCount, pool);
     }
 
-    BoundsFilter createBoundsFilter() {
-        return new BoundsFilter(boundPredicate);
+    Expression getPredicate() {
+        return boundPredicate;
     }
 
     boolean matches(long[] row) {

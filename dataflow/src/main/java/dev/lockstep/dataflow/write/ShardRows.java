@@ -5,7 +5,6 @@ import dev.lockstep.change.RowRule;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.dataflow.table.BaseTable;
-import dev.lockstep.dataflow.table.BoundsFilter;
 import dev.lockstep.dataflow.table.KeyedTable;
 import dev.lockstep.dataflow.table.KeylessTable;
 import dev.lockstep.dataflow.table.TableDelta;
@@ -56,9 +55,8 @@ record ShardRows(BaseTable table, ValuePool pool) implements StoredRows {
         if (table instanceof KeylessTable keylessTable) {
             ValuePool scanPool = new ValuePool();
             Expression predicate =
-                    isMetered ? Expressions.TRUE : new Expression.Or(Lists.transform(rules, RowRule::predicate));
-            keylessTable.scanChunks(
-                    scanPool, new BoundsFilter(predicate), (chunk, _) -> consumer.acceptRows(chunk, scanPool));
+                    isMetered ? Expressions.TRUE : Expressions.or(Lists.transform(rules, RowRule::predicate));
+            keylessTable.scanChunks(scanPool, predicate, (chunk, _) -> consumer.acceptRows(chunk.get(), scanPool));
             return;
         }
         Batch rows = new Batch(table.getDefinition().columns().size());
