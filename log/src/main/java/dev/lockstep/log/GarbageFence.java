@@ -1,19 +1,23 @@
 package dev.lockstep.log;
 
-import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Says which blobs may be deleted. Garbage never becomes live again, so an outdated fence is safe to apply.
  *
- * @param uptimeMillis blobs created before this cluster uptime are garbage unless they are pinned
- * @param pinnedBlobs live blobs that are older than the fence
- * @param releasedBlobs garbage that is newer than the fence
+ * @param uptimeMillis input created before this cluster uptime is garbage
+ * @param isLeased whether a lease may reach a blob
  */
-public record GarbageFence(long uptimeMillis, Set<BlobId> pinnedBlobs, Set<BlobId> releasedBlobs) {
+public record GarbageFence(long uptimeMillis, Predicate<BlobId> isLeased) {
     /** Keeps every blob. */
-    public static final GarbageFence NONE = new GarbageFence(Long.MIN_VALUE, Set.of(), Set.of());
+    public static final GarbageFence NONE = new GarbageFence(Long.MIN_VALUE, _ -> true);
 
-    public boolean isGarbage(BlobId blob) {
-        return blob.createdUptimeMillis() < uptimeMillis ? !pinnedBlobs.contains(blob) : releasedBlobs.contains(blob);
+    /** Returns whether {@code blob}, which is stored as {@code kind}, is garbage. A copy without a writer may be input. */
+    public boolean isGarbage(BlobId blob, BlobKind kind) {
+        boolean isBehindFence = blob.getCreatedUptimeMillis() < uptimeMillis;
+        if (kind == BlobKind.INPUT) {
+            return isBehindFence;
+        }
+        return (isBehindFence || blob.hasWriter() || !kind.isCopy()) && !isLeased.test(blob);
     }
 }

@@ -53,7 +53,7 @@ public final class LogClient {
     /**
      * Stores {@code data} under a new id. A write of input completes once a majority of the copies is fsynced;
      * any other also waits for the other copies, unless their nodes are unresponsive. The blob is
-     * garbage collected unless it is sequenced or pinned within the retention period.
+     * garbage collected unless it is sequenced within the retention period.
      */
     public CompletableFuture<BlobId> write(byte[] data, BlobKind kind) {
         return write(data, kind, this::createBlobId);
@@ -65,8 +65,12 @@ public final class LogClient {
         return new BlobWrite(getPeers(kind.getLane()), idFactory, kind, data).start();
     }
 
-    /** Call it only from the id factory of a write, which runs once the cluster uptime is known. */
-    public BlobId createBlobId() {
+    public long getUptimeMillis() {
+        return uptimeMillis;
+    }
+
+    /** The id factory of a write runs once the cluster uptime is known. */
+    private BlobId createBlobId() {
         return new BlobId(uptimeMillis, messenger.getEnvironment().getRandom().nextLong());
     }
 

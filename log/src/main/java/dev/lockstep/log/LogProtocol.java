@@ -25,12 +25,6 @@ public final class LogProtocol {
      */
     public record InventoryResponse(long viewVersion, Set<BlobId> missingBlobs, Set<BlobId> uncheckedBlobs) {}
 
-    /** The blobs that a node stores as feed history or checkpoints. Copies are not listed, since they may be input. */
-    public record WorkerBlobs(List<BlobId> blobs) {}
-
-    public static final RpcType<Empty, WorkerBlobs> LIST_WORKER_BLOBS =
-            RpcType.of(105, Lane.BULK, Empty.class, WorkerBlobs.class);
-
     public static final RpcType<InventoryRequest, InventoryResponse> INVENTORY =
             RpcType.of(104, Lane.BULK, InventoryRequest.class, InventoryResponse.class);
 

@@ -4,8 +4,11 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.primitives.Longs;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.log.GarbageFence;
 import dev.lockstep.log.node.LogNode;
 import dev.lockstep.sequencer.protocol.SequencerProtocol.FenceResponse;
+import dev.lockstep.storage.LogObjectStore;
+import dev.lockstep.storage.manifest.GarbageCollector;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.Disk;
 import dev.lockstep.transport.Environment;
@@ -17,6 +20,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The entry point of a log process: a {@link LogNode} that gets its membership and garbage fence from the sequencers. */
 public final class LogService {
@@ -32,13 +37,15 @@ public final class LogService {
     /** The heartbeat attribute that is {@code true} if the process has started on a directory of no cluster. */
     public static final String STARTED_EMPTY_ATTRIBUTE = "started_empty";
 
+    private static final Logger LOGGER = LoggerFactory.getLogger(LogService.class);
     private static final Duration FENCE_INTERVAL = Duration.ofSeconds(2);
-    private static final long FENCE_BLOBS_PER_MILLI = 50;
+    private static final long FENCE_ENTRIES_PER_MILLI = 50;
     private static final String IDENTITY_PREFIX = "cluster-";
 
     private final Environment environment;
     private final SequencerClient client;
     private final LogNode node;
+    private final GarbageCollector collector;
 
     /** The first timestamp of the cluster to which the directory belongs, or 0. It is the name of an empty file. */
     private long storedFirstTimestamp;
@@ -50,6 +57,7 @@ public final class LogService {
         this.environment = messenger.getEnvironment();
         this.client = new SequencerClient(messenger, sequencers);
         this.node = new LogNode(messenger, client.getLogClient());
+        this.collector = new GarbageCollector(new LogObjectStore(client.getLogClient()));
         client.setAttributes(this::getAttributes);
         environment.whenComplete(
                 node.waitUntilLoaded().thenCompose(_ -> environment.getDisk().listFiles(IDENTITY_PREFIX)),
@@ -91,21 +99,36 @@ public final class LogService {
 
     private void fetchFence() {
         CompletableFuture<FenceResponse> fence = client.getGarbageFence()
-                .thenCompose(response ->
-                        checkClusterIdentity(response.firstTimestamp()).thenApply(_ -> response));
+                .thenCompose(response -> checkClusterIdentity(response.firstTimestamp())
+                        .thenCompose(_ -> updateLeases(response))
+                        .thenApply(_ -> response));
         environment.whenComplete(
                 fence, this::applyFence, _ -> environment.getScheduler().schedule(FENCE_INTERVAL, this::fetchFence));
     }
 
+    /** After a failure, the previous leases still apply, so input is collected regardless. */
+    private CompletableFuture<Void> updateLeases(FenceResponse fence) {
+        return collector
+                .updateLeases(fence.leases(), fence.leasesUptimeMillis())
+                .exceptionally(failure -> {
+                    LOGGER.warn(
+                            "Deferring garbage collection, because a manifest is unreadable: {}",
+                            LockstepException.from(failure).getMessage());
+                    return null;
+                });
+    }
+
     /** A large fence is fetched less often, so that all log nodes together put a bounded load on the leader. */
     private void applyFence(FenceResponse fence) {
-        node.collectGarbage(fence.toFence());
+        node.collectGarbage(new GarbageFence(fence.uptimeMillis(), collector::isLeased));
         node.setReplayFloor(fence.replayFloorUptimeMillis());
-        long blobCount =
-                (long) fence.pinnedBlobs().size() + fence.releasedBlobs().size();
-        long delayMillis = blobCount
+        long entryCount = fence.leases().stream()
+                .mapToLong(lease ->
+                        (long) lease.roots().size() + lease.blobs().ranges().size())
+                .sum();
+        long delayMillis = entryCount
                 * client.getLogClient().getPlacement().getView().members().size()
-                / FENCE_BLOBS_PER_MILLI;
+                / FENCE_ENTRIES_PER_MILLI;
         environment.getScheduler().schedule(FENCE_INTERVAL.plusMillis(delayMillis), this::fetchFence);
     }
 

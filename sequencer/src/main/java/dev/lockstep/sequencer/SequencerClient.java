@@ -18,6 +18,7 @@ import dev.lockstep.sequencer.protocol.SequencerProtocol.HeartbeatResponse;
 import dev.lockstep.sequencer.protocol.SequencerProtocol.ProducerRequest;
 import dev.lockstep.sequencer.protocol.SequencerProtocol.Progress;
 import dev.lockstep.sequencer.state.Command;
+import dev.lockstep.storage.LeaseService;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.Cancellable;
 import dev.lockstep.transport.Environment;
@@ -331,6 +332,10 @@ public final class SequencerClient {
     public CompletableFuture<Boolean> drainLogNode(Address node) {
         return channel.call(SequencerProtocol.DRAIN_LOG_NODE, () -> node, Policy.WRITE)
                 .thenApply(SequencerProtocol.DrainResponse::isDrained);
+    }
+
+    public LeaseService getLeaseService() {
+        return new LeaseClient(channel, logClient);
     }
 
     CompletableFuture<FenceResponse> getGarbageFence() {

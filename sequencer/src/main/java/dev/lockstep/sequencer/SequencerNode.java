@@ -7,7 +7,6 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import com.google.common.base.Throwables;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
-import dev.lockstep.log.BlobId;
 import dev.lockstep.sequencer.leader.Leadership;
 import dev.lockstep.sequencer.leader.RecordFollowers;
 import dev.lockstep.sequencer.protocol.SequencerProtocol;
@@ -17,6 +16,8 @@ import dev.lockstep.sequencer.protocol.SequencerProtocol.Progress;
 import dev.lockstep.sequencer.raft.RaftReplica;
 import dev.lockstep.sequencer.state.Command;
 import dev.lockstep.sequencer.state.SequencerState;
+import dev.lockstep.storage.LeaseTable;
+import dev.lockstep.storage.LeaseUpdate;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.Environment;
 import dev.lockstep.transport.rpc.Messenger;
@@ -111,13 +112,10 @@ public final class SequencerNode {
 
     /**
      * Commits {@code next}, whose version must be the current one plus 1. The result is false if it is not, if the replay
-     * floor would decrease, or if a newly listed blob may be garbage. After a failure, the outcome is unknown.
+     * floor would decrease, or if {@code leaseUpdate} is refused. After a failure, the outcome is unknown.
      */
-    public CompletableFuture<Boolean> compareAndSetWorkerState(WorkerState next) {
-        Leadership leader = getLeadership();
-        return leader == null
-                ? failedFuture(new LockstepException(ErrorCode.UNAVAILABLE, "this sequencer is not the leader"))
-                : leader.compareAndSetWorkerState(next);
+    public CompletableFuture<Boolean> compareAndSetWorkerState(WorkerState next, LeaseUpdate leaseUpdate) {
+        return callAsLeader(leader -> leader.compareAndSetWorkerState(next, leaseUpdate));
     }
 
     /** Returns the id of the newest committed epoch. */
@@ -132,18 +130,24 @@ public final class SequencerNode {
 
     /** Commits a seal of the workers' output. After a failure, the outcome is unknown. */
     public CompletableFuture<?> commitOutputSeal(long timestamp, byte[] value) {
+        return callAsLeader(leader -> leader.commitCommand(new Command.UpdateOutputSeal(timestamp, value)));
+    }
+
+    /** Returns the committed leases, which the caller must not change. */
+    public LeaseTable getLeases() {
+        return state.getLeases();
+    }
+
+    /** Commits {@code update}, and returns whether it was applied. After a failure, the outcome is unknown. */
+    public CompletableFuture<Boolean> updateLeases(LeaseUpdate update) {
+        return callAsLeader(leader -> leader.updateLeases(update));
+    }
+
+    private <T> CompletableFuture<T> callAsLeader(Function<Leadership, CompletableFuture<T>> call) {
         Leadership leader = getLeadership();
         return leader == null
                 ? failedFuture(new LockstepException(ErrorCode.UNAVAILABLE, "this sequencer is not the leader"))
-                : leader.commitCommand(new Command.UpdateOutputSeal(timestamp, value));
-    }
-
-    /** Lets the log nodes delete blobs that no checkpoint will list, unless this member loses the leadership first. */
-    public void releaseBlobs(List<BlobId> blobs) {
-        Leadership leader = getLeadership();
-        if (leader != null && !blobs.isEmpty()) {
-            var _ = leader.commitCommand(new Command.ReleaseBlobs(blobs));
-        }
+                : call.apply(leader);
     }
 
     /** Sets the checkpoint flag on the next record, unless this member loses the leadership first. */
@@ -196,7 +200,7 @@ public final class SequencerNode {
                     "This sequencer leads term={} from timestamp={}",
                     replica.getLeaderTerm(),
                     state.getLatestTimestamp());
-            leadership = new Leadership(messenger, configuration, replica, state, followers);
+            leadership = new Leadership(messenger, configuration, replica, state, followers, client.getLogClient());
             leadership.getIssuer().setInitialControl(initialControl);
         }
         return leadership;
@@ -228,6 +232,9 @@ public final class SequencerNode {
     }
 
     private void registerWriteHandlers() {
+        serve(SequencerProtocol.OPEN_WRITER, Leadership::openWriter);
+        serve(SequencerProtocol.RELEASE_BLOBS, Leadership::releaseBlobs);
+        serve(SequencerProtocol.UPDATE_LEASES, Leadership::updateLeases);
         serve(
                 SequencerProtocol.OPEN_PRODUCER_EPOCH,
                 (leader, opening) ->

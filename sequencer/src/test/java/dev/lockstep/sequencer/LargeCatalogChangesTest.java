@@ -7,6 +7,7 @@ import dev.lockstep.core.ErrorCode;
 import dev.lockstep.sequencer.protocol.CatalogChange;
 import dev.lockstep.sequencer.state.Command;
 import dev.lockstep.sequencer.state.SequencerState;
+import dev.lockstep.storage.LeaseUpdate;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -26,7 +27,7 @@ class LargeCatalogChangesTest {
 
         SequencerNode leader = cluster.getLeader();
         cluster.waitFor(leader.compareAndSetWorkerState(
-                new WorkerState(1, new byte[0], leader.getLatestTimestamp(), List.of())));
+                new WorkerState(1, new byte[0], leader.getLatestTimestamp()), LeaseUpdate.NONE));
         cluster.simulation.runFor(TestCluster.RETENTION.plusSeconds(2));
         cluster.waitFor(cluster.client.checkCatalogCapacity(sizeBytes));
     }

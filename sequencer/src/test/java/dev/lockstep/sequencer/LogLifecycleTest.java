@@ -7,8 +7,13 @@ import dev.lockstep.core.ErrorCode;
 import dev.lockstep.log.BlobId;
 import dev.lockstep.log.BlobKind;
 import dev.lockstep.log.LogClient;
+import dev.lockstep.storage.BlobRanges;
+import dev.lockstep.storage.Lease;
+import dev.lockstep.storage.LeaseUpdate;
+import dev.lockstep.storage.ObjectClient;
 import dev.lockstep.transport.simulation.SimulatedNode;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -22,24 +27,45 @@ class LogLifecycleTest {
         TestCluster cluster = new TestCluster(1, 3);
         InputEntry sequenced = cluster.createEntry("producer", 1, 1, 0);
         BlobId sequencedBlob = sequenced.chunks().getFirst().blob();
-        BlobId pinned = cluster.writeBlob(BlobKind.CHECKPOINT);
+        ObjectClient writer = cluster.createWriter();
+        BlobId pinned = cluster.writeManifest(writer, List.of());
         long timestamp = ((EntryOutcome.Accepted) cluster.submitEntry(sequenced)).timestamp();
-        assertThat(updateWorkerState(cluster, 0, List.of(pinned))).isTrue();
+        assertThat(cluster.leaseAsRoot(cluster.writeManifest(writer, List.of(pinned))))
+                .isTrue();
+        writer.releaseWrites();
         InputEntry abandoned = cluster.createEntry(null, 0, 1, 0);
 
         cluster.simulation.runFor(TestCluster.RETENTION.multipliedBy(2));
         assertThat(cluster.submitEntry(abandoned)).isEqualTo(new EntryOutcome.Expired());
         assertThat(cluster.countCopies(sequencedBlob)).isEqualTo(3);
 
-        assertThat(updateWorkerState(cluster, timestamp, List.of(pinned))).isTrue();
+        assertThat(advanceReplayFloor(cluster, timestamp)).isTrue();
         cluster.waitUntil(() -> cluster.countCopies(sequencedBlob) == 0
                 && cluster.countCopies(abandoned.chunks().getFirst().blob()) == 0);
         assertThat(cluster.countCopies(pinned)).isEqualTo(3);
         assertThat(cluster.waitForFailure(cluster.client.fetchRecords(0, 1))).isEqualTo(ErrorCode.TIMESTAMP_COMPACTED);
         assertThat(cluster.waitFor(cluster.client.getProducer("producer", 1, 1)))
                 .isEqualTo(new ProducerHistory(1, 0, 0, List.of()));
-        assertThat(updateWorkerState(cluster, timestamp, List.of(pinned, sequencedBlob)))
-                .isFalse();
+        assertThat(cluster.leaseAsRoot(sequencedBlob)).isFalse();
+    }
+
+    @Test
+    void retainsInputBelowTheReplayFloorForALease() {
+        TestCluster cluster = new TestCluster(1, 3);
+        LeaseUpdate addition =
+                LeaseUpdate.forAddition("reader", new Lease(List.of(), BlobRanges.EMPTY, 0L), BlobRanges.EMPTY);
+        assertThat(cluster.updateLeases(addition)).isTrue();
+        InputEntry entry = cluster.createEntry("producer", 1, 1, 0);
+        BlobId blob = entry.chunks().getFirst().blob();
+        advanceReplayFloor(cluster, ((EntryOutcome.Accepted) cluster.submitEntry(entry)).timestamp());
+
+        cluster.simulation.runFor(TestCluster.RETENTION.multipliedBy(2));
+        assertThat(cluster.countCopies(blob)).isEqualTo(3);
+        assertThat(cluster.waitFor(cluster.client.fetchRecords(0, 1))).hasSize(1);
+
+        cluster.updateLeases(LeaseUpdate.forRemoval(List.of("reader")));
+        cluster.waitUntil(() -> cluster.countCopies(blob) == 0);
+        assertThat(cluster.updateLeases(addition)).isFalse();
     }
 
     @Test
@@ -50,19 +76,21 @@ class LogLifecycleTest {
         cluster.simulation.runFor(TestCluster.RETENTION.multipliedBy(3));
 
         assertThat(cluster.countCopies(blob)).isEqualTo(3);
-        assertThat(updateWorkerState(cluster, 0, List.of(blob))).isTrue();
+        assertThat(cluster.leaseAsRoot(blob)).isTrue();
     }
 
     @Test
     void deletesAReleasedBlobBeforeTheRetentionEndsAndNeverPinsItAgain() {
         TestCluster cluster = new TestCluster(1, 3);
-        BlobId blob = cluster.writeBlob(BlobKind.CHECKPOINT);
-        updateWorkerState(cluster, 0, List.of(blob));
+        ObjectClient writer = cluster.createWriter();
+        BlobId blob = cluster.writeManifest(writer, List.of());
+        cluster.leaseAsRoot(blob);
+        writer.releaseWrites();
 
-        updateWorkerState(cluster, 0, List.of());
+        cluster.updateLeases(LeaseUpdate.forRemoval(List.of("root")));
 
         cluster.simulation.runUntil(() -> cluster.countCopies(blob) == 0, TestCluster.RETENTION.dividedBy(4));
-        assertThat(updateWorkerState(cluster, 0, List.of(blob))).isFalse();
+        assertThat(cluster.leaseAsRoot(blob)).isFalse();
     }
 
     @Test
@@ -78,7 +106,7 @@ class LogLifecycleTest {
                 .isEqualTo(ErrorCode.DISK_FULL);
 
         cluster.simulation.runFor(Duration.ofSeconds(1));
-        updateWorkerState(cluster, cluster.getLeader().getLatestTimestamp(), List.of());
+        advanceReplayFloor(cluster, cluster.getLeader().getLatestTimestamp());
         cluster.simulation.runFor(Duration.ofSeconds(3));
         cluster.waitFor(log.write(new byte[2 << 20], BlobKind.INPUT));
     }
@@ -133,12 +161,12 @@ class LogLifecycleTest {
     @Test
     void drainsALogNodeWhileTheRequestIsRepeated() {
         TestCluster cluster = new TestCluster(1, 4);
-        List<CompletableFuture<BlobId>> writes = Stream.generate(
-                        () -> cluster.client.getLogClient().write(new byte[1], BlobKind.CHECKPOINT))
-                .limit(3_000)
-                .toList();
-        List<BlobId> blobs = writes.stream().map(cluster::waitFor).toList();
-        assertThat(updateWorkerState(cluster, 0, blobs)).isTrue();
+        List<BlobId> blobs = new ArrayList<>();
+        for (int count = 0; count < 3_000; count++) {
+            cluster.createWriter()
+                    .writeObject(new byte[1], BlobKind.CHECKPOINT, object -> blobs.addAll(object.blobs()));
+        }
+        cluster.waitUntil(() -> blobs.size() == 3_000);
         cluster.logMachines.forEach(machine -> machine.getDisk().setLatency(Duration.ofMillis(40)));
         SimulatedNode leaving = cluster.logMachines.getFirst();
 
@@ -165,16 +193,15 @@ class LogLifecycleTest {
     }
 
     private static List<BlobId> writePinnedBlobs(TestCluster cluster) {
-        List<BlobId> blobs = IntStream.range(0, 30)
+        return IntStream.range(0, 30)
                 .mapToObj(_ -> cluster.writeBlob(BlobKind.CHECKPOINT))
                 .toList();
-        assertThat(updateWorkerState(cluster, 0, blobs)).isTrue();
-        return blobs;
     }
 
-    private static boolean updateWorkerState(TestCluster cluster, long replayFloorTimestamp, List<BlobId> liveBlobs) {
+    private static boolean advanceReplayFloor(TestCluster cluster, long replayFloorTimestamp) {
         long version = cluster.getLeader().getWorkerState().version() + 1;
         return cluster.waitFor(cluster.getLeader()
-                .compareAndSetWorkerState(new WorkerState(version, new byte[0], replayFloorTimestamp, liveBlobs)));
+                .compareAndSetWorkerState(
+                        new WorkerState(version, new byte[0], replayFloorTimestamp), LeaseUpdate.NONE));
     }
 }

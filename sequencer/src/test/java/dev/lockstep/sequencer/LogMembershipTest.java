@@ -92,8 +92,7 @@ class LogMembershipTest {
         if (kind == BlobKind.INPUT) {
             small.submitEntry(entry);
         } else {
-            small.waitFor(
-                    small.getLeader().compareAndSetWorkerState(new WorkerState(1, new byte[0], 0, List.of(blob))));
+            small.leaseAsRoot(blob);
         }
         original.kill();
         IntStream.range(0, 3).forEach(_ -> small.addLogNode());
@@ -149,7 +148,7 @@ class LogMembershipTest {
         List<SimulatedNode> originals = List.copyOf(small.logMachines);
         small.simulation.runFor(SILENCE);
         BlobId blob = small.writeBlob(BlobKind.CHECKPOINT);
-        small.waitFor(small.getLeader().compareAndSetWorkerState(new WorkerState(1, new byte[0], 0, List.of(blob))));
+        small.leaseAsRoot(blob);
         originals.forEach(SimulatedNode::kill);
         IntStream.range(0, 3).forEach(_ -> small.addLogNode());
         small.simulation.runFor(SILENCE);

@@ -202,7 +202,7 @@ class SequencingTest {
     @Test
     void countsOnlyTheRealTimeOfACatchUpAgainstTheRetention() {
         cluster.sequencerMachines.forEach(SimulatedNode::losePower);
-        long uptimeMillis = cluster.writeBlob(BlobKind.INPUT).createdUptimeMillis();
+        long uptimeMillis = cluster.writeBlob(BlobKind.INPUT).getCreatedUptimeMillis();
         cluster.sequencerMachines.forEach(machine -> machine.jumpClock(Duration.ofHours(2)));
         long startMillis = cluster.simulation.getWallMillis();
 
@@ -211,7 +211,7 @@ class SequencingTest {
                 >= startMillis + Duration.ofHours(2).toMillis());
         cluster.waitFor(client.getStrictTimestamp());
 
-        assertThat(cluster.writeBlob(BlobKind.INPUT).createdUptimeMillis() - uptimeMillis)
+        assertThat(cluster.writeBlob(BlobKind.INPUT).getCreatedUptimeMillis() - uptimeMillis)
                 .isBetween(1L, cluster.simulation.getWallMillis() - startMillis + 1_000);
     }
 

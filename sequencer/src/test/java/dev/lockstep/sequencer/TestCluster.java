@@ -8,6 +8,13 @@ import dev.lockstep.log.BlobId;
 import dev.lockstep.log.BlobKind;
 import dev.lockstep.log.BlobSlice;
 import dev.lockstep.log.node.LogNode;
+import dev.lockstep.storage.BlobRanges;
+import dev.lockstep.storage.Lease;
+import dev.lockstep.storage.LeaseUpdate;
+import dev.lockstep.storage.LogObjectStore;
+import dev.lockstep.storage.ObjectClient;
+import dev.lockstep.storage.WriteLease;
+import dev.lockstep.storage.manifest.ManifestTree;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.Environment;
 import dev.lockstep.transport.rpc.Messenger;
@@ -40,6 +47,7 @@ final class TestCluster {
     private final int minLogCopyCount;
     private final Duration timestampInterval;
     SequencerClient client;
+    private ObjectClient objects;
     boolean isReportingProgress = true;
 
     TestCluster(long seed, int logNodeCount) {
@@ -62,6 +70,10 @@ final class TestCluster {
         simulation.addNode(new Address("client", 0), environment -> {
             client = new SequencerClient(
                     new Messenger(environment), members, describeNode(environment, NodeRole.GATEWAY));
+            objects = new ObjectClient(
+                    environment,
+                    new LogObjectStore(client.getLogClient()),
+                    new WriteLease(environment, client.getLeaseService(), "client", 0, () -> {}));
             client.followRecords(this::handleRecord);
         });
         waitUntil(() ->
@@ -121,8 +133,32 @@ final class TestCluster {
         return sequencerMachines.stream().filter(machine -> machine != leader).toList();
     }
 
+    /** Returns a new client of this cluster's one write lease. */
+    ObjectClient createWriter() {
+        return objects.createSibling("test");
+    }
+
+    /** Writes input, or else an empty manifest that the write lease retains. */
     BlobId writeBlob(BlobKind kind) {
-        return waitFor(client.getLogClient().write(new byte[100], kind));
+        return kind == BlobKind.INPUT
+                ? waitFor(client.getLogClient().write(new byte[100], kind))
+                : writeManifest(createWriter(), List.of());
+    }
+
+    BlobId writeManifest(ObjectClient writer, List<BlobId> retainedBlobs) {
+        CompletableFuture<ManifestTree> tree = new CompletableFuture<>();
+        ManifestTree.EMPTY.writeVersion(
+                writer, new ManifestTree.Content(new byte[0], retainedBlobs, List.of()), tree::complete);
+        return waitFor(tree).getRoot();
+    }
+
+    boolean leaseAsRoot(BlobId manifest) {
+        return updateLeases(
+                LeaseUpdate.forAddition("root", new Lease(List.of(manifest), BlobRanges.EMPTY), BlobRanges.EMPTY));
+    }
+
+    boolean updateLeases(LeaseUpdate update) {
+        return waitFor(client.getLeaseService().updateLeases(update));
     }
 
     InputEntry createEntry(@Nullable String producer, long firstSequence, int transactionCount, int skipCount) {

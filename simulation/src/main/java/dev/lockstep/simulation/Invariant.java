@@ -21,6 +21,8 @@ public enum Invariant {
     SINGLE_HISTORY,
     /** A blob that is read has the bytes that were written. */
     BLOB_INTEGRITY,
+    /** No log node takes a blob for garbage that a lease reaches, or will reach. */
+    REACHABLE_IS_RETAINED,
     /** A feed that has reported a view as suspended never delivers its rows again. */
     FINAL_OUTPUT,
     /** A strict read is not older than anything that any client had seen when the read started. */

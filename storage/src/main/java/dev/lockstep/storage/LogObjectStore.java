@@ -6,13 +6,12 @@ import dev.lockstep.log.BlobSlice;
 import dev.lockstep.log.LogClient;
 import dev.lockstep.transport.Lane;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 
 /** Stores blobs on the log nodes. */
 public record LogObjectStore(LogClient log) implements ObjectStore {
     @Override
-    public CompletableFuture<BlobId> writeBlob(byte[] data, BlobKind kind, Supplier<BlobId> idFactory) {
-        return log.write(data, kind, idFactory);
+    public CompletableFuture<?> writeBlob(BlobId blob, byte[] data, BlobKind kind) {
+        return log.write(data, kind, () -> blob);
     }
 
     @Override

@@ -1,5 +1,7 @@
 package dev.lockstep.storage;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Suppliers;
 import com.google.common.primitives.Bytes;
 import dev.lockstep.core.ErrorCode;
@@ -28,43 +30,65 @@ public final class ObjectClient implements AutoCloseable {
     private static final long MAX_RETRY_DELAY_MILLIS = 1_000;
     private static final long FAILING_MILLIS = 3_000;
 
-    /** Follows the writes of one access. */
-    public interface WriteObserver {
-        /** Runs before the first copy of {@code blob} is sent, since a write that fails or is in flight also takes space. */
-        void handleWrite(BlobId blob);
-
-        /** Runs when a write that has failed for several seconds is refused for lack of space. */
-        void handleFullDisks();
-    }
+    private static final String DEFAULT_STREAM_NAME = "default";
 
     private final Environment environment;
     private final ObjectStore store;
-    private final Supplier<BlobId> blobIdFactory;
-    private @Nullable WriteObserver writeObserver;
+    private final @Nullable WriteLease lease;
+    private final String streamName;
+    private final List<BlobId> writtenBlobs = new ArrayList<>();
+    private Runnable fullDisksListener = () -> {};
     private int failingReadCount;
     private long writeStartNanos;
     private boolean isClosed;
 
+    /** Creates a client that only reads from the log nodes. */
     public ObjectClient(Environment environment, LogClient log) {
-        this(environment, new LogObjectStore(log), log::createBlobId);
+        this(environment, new LogObjectStore(log), null);
     }
 
-    public ObjectClient(Environment environment, ObjectStore store, Supplier<BlobId> blobIdFactory) {
+    /** Creates a client that writes under {@code lease}, or only reads if that is null. */
+    public ObjectClient(Environment environment, ObjectStore store, @Nullable WriteLease lease) {
+        this(environment, store, lease, DEFAULT_STREAM_NAME);
+    }
+
+    private ObjectClient(Environment environment, ObjectStore store, @Nullable WriteLease lease, String streamName) {
         this.environment = environment;
         this.store = store;
-        this.blobIdFactory = blobIdFactory;
+        this.lease = lease;
+        this.streamName = streamName;
         this.writeStartNanos = environment.getClock().getNanos();
     }
 
-    /** Returns an access to the same store that is closed independently, with the same deferral of writes. */
-    public ObjectClient createSibling() {
-        ObjectClient sibling = new ObjectClient(environment, store, blobIdFactory);
+    /**
+     * Returns a client with the same store, lease and deferral of writes, which is closed and released independently. Use one of a few
+     * values of {@code streamName} for blobs that are released in the order of their writes, since that keeps {@link BlobRanges} small.
+     */
+    public ObjectClient createSibling(String streamName) {
+        ObjectClient sibling = new ObjectClient(environment, store, lease, streamName);
         sibling.writeStartNanos = writeStartNanos;
         return sibling;
     }
 
-    public void setWriteObserver(WriteObserver observer) {
-        writeObserver = observer;
+    public ObjectStore getStore() {
+        return store;
+    }
+
+    /** Sets what runs when a write that has failed for several seconds is refused for lack of space. */
+    public void setFullDisksListener(Runnable listener) {
+        fullDisksListener = listener;
+    }
+
+    /** Returns the blobs of this client's writes, including those that have failed or are in flight. */
+    public BlobRanges getWrittenBlobs() {
+        return BlobRanges.of(writtenBlobs);
+    }
+
+    /** Closes this client, and lets its blobs be deleted unless another lease reaches them. */
+    public void releaseWrites() {
+        close();
+        requireNonNull(lease).releaseBlobs(getWrittenBlobs());
+        writtenBlobs.clear();
     }
 
     /** Lets the writes that are requested during {@code delay} wait for its end. */
@@ -139,19 +163,21 @@ public final class ObjectClient implements AutoCloseable {
     }
 
     private void writeUntilDone(byte[] bytes, BlobKind kind, Consumer<BlobId> receiver) {
+        WriteLease writeLease = requireNonNull(lease, "a client without a write lease cannot write");
         Supplier<BlobId> idFactory = Suppliers.memoize(() -> {
-            BlobId blob = blobIdFactory.get();
-            if (writeObserver != null) {
-                writeObserver.handleWrite(blob);
-            }
+            BlobId blob = writeLease.createBlobId(streamName);
+            writtenBlobs.add(blob);
             return blob;
         });
-        Retry<BlobId> retry = new Retry<>(() -> store.writeBlob(bytes, kind, idFactory), receiver, false);
+        Retry<BlobId> retry = new Retry<>(
+                () -> store.writeBlob(idFactory.get(), bytes, kind).thenApply(_ -> idFactory.get()), receiver, false);
         long delayNanos = writeStartNanos - environment.getClock().getNanos();
         if (delayNanos > 0) {
-            environment.getScheduler().schedule(Duration.ofNanos(delayNanos), retry::startAttempt);
+            environment
+                    .getScheduler()
+                    .schedule(Duration.ofNanos(delayNanos), () -> writeLease.runWhenGranted(retry::startAttempt));
         } else {
-            retry.startAttempt();
+            writeLease.runWhenGranted(retry::startAttempt);
         }
     }
 
@@ -196,11 +222,9 @@ public final class ObjectClient implements AutoCloseable {
                 LOGGER.warn("Retrying a blob operation that keeps failing: {}", failure.getMessage());
                 failingReadCount += isRead ? 1 : 0;
             }
-            if (isFailing
-                    && !isClosed
-                    && writeObserver != null
-                    && LockstepException.from(failure).getCode() == ErrorCode.DISK_FULL) {
-                writeObserver.handleFullDisks();
+            if (isFailing && !isClosed && LockstepException.from(failure).getCode() == ErrorCode.DISK_FULL) {
+
+                fullDisksListener.run();
             }
             delayMillis = Math.min(2 * delayMillis, MAX_RETRY_DELAY_MILLIS);
         }

@@ -6,7 +6,6 @@ import dev.lockstep.log.BlobSlice;
 import dev.lockstep.log.LogClient;
 import dev.lockstep.transport.Lane;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 
 /**
  * Durable storage of immutable blobs, of which {@link ObjectClient} composes objects.
@@ -14,8 +13,8 @@ import java.util.function.Supplier;
  * <p>Call it on the event loop, where its futures also complete. Each call makes one attempt, and returns only verified bytes.
  */
 public interface ObjectStore {
-    /** Stores {@code data} under the id from {@code idFactory}. A retry must supply the same id and data. */
-    CompletableFuture<BlobId> writeBlob(byte[] data, BlobKind kind, Supplier<BlobId> idFactory);
+    /** Stores {@code data} durably as {@code blob}. A retry must have the same data. */
+    CompletableFuture<?> writeBlob(BlobId blob, byte[] data, BlobKind kind);
 
     /** Reads {@code slice}, truncated at the end of its blob. */
     CompletableFuture<byte[]> readSlice(BlobSlice slice, Lane lane);

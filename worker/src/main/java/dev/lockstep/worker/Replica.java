@@ -2,6 +2,7 @@ package dev.lockstep.worker;
 
 import com.google.common.collect.Maps;
 import dev.lockstep.dataflow.output.OutputChecksum;
+import dev.lockstep.log.BlobId;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.sequencer.StoredCatalog;
 import dev.lockstep.sequencer.TimestampRecord;
@@ -9,7 +10,10 @@ import dev.lockstep.state.StateStore;
 import dev.lockstep.state.checkpoint.ShardRange;
 import dev.lockstep.state.chunk.ChunkLog;
 import dev.lockstep.state.memory.HeapBudget;
+import dev.lockstep.storage.BlobRanges;
+import dev.lockstep.storage.LogObjectStore;
 import dev.lockstep.storage.ObjectClient;
+import dev.lockstep.storage.WriteLease;
 import dev.lockstep.transport.Environment;
 import dev.lockstep.transport.rpc.Messenger;
 import dev.lockstep.worker.checkpoint.CheckpointLoader;
@@ -17,7 +21,8 @@ import dev.lockstep.worker.checkpoint.CheckpointLoader.RestoredState;
 import dev.lockstep.worker.checkpoint.Checkpointer;
 import dev.lockstep.worker.checkpoint.PartAccess;
 import dev.lockstep.worker.checkpoint.UploadSchedule;
-import dev.lockstep.worker.coordinator.BlobUsage;
+import dev.lockstep.worker.coordinator.HistoryUsage;
+import dev.lockstep.worker.coordinator.WorkerLeases;
 import dev.lockstep.worker.exchange.Exchange;
 import dev.lockstep.worker.history.FeedHistory;
 import dev.lockstep.worker.history.PendingRetentions;
@@ -38,6 +43,7 @@ import dev.lockstep.worker.status.ViewMonitor;
 import dev.lockstep.worker.topology.Layout;
 import dev.lockstep.worker.topology.Topology;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -66,6 +72,7 @@ final class Replica implements ReplicaSupervisor.Listener {
     private final long restoreVersion;
     private final ReplicaSupervisor supervisor;
     private final HeapBudget heap;
+    private final WriteLease writeLease;
     private final ObjectClient blobs;
     private final PartAccess parts;
     private final List<ShardThread> threads;
@@ -117,7 +124,14 @@ final class Replica implements ReplicaSupervisor.Listener {
                 this);
         groupIndex = layout.findGroup(messenger.getLocalAddress());
         heap = configuration.memoryBudget().getHeap().openAccount(heapConflictListener);
-        blobs = new ObjectClient(environment, context.sequencers().getLogClient());
+        writeLease = new WriteLease(
+                environment,
+                context.sequencers().getLeaseService(),
+                WorkerLeases.formatReplicaName(layout.generation(), messenger.getLocalAddress()),
+                restoreVersion,
+                this::abandonReplica);
+        blobs = new ObjectClient(
+                environment, new LogObjectStore(context.sequencers().getLogClient()), writeLease);
         parts = context.createPartAccess();
         threads = context.createThreads(layout, groupIndex, parts, supervisor, this::close);
         supervisor.updateTopology(topology);
@@ -136,7 +150,7 @@ final class Replica implements ReplicaSupervisor.Listener {
                 context.historyFilter(),
                 configuration.historyBufferBytes(),
                 new FeedHistory.Callbacks(
-                        this::startNextStep, pendingRetentions::isDropped, context.coordinator()::releaseBlobs));
+                        this::startNextStep, pendingRetentions::isDropped, context.coordinator()::reportFullDisks));
         publisher = new OutputPublisher(
                 messenger, groupIndex, () -> context.coordinator().reportDivergence(layout.generation()));
         reads = new ReadService(environment.getClock(), threads, start);
@@ -188,12 +202,15 @@ final class Replica implements ReplicaSupervisor.Listener {
     }
 
     /** Another replica's full history may keep this one from a drop or a shorter retention, so the next search knows of those. */
-    BlobUsage getBlobUsage() {
+    HistoryUsage getHistoryUsage() {
         if (phase != Phase.RUNNING) {
-            return new BlobUsage(List.of(), List.of());
+            return HistoryUsage.NONE;
         }
         records.scanCatalogChanges();
-        return checkpointer.getBlobUsage();
+        List<BlobId> neededBlobs = new ArrayList<>();
+        List<BlobId> expiredBlobs = new ArrayList<>();
+        history.collectBlobs(neededBlobs, expiredBlobs);
+        return new HistoryUsage(BlobRanges.of(neededBlobs), BlobRanges.of(expiredBlobs));
     }
 
     ReplicaStatus getStatus() {
@@ -272,6 +289,7 @@ final class Replica implements ReplicaSupervisor.Listener {
             exchange.discardMessages();
             checkpointer.close();
             history.close();
+            writeLease.close();
             threads.forEach(thread -> thread.close(context.idleExecutors()::add));
             parts.close();
             supervisor.stopProposals();
@@ -338,7 +356,7 @@ final class Replica implements ReplicaSupervisor.Listener {
     private void configureHistory() {
         pendingRetentions.setActiveVersion(catalog.getVersion());
         updateRetentionPolicy();
-        history.setDeletedBlobs(topology.deletedHistoryBlobs());
+        history.setDeletedBlobs(topology.getDeletedHistory());
         history.setBudgetBytes(context.configuration().historyBufferBytes() / getBufferDivisor());
         history.setWriter(isWriter());
     }

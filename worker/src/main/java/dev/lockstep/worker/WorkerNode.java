@@ -11,8 +11,8 @@ import dev.lockstep.storage.cache.ObjectCache;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.rpc.MessageType;
 import dev.lockstep.transport.rpc.Messenger;
-import dev.lockstep.worker.coordinator.BlobUsage;
 import dev.lockstep.worker.coordinator.CoordinatorClient;
+import dev.lockstep.worker.coordinator.HistoryUsage;
 import dev.lockstep.worker.exchange.Exchange;
 import dev.lockstep.worker.exchange.ExchangeMessage;
 import dev.lockstep.worker.exchange.ExchangeSpool;
@@ -150,9 +150,9 @@ public final class WorkerNode {
         messenger.register(Subscription.TYPE, this::handleSubscription);
         messenger.register(HistoryRequest.TYPE, this::readHistory);
         messenger.register(
-                BlobUsage.TYPE,
-                (_, _) -> CompletableFuture.completedFuture(BlobUsage.merge(
-                        replicas.values().stream().map(Replica::getBlobUsage).toList())));
+                HistoryUsage.TYPE,
+                (_, _) -> CompletableFuture.completedFuture(HistoryUsage.merge(
+                        replicas.values().stream().map(Replica::getHistoryUsage).toList())));
         messenger.register(
                 GroupStatistics.TYPE,
                 (_, request) -> getRunningReplica(request.generation(), _ -> request.groupIndex())

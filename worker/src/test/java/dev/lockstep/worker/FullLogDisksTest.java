@@ -369,7 +369,6 @@ class FullLogDisksTest {
     }
 
     @Test
-    @KnownBug(id = "H64", failure = "the checkpoint after the covered input has expired")
     void deletesCoveredInputThatSharesAFileWithLaterInput() {
         checkCoveredInputIsDeleted(false);
     }
@@ -404,21 +403,20 @@ class FullLogDisksTest {
     }
 
     @Test
-    @KnownBug(id = "H65", failure = "the released blob count")
-    void boundsTheReleasedBlobsOfAbandonedCheckpoints() {
+    void boundsTheLeaseTableDuringAbandonedCheckpoints() {
         try (TestCluster cluster = createClusterWithShortRetention(Duration.ofSeconds(15))) {
             cluster.getClient().stopTraffic();
             waitForCheckpoint(cluster);
             enlargeNextCheckpoint(cluster);
             limitFreeBytes(cluster, FREE_BYTES);
             cluster.runForSeconds(120);
-            int earlierCount = countReleasedBlobs(cluster);
+            int earlierCount = countLeaseEntries(cluster);
             assertThat(earlierCount).isPositive();
 
             cluster.runForSeconds(240);
 
-            assertThat(countReleasedBlobs(cluster))
-                    .as("the released blob count")
+            assertThat(countLeaseEntries(cluster))
+                    .as("the roots and ranges in the lease table")
                     .isLessThan(2 * earlierCount);
         }
     }
@@ -472,7 +470,7 @@ class FullLogDisksTest {
             paused.forEach(SimulatedNode::pause);
             for (int second = 0; second < 40; second++) {
                 // A refusal of any other worker has this effect.
-                cluster.getClient().getWorkers().getCoordinator().releaseBlobs(List.of());
+                cluster.getClient().getWorkers().getCoordinator().reportFullDisks();
                 runOnFullDisks(cluster, 1);
             }
             paused.forEach(SimulatedNode::resume);
@@ -606,12 +604,14 @@ class FullLogDisksTest {
                 sequencer);
     }
 
-    private static int countReleasedBlobs(TestCluster cluster) {
+    private static int countLeaseEntries(TestCluster cluster) {
         SimulatedNode sequencer = cluster.simulation.getNodes().getFirst();
         Messenger messenger = cluster.getClient().getMessenger();
         SequencerProtocol.FenceResponse fence = cluster.waitFor(messenger.call(
                 sequencer.getAddress(), SequencerProtocol.GET_GARBAGE_FENCE, new Empty(), TestCluster.TIMEOUT));
-        return fence.releasedBlobs().size();
+        return fence.leases().stream()
+                .mapToInt(lease -> lease.roots().size() + lease.blobs().ranges().size())
+                .sum();
     }
 
     private static void enlargeNextCheckpoint(TestCluster cluster) {

@@ -60,7 +60,7 @@ final class BlobFormat {
     static void addRecord(BlobId blob, ByteBuffer data, List<ByteBuffer> pieces) {
         ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES)
                 .putInt(FORMAT_TAG)
-                .putLong(blob.createdUptimeMillis())
+                .putLong(blob.stamp())
                 .putLong(blob.uniqueId())
                 .putInt(data.remaining());
         pieces.add(header.putInt(Hashing.computeChecksum(header.array(), 0, header.position()))

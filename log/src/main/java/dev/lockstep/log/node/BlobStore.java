@@ -14,8 +14,11 @@ import dev.lockstep.transport.Environment;
 import dev.lockstep.transport.Lane;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
+import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -54,6 +57,11 @@ final class BlobStore {
 
     private static final int MAX_SMALL_BLOB_BYTES = 128 << 10;
 
+    /** A sweep yields the event loop after the segment with which it has checked this many blobs. */
+    private static final int SWEEP_SLICE_BLOB_COUNT = 4_096;
+
+    private static final Duration SWEEP_SLICE_PAUSE = Duration.ofMillis(20);
+
     private final Environment environment;
     private final Consumer<BlobId> onDamage;
     private final Map<BlobId, Segment> segmentsByBlob = new HashMap<>();
@@ -61,7 +69,9 @@ final class BlobStore {
     private final Set<BlobId> uncheckedBlobs = new LinkedHashSet<>();
     private final Set<Segment> segments = new LinkedHashSet<>();
     private final Map<BlobKind, SegmentWriter> writers = new EnumMap<>(BlobKind.class);
+    private final Deque<Segment> unsweptSegments = new ArrayDeque<>();
     private GarbageFence fence = GarbageFence.NONE;
+    private boolean isFenceAdvancing;
     private long lastSegmentNumber = Segment.FIRST_NUMBER;
     private long reserveForStoreBytes;
     private long uncoveredInputBytes;
@@ -93,7 +103,11 @@ final class BlobStore {
 
     /** Returns whether {@code blob} is live and not stored. */
     boolean isMissing(BlobId blob) {
-        return !containsBlob(blob) && !fence.isGarbage(blob);
+        return !containsBlob(blob) && !isGarbage(blob);
+    }
+
+    boolean isGarbage(BlobId blob) {
+        return fence.isGarbage(blob, BlobKind.COPY);
     }
 
     boolean isUnchecked(BlobId blob) {
@@ -110,13 +124,6 @@ final class BlobStore {
 
     List<BlobId> getBlobs() {
         return new ArrayList<>(segmentsByBlob.keySet());
-    }
-
-    List<BlobId> listWorkerBlobs() {
-        return segments.stream()
-                .filter(segment -> segment.getKind() == BlobKind.HISTORY || segment.getKind() == BlobKind.CHECKPOINT)
-                .flatMap(segment -> segment.getBlobs().stream())
-                .toList();
     }
 
     int getBlobCount() {
@@ -197,14 +204,31 @@ final class BlobStore {
 
     /** Forgets the garbage behind {@code newFence} and deletes the segments that are empty. */
     void collectGarbage(GarbageFence newFence) {
+        isFenceAdvancing = newFence.uptimeMillis() > fence.uptimeMillis();
         fence = newFence;
-        fence.releasedBlobs().forEach(this::removeBlob);
-        for (Segment segment : segments) {
-            if (segment.hasBlobBefore(fence.uptimeMillis())) {
-                segment.getBlobs().stream().filter(fence::isGarbage).forEach(this::removeBlob);
-            }
+        if (unsweptSegments.isEmpty()) {
+            unsweptSegments.addAll(segments);
+            sweepSegments();
         }
-        writers.values().forEach(writer -> writer.sealExpiringSegment(fence, isRefusingInput()));
+    }
+
+    private void sweepSegments() {
+        for (int blobCount = 0; !unsweptSegments.isEmpty(); ) {
+            if (blobCount >= SWEEP_SLICE_BLOB_COUNT) {
+                environment.getScheduler().schedule(SWEEP_SLICE_PAUSE, this::sweepSegments);
+                return;
+            }
+            Segment segment = unsweptSegments.remove();
+            List<BlobId> blobs = segment.getBlobs();
+            blobs.stream()
+                    .filter(blob -> fence.isGarbage(blob, segment.getKind()))
+                    .forEach(this::removeBlob);
+            blobCount += blobs.size();
+        }
+        boolean isDiskFull = isRefusingInput();
+        writers.values()
+                .forEach(writer ->
+                        writer.sealExpiringSegment(fence, segment -> isDiskFull && hasReclaimableGarbage(segment)));
         segments.stream()
                 .filter(segment -> segment.isSealed() && segment.isEmpty())
                 .toList()
@@ -237,9 +261,14 @@ final class BlobStore {
         return segments.stream()
                 .filter(segment -> segment.isSealed()
                         && !segment.isEmpty()
-                        && segment.hasReclaimableGarbage(fence)
+                        && hasReclaimableGarbage(segment)
                         && canMoveAllBlobs(segment))
                 .max(Comparator.comparingLong(segment -> segment.getSizeBytes() - segment.getLiveBytes()));
+    }
+
+    /** A segment that the fence is crossing empties by itself, unless the fence waits for a checkpoint that does not fit. */
+    private boolean hasReclaimableGarbage(Segment segment) {
+        return segment.hasReclaimableGarbage() && !(isFenceAdvancing && segment.isCrossedBy(fence));
     }
 
     /** A segment frees nothing until all its blobs have moved. */
@@ -262,8 +291,8 @@ final class BlobStore {
             }
             long reservedBytes = (canMoveAllBlobs(source) ? SMALL_BULK_RESERVED_BYTES : LogClient.BULK_RESERVED_BYTES)
                     + getPendingBytes();
-            // A worker's blob that no checkpoint may list yet keeps its kind, so that listWorkerBlobs finds it.
-            boolean keepsKind = blob.createdUptimeMillis() >= fence.uptimeMillis()
+            // A worker's recent blob keeps its kind, since a recent copy would be moved again behind the fence.
+            boolean keepsKind = blob.getCreatedUptimeMillis() >= fence.uptimeMillis()
                     && (source.getKind() == BlobKind.HISTORY
                             || (source.getKind() == BlobKind.CHECKPOINT && !source.mayHoldPasswords()));
             return getWriter(blob, keepsKind ? source.getKind() : BlobKind.COPY)
@@ -293,7 +322,7 @@ final class BlobStore {
     }
 
     private SegmentWriter getWriter(BlobId blob, BlobKind kind) {
-        boolean isRecentCopy = kind == BlobKind.COPY && blob.createdUptimeMillis() >= fence.uptimeMillis();
+        boolean isRecentCopy = kind == BlobKind.COPY && blob.getCreatedUptimeMillis() >= fence.uptimeMillis();
         return requireNonNull(writers.get(isRecentCopy ? BlobKind.RECENT : kind));
     }
 

@@ -74,9 +74,6 @@ public final class LogNode {
                             throttle.runRead(source, store.getSliceBytes(slice), () -> readSlice(slice, lane)));
         }
         serve(LogProtocol.INVENTORY, (_, request) -> completedFuture(takeInventory(request)));
-        serve(
-                LogProtocol.LIST_WORKER_BLOBS,
-                (_, _) -> completedFuture(new LogProtocol.WorkerBlobs(store.listWorkerBlobs())));
         environment.getMetrics().gauge("lockstep.log.blobs", store, BlobStore::getBlobCount);
         environment.whenComplete(loaded, _ -> startMaintenance(), environment::halt);
     }
@@ -96,6 +93,11 @@ public final class LogNode {
     /** Returns whether a copy of {@code blob} is durable here, as far as the node knows. */
     public boolean containsBlob(BlobId blob) {
         return store.containsBlob(blob);
+    }
+
+    /** Returns whether this node has found that {@code blob} is garbage, whether or not it stores a copy. */
+    public boolean isGarbage(BlobId blob) {
+        return store.isGarbage(blob);
     }
 
     /** Returns a future that completes once the node has loaded its files. */
@@ -169,7 +171,7 @@ public final class LogNode {
     }
 
     private void recordBlobUptime(BlobId blob) {
-        newestBlobUptimeMillis = Math.max(newestBlobUptimeMillis, blob.createdUptimeMillis());
+        newestBlobUptimeMillis = Math.max(newestBlobUptimeMillis, blob.getCreatedUptimeMillis());
     }
 
     private boolean isDraining() {

@@ -84,8 +84,8 @@ final class Segment {
     void addBlob(Location location) {
         liveBlobs.put(location.blob(), location);
         liveBytes += BlobFormat.getRecordBytes(location.sizeBytes());
-        oldestBlobMillis = Math.min(oldestBlobMillis, location.blob().createdUptimeMillis());
-        newestBlobMillis = Math.max(newestBlobMillis, location.blob().createdUptimeMillis());
+        oldestBlobMillis = Math.min(oldestBlobMillis, location.blob().getCreatedUptimeMillis());
+        newestBlobMillis = Math.max(newestBlobMillis, location.blob().getCreatedUptimeMillis());
     }
 
     void removeBlob(BlobId blob) {
@@ -109,16 +109,16 @@ final class Segment {
         return liveBytes;
     }
 
-    /**
-     * Returns whether a full disk gains enough by moving the live blobs, as when an added log node has taken over some. A segment
-     * that the fence is crossing empties by itself.
-     */
-    boolean hasReclaimableGarbage(GarbageFence fence) {
-        boolean isExpiring = kind.isExpiringInOrder()
+    /** Returns whether a full disk gains enough by moving the live blobs, as when an added log node has taken over some. */
+    boolean hasReclaimableGarbage() {
+        return sizeBytes - liveBytes >= Math.max(MIN_RECLAIMED_BYTES, sizeBytes / 16);
+    }
+
+    /** Returns whether the blobs expire in order, and all those behind {@code fence} have expired. */
+    boolean isCrossedBy(GarbageFence fence) {
+        return kind.isExpiringInOrder()
                 && hasBlobBefore(fence.uptimeMillis())
-                && newestBlobMillis >= fence.uptimeMillis()
-                && liveBlobs.keySet().stream().noneMatch(fence.pinnedBlobs()::contains);
-        return !isExpiring && sizeBytes - liveBytes >= Math.max(MIN_RECLAIMED_BYTES, sizeBytes / 16);
+                && liveBlobs.keySet().stream().allMatch(blob -> blob.getCreatedUptimeMillis() >= fence.uptimeMillis());
     }
 
     boolean isMostlyGarbage() {
@@ -131,7 +131,7 @@ final class Segment {
             return newestBlobMillis < uptimeMillis ? 0 : liveBytes;
         }
         return liveBlobs.values().stream()
-                .filter(location -> location.blob().createdUptimeMillis() >= uptimeMillis)
+                .filter(location -> location.blob().getCreatedUptimeMillis() >= uptimeMillis)
                 .mapToLong(Location::sizeBytes)
                 .sum();
     }

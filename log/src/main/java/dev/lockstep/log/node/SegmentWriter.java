@@ -19,6 +19,7 @@ import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -82,11 +83,11 @@ final class SegmentWriter {
     }
 
     /** Seals the current segment if it is mostly garbage or has to be rewritten, so that it can be deleted. */
-    void sealExpiringSegment(GarbageFence fence, boolean isDiskFull) {
+    void sealExpiringSegment(GarbageFence fence, Predicate<Segment> isReclaimable) {
         if (!isSyncing
                 && segment != null
                 && (segment.isMostlyGarbage()
-                        || (isDiskFull && segment.hasReclaimableGarbage(fence))
+                        || isReclaimable.test(segment)
                         || (segment.mayHoldPasswords() && segment.hasBlobBefore(fence.uptimeMillis())))) {
             sealSegment(segment);
         }

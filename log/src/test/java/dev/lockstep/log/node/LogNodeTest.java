@@ -10,13 +10,11 @@ import dev.lockstep.log.BlobSlice;
 import dev.lockstep.log.GarbageFence;
 import dev.lockstep.log.LogClient;
 import dev.lockstep.log.LogMember;
-import dev.lockstep.log.LogProtocol;
 import dev.lockstep.log.LogView;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.Lane;
 import dev.lockstep.transport.Network;
 import dev.lockstep.transport.rpc.Messenger;
-import dev.lockstep.transport.rpc.RpcType.Empty;
 import dev.lockstep.transport.simulation.SimulatedNode;
 import dev.lockstep.transport.simulation.Simulation;
 import java.time.Duration;
@@ -255,7 +253,7 @@ class LogNodeTest {
     @Test
     void reclaimsTheSpaceAroundAPinnedBlob() {
         BlobId pinned = writeBlobs(50, 10_000).get(20);
-        GarbageFence fence = new GarbageFence(1, Set.of(pinned), Set.of());
+        GarbageFence fence = new GarbageFence(1, pinned::equals);
 
         for (int round = 0; round < 3; round++) {
             Stream.of(nodes).forEach(node -> node.collectGarbage(fence));
@@ -277,7 +275,7 @@ class LogNodeTest {
         simulation.runFor(Duration.ofSeconds(5));
 
         for (int round = 0; round < 3; round++) {
-            nodes[0].collectGarbage(new GarbageFence(1, pinned, Set.of()));
+            nodes[0].collectGarbage(new GarbageFence(1, pinned::contains));
             simulation.runFor(Duration.ofSeconds(2));
         }
 
@@ -292,7 +290,7 @@ class LogNodeTest {
             waitFor(client.write(createData(1_000), BlobKind.HISTORY));
         }
 
-        nodes[0].collectGarbage(new GarbageFence(0, Set.of(), parts));
+        nodes[0].collectGarbage(new GarbageFence(0, blob -> !parts.contains(blob)));
 
         assertThat(nodes[0].getStoredBytes()).isEqualTo(10L * BlobFormat.getRecordBytes(1_000));
     }
@@ -301,7 +299,7 @@ class LogNodeTest {
     @Test
     void compactsAFileWithLittleGarbageOnlyOnAFullDisk() {
         List<BlobId> blobs = writeBlobs(16, 1 << 20);
-        GarbageFence fence = new GarbageFence(0, Set.of(), Set.copyOf(blobs.subList(0, 4)));
+        GarbageFence fence = new GarbageFence(0, blobs.subList(4, 16)::contains);
         machines.getFirst().getDisk().setCapacityBytes(200 << 20);
 
         for (int round = 0; round < 3; round++) {
@@ -315,30 +313,12 @@ class LogNodeTest {
         assertThat(blobs.subList(4, 16)).allMatch(nodes[0]::containsBlob);
     }
 
-    /** A writer that restarts after the compaction would otherwise leave blobs that nothing finds. */
-    @ParameterizedTest
-    @EnumSource(names = {"HISTORY", "CHECKPOINT"})
-    void listsWorkerBlobsThatCompactionHasMoved(BlobKind kind) {
-        List<BlobId> blobs = Stream.generate(() -> waitFor(client.write(createData(1 << 20), kind)))
-                .limit(8)
-                .toList();
-        waitFor(client.write(new byte[1], BlobKind.INPUT));
-        machines.getFirst().getDisk().setCapacityBytes(200 << 20);
-
-        nodes[0].collectGarbage(new GarbageFence(0, Set.of(), Set.copyOf(blobs.subList(0, 2))));
-        simulation.runFor(Duration.ofSeconds(3));
-        nodes[0].collectGarbage(new GarbageFence(0, Set.of(), Set.copyOf(blobs.subList(0, 2))));
-        assertThat(nodes[0].getStoredBytes()).isLessThan(7 << 20);
-
-        assertThat(waitFor(clientMessenger.call(
-                                machines.getFirst().getAddress(), LogProtocol.LIST_WORKER_BLOBS, new Empty(), TIMEOUT))
-                        .blobs())
-                .containsExactlyInAnyOrderElementsOf(blobs.subList(2, 8));
-    }
-
     private List<BlobId> writeBlobs(int count, int sizeBytes) {
         return IntStream.range(0, count)
-                .mapToObj(_ -> waitFor(client.write(createData(sizeBytes), BlobKind.CHECKPOINT)))
+                .mapToObj(_ -> waitFor(client.write(
+                        createData(sizeBytes),
+                        BlobKind.CHECKPOINT,
+                        () -> BlobId.forWriter(1, 0, simulation.getRandom().nextLong()))))
                 .toList();
     }
 

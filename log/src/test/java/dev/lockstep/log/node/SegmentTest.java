@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.lockstep.log.BlobId;
 import dev.lockstep.log.BlobKind;
 import dev.lockstep.log.GarbageFence;
-import java.util.Set;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -17,7 +16,7 @@ final class SegmentTest {
         segment.addBlob(new BlobFormat.Location(new BlobId(100, 1), 0, 1000));
         segment.markSealed();
 
-        assertThat(segment.isWorthCompacting(new GarbageFence(fenceMillis, Set.of(), Set.of())))
+        assertThat(segment.isWorthCompacting(new GarbageFence(fenceMillis, _ -> true)))
                 .isEqualTo(isExpected);
     }
 }

@@ -2,10 +2,9 @@ package dev.lockstep.sequencer.leader;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.common.collect.Sets;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
-import dev.lockstep.log.BlobId;
+import dev.lockstep.log.LogClient;
 import dev.lockstep.log.LogView;
 import dev.lockstep.sequencer.ClusterHistory;
 import dev.lockstep.sequencer.ClusterStatus;
@@ -22,14 +21,18 @@ import dev.lockstep.sequencer.state.Command;
 import dev.lockstep.sequencer.state.Command.UpdateLogView;
 import dev.lockstep.sequencer.state.Command.UpdateWorkerState;
 import dev.lockstep.sequencer.state.SequencerState;
+import dev.lockstep.storage.LeaseService.WriterGrant;
+import dev.lockstep.storage.LeaseService.WriterRelease;
+import dev.lockstep.storage.LeaseService.WriterRequest;
+import dev.lockstep.storage.LeaseUpdate;
+import dev.lockstep.storage.LogObjectStore;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.Cancellable;
 import dev.lockstep.transport.Environment;
 import dev.lockstep.transport.rpc.Messenger;
 import java.time.Duration;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -41,6 +44,7 @@ public final class Leadership {
     private final RaftReplica replica;
     private final SequencerState state;
     private final RecordFollowers followers;
+    private final LogClient log;
     private final int term;
     private final TimestampIssuer issuer;
     private final NodeDirectory directory;
@@ -55,12 +59,14 @@ public final class Leadership {
             SequencerConfiguration configuration,
             RaftReplica replica,
             SequencerState state,
-            RecordFollowers followers) {
+            RecordFollowers followers,
+            LogClient log) {
         Environment environment = messenger.getEnvironment();
         this.messenger = messenger;
         this.replica = replica;
         this.state = state;
         this.followers = followers;
+        this.log = log;
         this.term = replica.getLeaderTerm();
         this.directory = new NodeDirectory(environment.getClock());
         this.registry = new NodeRegistry(replica, state, directory);
@@ -145,35 +151,44 @@ public final class Leadership {
                 .thenCompose(isApplied -> isApplied ? completedFuture(false) : drainLogNode(node));
     }
 
-    /** Replicates only the difference between the current and the next list of live blobs. */
-    public CompletableFuture<Boolean> compareAndSetWorkerState(WorkerState next) {
-        WorkerState current = state.getWorkerState();
-        if (next.version() != current.version() + 1) {
+    public CompletableFuture<Boolean> compareAndSetWorkerState(WorkerState next, LeaseUpdate leaseUpdate) {
+        if (next.version() != state.getWorkerState().version() + 1) {
             return completedFuture(false);
         }
-        Set<BlobId> currentBlobs = new LinkedHashSet<>(current.liveBlobs());
-        Set<BlobId> nextBlobs = new LinkedHashSet<>(next.liveBlobs());
         return replica.replicateCommand(Command.CODEC.encode(new UpdateWorkerState(
-                current.version(),
-                next.value(),
-                next.replayFloorTimestamp(),
-                List.copyOf(Sets.difference(nextBlobs, currentBlobs)),
-                List.copyOf(Sets.difference(currentBlobs, nextBlobs)))));
+                next.version() - 1, next.value(), next.replayFloorTimestamp(), List.of(), List.of(), leaseUpdate)));
+    }
+
+    public CompletableFuture<Boolean> updateLeases(LeaseUpdate update) {
+        return commitCommand(new Command.UpdateLeases(update)).thenApply(CommandResponse::isApplied);
+    }
+
+    public CompletableFuture<WriterGrant> openWriter(WriterRequest request) {
+        return commitCommand(new Command.OpenWriter(request))
+                .thenApply(_ -> new WriterGrant(state.getLeases().findWriterNumber(request), state.getUptimeMillis()));
+    }
+
+    /** Returns whether the writer still holds its lease. */
+    public CompletableFuture<Boolean> releaseBlobs(WriterRelease release) {
+        return updateLeases(LeaseUpdate.forRelease(Map.of(release.writer().name(), release.blobs())))
+                .thenApply(_ -> state.getLeases().findWriterNumber(release.writer()) != 0);
     }
 
     /** Returns false if a log node does not answer, and fails if a needed blob is on none of them. */
     private CompletableFuture<Boolean> confirmNoLostBlob(Address departedNode) {
-        return new LostBlobSearch(messenger, state).findLostBlob().handle((lost, failure) -> {
-            if (failure == null && lost.isPresent()) {
-                throw LockstepException.format(
-                        ErrorCode.INVALID_REQUEST,
-                        "log node %s is silent, and no running log node has blob=%s; start it and drain it again, on an empty"
-                                + " directory only if its disk is lost",
-                        departedNode,
-                        lost.get());
-            }
-            return failure == null;
-        });
+        return new LostBlobSearch(messenger, state, new LogObjectStore(log))
+                .findLostBlob()
+                .handle((lost, failure) -> {
+                    if (failure == null && lost.isPresent()) {
+                        throw LockstepException.format(
+                                ErrorCode.INVALID_REQUEST,
+                                "log node %s is silent, and no running log node has blob=%s; start it and drain it again, on an empty"
+                                        + " directory only if its disk is lost",
+                                departedNode,
+                                lost.get());
+                    }
+                    return failure == null;
+                });
     }
 
     private void updateMembers() {

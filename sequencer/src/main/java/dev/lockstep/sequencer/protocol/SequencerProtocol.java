@@ -1,7 +1,5 @@
 package dev.lockstep.sequencer.protocol;
 
-import dev.lockstep.log.BlobId;
-import dev.lockstep.log.GarbageFence;
 import dev.lockstep.log.LogView;
 import dev.lockstep.sequencer.CatalogUpdate;
 import dev.lockstep.sequencer.ClusterHistory;
@@ -15,13 +13,15 @@ import dev.lockstep.sequencer.RemovedTables;
 import dev.lockstep.sequencer.StrictTimestamp;
 import dev.lockstep.sequencer.TimestampRecord;
 import dev.lockstep.sequencer.state.Command;
+import dev.lockstep.storage.Lease;
+import dev.lockstep.storage.LeaseService;
+import dev.lockstep.storage.LeaseUpdate;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.Lane;
 import dev.lockstep.transport.rpc.MessageType;
 import dev.lockstep.transport.rpc.RpcType;
 import dev.lockstep.transport.rpc.RpcType.Empty;
 import java.time.Duration;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -106,19 +106,15 @@ public final class SequencerProtocol {
     public record FetchResponse(List<TimestampRecord> records) {}
 
     /** The garbage fence of the cluster whose log began at {@code firstTimestamp}, which is 0 until it has begun.
-     * Its sets travel as lists, because building them would stall the leader for every log node.
+     * The {@code leases} are all those committed at {@code leasesUptimeMillis}.
      * Checkpoints cover the input from before {@code replayFloorUptimeMillis}.
      */
     public record FenceResponse(
             long firstTimestamp,
             long uptimeMillis,
-            List<BlobId> pinnedBlobs,
-            List<BlobId> releasedBlobs,
-            long replayFloorUptimeMillis) {
-        public GarbageFence toFence() {
-            return new GarbageFence(uptimeMillis, new LinkedHashSet<>(pinnedBlobs), new LinkedHashSet<>(releasedBlobs));
-        }
-    }
+            List<Lease> leases,
+            long leasesUptimeMillis,
+            long replayFloorUptimeMillis) {}
 
     /** The newest timestamp that the sender has completed, and the newest whose successor it is ready for. */
     public record Progress(long completedTimestamp, long readyTimestamp) {
@@ -173,6 +169,13 @@ public final class SequencerProtocol {
             RpcType.of(231, Lane.LIVE, ProducerPrefix.class, CommandResponse.class);
     public static final RpcType<ProducerPrefix, ProducerList> LIST_PRODUCERS =
             RpcType.of(232, Lane.BULK, ProducerPrefix.class, ProducerList.class);
+
+    public static final RpcType<LeaseService.WriterRequest, LeaseService.WriterGrant> OPEN_WRITER =
+            RpcType.of(280, Lane.LIVE, LeaseService.WriterRequest.class, LeaseService.WriterGrant.class);
+    public static final RpcType<LeaseService.WriterRelease, Boolean> RELEASE_BLOBS =
+            RpcType.of(281, Lane.LIVE, LeaseService.WriterRelease.class, Boolean.class);
+    public static final RpcType<LeaseUpdate, Boolean> UPDATE_LEASES =
+            RpcType.of(282, Lane.LIVE, LeaseUpdate.class, Boolean.class);
 
     /** Renews the sender's lease on {@link #RECORD} messages. Sent to every member, so that a new leader knows it. */
     public static final MessageType<Progress> FOLLOW_RECORDS = MessageType.of(220, Lane.LIVE, Progress.class);

@@ -5,6 +5,9 @@ import dev.lockstep.log.LogView;
 import dev.lockstep.sequencer.ProducerEpoch;
 import dev.lockstep.sequencer.protocol.CatalogChange;
 import dev.lockstep.sequencer.protocol.Submission;
+import dev.lockstep.storage.LeaseService;
+import dev.lockstep.storage.LeaseTable;
+import dev.lockstep.storage.LeaseUpdate;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.rpc.StoredCodec;
 import dev.lockstep.transport.rpc.Tag;
@@ -32,16 +35,28 @@ public sealed interface Command {
             @Tag(8) long catchUpMillis)
             implements Command {}
 
-    /** Replaces the workers' register if it has {@code expectedVersion} and no added blob may be garbage. */
+    /**
+     * Replaces the workers' register if it has {@code expectedVersion} and {@code leaseUpdate} applies. Before file format version 8,
+     * {@code leaseUpdate} is null and the lists change the {@link LegacyBlobList}; they are empty since.
+     */
     record UpdateWorkerState(
             long expectedVersion,
             byte[] value,
             long replayFloorTimestamp,
             List<BlobId> addedBlobs,
-            List<BlobId> removedBlobs)
+            List<BlobId> removedBlobs,
+            @Tag(160) @Nullable LeaseUpdate leaseUpdate)
             implements Command {}
 
-    /** Makes garbage of those of {@code blobs} that the workers' register does not list. It can never list them afterwards. */
+    /** See {@link LeaseTable#applyUpdate}. */
+    @Tag(160)
+    record UpdateLeases(LeaseUpdate update) implements Command {}
+
+    /** See {@link LeaseTable#openWriter}. */
+    @Tag(161)
+    record OpenWriter(LeaseService.WriterRequest request) implements Command {}
+
+    /** See {@link LegacyBlobList#releaseBlobs}. Only older logs have it. */
     @Tag(41)
     record ReleaseBlobs(List<BlobId> blobs) implements Command {}
 

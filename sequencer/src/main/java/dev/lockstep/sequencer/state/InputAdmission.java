@@ -56,7 +56,7 @@ final class InputAdmission {
         if (refusal != null) {
             return refusal;
         }
-        if (entry.chunks().stream().anyMatch(chunk -> chunk.blob().createdUptimeMillis() < admissionFenceMillis)) {
+        if (entry.chunks().stream().anyMatch(chunk -> chunk.blob().getCreatedUptimeMillis() < admissionFenceMillis)) {
             return new EntryOutcome.Expired();
         }
         if (producer != null) {

@@ -92,7 +92,7 @@ final class RecordLog {
     void appendRecord(TimestampRecord record, long uptimeMillis) {
         long oldestBlobMillis = record.entries().stream()
                 .flatMap(entry -> entry.chunks().stream())
-                .mapToLong(chunk -> chunk.blob().createdUptimeMillis())
+                .mapToLong(chunk -> chunk.blob().getCreatedUptimeMillis())
                 .min()
                 .orElse(Long.MAX_VALUE);
         deflater.reset();

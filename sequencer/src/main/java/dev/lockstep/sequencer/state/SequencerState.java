@@ -26,15 +26,15 @@ import dev.lockstep.sequencer.state.SnapshotPart.CatalogVersion;
 import dev.lockstep.sequencer.state.SnapshotPart.ProducerPage;
 import dev.lockstep.sequencer.state.SnapshotPart.RecordPage;
 import dev.lockstep.sequencer.state.SnapshotPart.Summary;
+import dev.lockstep.storage.LeaseTable;
+import dev.lockstep.storage.LeaseUpdate;
 import dev.lockstep.transport.Address;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -61,9 +61,10 @@ public final class SequencerState implements ReplicatedStateMachine {
     private long admissionFenceMillis;
     private long requiredCatalogVersion;
     private ClusterHistory history = ClusterHistory.EMPTY;
-    private WorkerState workerState = new WorkerState(0, new byte[0], 0, List.of());
+    private WorkerState workerState = new WorkerState(0, new byte[0], 0);
     private Command.UpdateOutputSeal outputSeal = NO_OUTPUT_SEAL;
-    private Set<BlobId> releasedBlobs = new LinkedHashSet<>();
+    private LeaseTable leases = new LeaseTable();
+    private LegacyBlobList legacyBlobs = new LegacyBlobList(new LinkedHashSet<>());
     private RecordLog records = new RecordLog(0);
     private ProducerTable producers = new ProducerTable();
     private SessionTable sessions = new SessionTable(new LinkedHashMap<>());
@@ -107,6 +108,10 @@ public final class SequencerState implements ReplicatedStateMachine {
         return workerState;
     }
 
+    public LeaseTable getLeases() {
+        return leases;
+    }
+
     public byte[] getOutputSeal() {
         return outputSeal.value();
     }
@@ -137,15 +142,11 @@ public final class SequencerState implements ReplicatedStateMachine {
     }
 
     public FenceResponse getGarbageFence() {
-        long fenceMillis = getGarbageFenceMillis();
-        List<BlobId> pinnedBlobs = workerState.liveBlobs().stream()
-                .filter(blob -> blob.createdUptimeMillis() < fenceMillis)
-                .toList();
         return new FenceResponse(
                 logSummary.firstTimestamp(),
-                fenceMillis,
-                pinnedBlobs,
-                List.copyOf(releasedBlobs),
+                getGarbageFenceMillis(),
+                leases.listLeases(),
+                getUptimeMillis(),
                 records.getUptimeMillisAfter(workerState.replayFloorTimestamp()).orElse(getUptimeMillis()));
     }
 
@@ -229,7 +230,10 @@ public final class SequencerState implements ReplicatedStateMachine {
                         fence.producer(), fence.sequence(), getLatestTimestamp(), fence.catalogVersion());
             case Command.FenceGap fence -> producers.fenceGap(fence.producer(), fence.sequence(), getLatestTimestamp());
             case Command.RetireProducers(String prefix) -> producers.retirePrefix(prefix);
-            case Command.ReleaseBlobs(List<BlobId> blobs) -> releaseBlobs(blobs);
+            case Command.ReleaseBlobs(List<BlobId> blobs) -> legacyBlobs.releaseBlobs(blobs, leases);
+            case Command.UpdateLeases(LeaseUpdate update) ->
+                leases.applyUpdate(update, records.getTruncatedTimestamp());
+            case Command.OpenWriter open -> leases.openWriter(open.request());
             case Command.BeginEpoch epoch -> beginEpoch(epoch);
         };
     }
@@ -246,11 +250,13 @@ public final class SequencerState implements ReplicatedStateMachine {
                 admissionFenceMillis,
                 requiredCatalogVersion,
                 getLogView(),
-                workerState,
-                releasedBlobs,
+                new SnapshotPart.StoredWorkerState(
+                        workerState.version(), workerState.value(), workerState.replayFloorTimestamp(), List.of()),
+                legacyBlobs.releasedBlobs(),
                 sessions.getSessions()));
         parts.add(new SnapshotPart.History(history));
         parts.add(new SnapshotPart.Seal(outputSeal));
+        parts.add(new SnapshotPart.Leases(leases.takeSnapshot()));
         parts.add(new SnapshotPart.NodePage(List.copyOf(knownNodes.values())));
         return Stream.of(
                         parts.stream().map(SnapshotPart.CODEC::encode).toList(),
@@ -274,6 +280,7 @@ public final class SequencerState implements ReplicatedStateMachine {
                 case SnapshotPart.ProducerFences fences -> producers.addFences(fences);
                 case SnapshotPart.RequestFencePage page -> producers.addRequestFences(page);
                 case SnapshotPart.GapFencePage page -> producers.addGapFences(page);
+                case SnapshotPart.Leases part -> leases = LeaseTable.fromSnapshot(part.table());
                 case SnapshotPart.Seal seal -> outputSeal = seal.lastUpdate();
                 case SnapshotPart.History part -> history = part.history();
             }
@@ -295,8 +302,11 @@ public final class SequencerState implements ReplicatedStateMachine {
                 summary.firstTimestamp(), summary.latestTimestamp(), summary.uptimeMillis(), summary.logView());
         admissionFenceMillis = summary.admissionFenceMillis();
         requiredCatalogVersion = summary.requiredCatalogVersion();
-        workerState = summary.workerState();
-        releasedBlobs = summary.releasedBlobs();
+        SnapshotPart.StoredWorkerState stored = summary.workerState();
+        workerState = new WorkerState(stored.version(), stored.value(), stored.replayFloorTimestamp());
+        leases = new LeaseTable();
+        leases.updateLegacyLease(stored.liveBlobs(), List.of());
+        legacyBlobs = new LegacyBlobList(new LinkedHashSet<>(summary.releasedBlobs()));
         sessions = new SessionTable(summary.sessions());
         records = new RecordLog(summary.truncatedTimestamp());
         history = ClusterHistory.EMPTY;
@@ -340,7 +350,8 @@ public final class SequencerState implements ReplicatedStateMachine {
         batchInterval.recordTimestamp(
                 timestamp - previousTimestamp, !commit.submissions().isEmpty());
         history = history.withTimestamp(timestamp, logSummary.firstTimestamp());
-        records.truncateRecords(workerState.replayFloorTimestamp(), admissionFenceMillis);
+        records.truncateRecords(
+                Math.min(workerState.replayFloorTimestamp(), leases.getInputTimestamp()), admissionFenceMillis);
         catalogs.truncateVersions(records.getTruncatedTimestamp());
         sessions.expireSessions(uptimeMillis);
         return true;
@@ -373,33 +384,25 @@ public final class SequencerState implements ReplicatedStateMachine {
     }
 
     private boolean updateWorkerState(UpdateWorkerState update) {
-        long fenceMillis = getGarbageFenceMillis();
         if (update.expectedVersion() != workerState.version()
                 || update.replayFloorTimestamp() < workerState.replayFloorTimestamp()
-                || update.addedBlobs().stream()
-                        .anyMatch(blob -> blob.createdUptimeMillis() < fenceMillis || releasedBlobs.contains(blob))) {
+                || !updateLeases(update)) {
             return false;
         }
-        Set<BlobId> removedBlobs = new HashSet<>(update.removedBlobs());
-        List<BlobId> liveBlobs = Stream.concat(
-                        workerState.liveBlobs().stream().filter(blob -> !removedBlobs.contains(blob)),
-                        update.addedBlobs().stream())
-                .toList();
-        workerState =
-                new WorkerState(workerState.version() + 1, update.value(), update.replayFloorTimestamp(), liveBlobs);
-        releasedBlobs.addAll(update.removedBlobs());
-        releasedBlobs.removeIf(blob -> blob.createdUptimeMillis() < fenceMillis);
+        workerState = new WorkerState(workerState.version() + 1, update.value(), update.replayFloorTimestamp());
         return true;
+    }
+
+    private boolean updateLeases(UpdateWorkerState update) {
+        if (update.leaseUpdate() == null) {
+            return legacyBlobs.applyUpdate(update, getGarbageFenceMillis(), leases);
+        }
+        legacyBlobs.releasedBlobs().clear();
+        return leases.applyUpdate(update.leaseUpdate(), records.getTruncatedTimestamp());
     }
 
     private boolean updateOutputSeal(Command.UpdateOutputSeal update) {
         outputSeal = update.timestamp() > outputSeal.timestamp() ? update : outputSeal;
-        return true;
-    }
-
-    private boolean releaseBlobs(List<BlobId> blobs) {
-        Set<BlobId> liveBlobs = new HashSet<>(workerState.liveBlobs());
-        blobs.stream().filter(blob -> !liveBlobs.contains(blob)).forEach(releasedBlobs::add);
         return true;
     }
 

@@ -5,7 +5,7 @@ import dev.lockstep.log.LogView;
 import dev.lockstep.sequencer.ClusterHistory;
 import dev.lockstep.sequencer.RemovedCatalogEntry;
 import dev.lockstep.sequencer.StoredCatalog;
-import dev.lockstep.sequencer.WorkerState;
+import dev.lockstep.storage.LeaseTable;
 import dev.lockstep.transport.rpc.StoredCodec;
 import dev.lockstep.transport.rpc.Tag;
 import java.util.List;
@@ -26,10 +26,16 @@ sealed interface SnapshotPart {
             long admissionFenceMillis,
             long requiredCatalogVersion,
             LogView logView,
-            WorkerState workerState,
+            StoredWorkerState workerState,
             Set<BlobId> releasedBlobs,
             Map<Long, SessionTable.Session> sessions)
             implements SnapshotPart {}
+
+    /** Since file format version 8, {@code liveBlobs} is empty. */
+    record StoredWorkerState(long version, byte[] value, long replayFloorTimestamp, List<BlobId> liveBlobs) {}
+
+    @Tag(160)
+    record Leases(LeaseTable.Snapshot table) implements SnapshotPart {}
 
     record CatalogVersion(long requestId, StoredCatalog catalog) implements SnapshotPart {}
 

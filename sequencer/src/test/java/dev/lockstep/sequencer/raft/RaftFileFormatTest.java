@@ -24,6 +24,10 @@ import dev.lockstep.sequencer.raft.RaftFileFormat.Snapshot;
 import dev.lockstep.sequencer.raft.RaftFileFormat.Truncation;
 import dev.lockstep.sequencer.state.Command;
 import dev.lockstep.sequencer.state.SequencerState;
+import dev.lockstep.storage.BlobRanges;
+import dev.lockstep.storage.Lease;
+import dev.lockstep.storage.LeaseService;
+import dev.lockstep.storage.LeaseUpdate;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.rpc.RecordCodec;
 import java.nio.ByteBuffer;
@@ -42,7 +46,7 @@ class RaftFileFormatTest {
     @Test
     void changesItsBytesOnlyTogetherWithItsVersion() {
         assertThat(RaftFileFormat.VERSION + ":" + Hashing.crc32c().hashBytes(Bytes.concat(logFile, snapshotFile)))
-                .isEqualTo("8:f8f9e3eb");
+                .isEqualTo("8:63c1203b");
     }
 
     @Test
@@ -107,7 +111,10 @@ class RaftFileFormatTest {
         List<Command> commands = List.of(
                 new Command.UpdateLogView(
                         new LogView(1, 3, List.of(new LogMember(address, "zone", "machine", 8, LogMember.State.DOWN)))),
-                new Command.UpdateWorkerState(0, new byte[] {9}, 10, List.of(blob), List.of(new BlobId(11, 12))),
+                new Command.UpdateWorkerState(0, new byte[] {9}, 10, List.of(blob), List.of(new BlobId(11, 12)), null),
+                new Command.OpenWriter(new LeaseService.WriterRequest("writer", 21, 22)),
+                new Command.UpdateLeases(LeaseUpdate.forAddition(
+                        "lease", new Lease(List.of(blob), BlobRanges.of(List.of(blob)), 23L), BlobRanges.EMPTY)),
                 new Command.CommitTimestamp(
                         13,
                         submissions,

@@ -43,7 +43,7 @@ public final class InputLogWorkload implements Workload {
                 simulation,
                 settings,
                 decorator,
-                (process, sequencer) -> LogCheckpointer.start(process, sequencer, oracle));
+                (process, sequencer) -> LogCheckpointer.start(process, sequencer, oracle, this::isGarbage));
         cluster.addNodes(NodeRole.WORKER, 2, process -> new LogConsumer(process, oracle));
         cluster.addNodes(
                 NodeRole.GATEWAY,
@@ -92,7 +92,12 @@ public final class InputLogWorkload implements Workload {
     }
 
     private List<BlobId> getPinnedBlobs() {
-        return cluster.getSequencers().getFirst().getWorkerState().liveBlobs();
+        return LogCheckpointer.State.decode(cluster.getSequencers().getFirst().getWorkerState())
+                .listBlobs();
+    }
+
+    private boolean isGarbage(BlobId blob) {
+        return cluster.getLogNodes().stream().anyMatch(node -> node.isGarbage(blob));
     }
 
     private long countCopies(BlobId blob) {

@@ -237,7 +237,7 @@ public final class ObjectCache {
     }
 
     private static String getFileName(BlobId key) {
-        return FILE_PREFIX + key.createdUptimeMillis() + "-" + Long.toHexString(key.uniqueId());
+        return FILE_PREFIX + key.stamp() + "-" + Long.toHexString(key.uniqueId());
     }
 
     private static @Nullable Void logFailure(Throwable failure) {

@@ -2,12 +2,12 @@ package dev.lockstep.worker.checkpoint;
 
 import dev.lockstep.dataflow.Shard;
 import dev.lockstep.dataflow.output.OutputChecksum;
-import dev.lockstep.log.BlobId;
 import dev.lockstep.state.checkpoint.CheckpointManifest;
+import dev.lockstep.storage.BlobRanges;
 import dev.lockstep.storage.ObjectClient;
+import dev.lockstep.storage.manifest.ManifestTree;
 import dev.lockstep.transport.Environment;
 import dev.lockstep.worker.checkpoint.CheckpointLoader.RestoredState;
-import dev.lockstep.worker.coordinator.BlobUsage;
 import dev.lockstep.worker.coordinator.CheckpointReport;
 import dev.lockstep.worker.coordinator.CheckpointVote;
 import dev.lockstep.worker.coordinator.CoordinatorClient;
@@ -55,22 +55,28 @@ public final class Checkpointer implements AutoCloseable {
     private List<CheckpointManifest> baseManifests = List.of();
     private long requestedBaseTimestamp;
     private long requestedAheadTimestamp;
+    private ManifestTree baseTree = ManifestTree.EMPTY;
+
+    /** The last attempt, whose blobs this replica's lease retains until a checkpoint or the next attempt supersedes it. */
     private @Nullable Attempt attempt;
 
-    private final class Attempt implements ObjectClient.WriteObserver {
-        final ObjectClient access = blobs.createSibling();
+    private final class Attempt {
+        final ObjectClient access = blobs.createSibling("checkpoint");
+        final ManifestTree attemptBaseTree = baseTree;
         final long timestamp;
         final long attemptBaseTimestamp = baseTimestamp;
         final long loggedFailureId;
         final OutputChecksum checksum;
         final long startMillis = environment.getClock().getMonotonicMillis();
-        final List<BlobId> writtenBlobs = new ArrayList<>();
-        boolean isAbandoned;
+        boolean isFinished;
         final List<ShardUpload> uploads = new ArrayList<>();
         final Map<Integer, CheckpointManifest> shardManifests = new TreeMap<>();
 
         @Nullable
         HistoryManifest history;
+
+        @Nullable
+        ManifestTree writtenTree;
 
         Attempt(long timestamp, OutputChecksum checksum, long loggedFailureId) {
             this.checksum = checksum;
@@ -78,23 +84,17 @@ public final class Checkpointer implements AutoCloseable {
             this.loggedFailureId = loggedFailureId;
         }
 
-        @Override
-        public void handleWrite(BlobId blob) {
-            writtenBlobs.add(blob);
-        }
-
         /** Frees the space for the next attempt, which may be smaller. That attempt also cancels the uploads. */
-        @Override
-        public void handleFullDisks() {
+        private void handleFullDisks() {
             LOGGER.warn("Abandoning checkpoint timestamp={}, because the log nodes' disks are full", timestamp);
-            access.close();
-            isAbandoned = true;
-            var _ = coordinator.abandonCheckpoint(timestamp, writtenBlobs);
+            access.releaseWrites();
+            isFinished = true;
+            var _ = coordinator.abandonCheckpoint(timestamp);
             source.history.handleAbandonedCheckpoint();
         }
 
         void start(UploadSchedule upload) {
-            access.setWriteObserver(this);
+            access.setFullDisksListener(this::handleFullDisks);
             int threadCount = source.threads.size();
             for (int index = 0; index < threadCount; index++) {
                 int shardIndex = source.groupIndex * threadCount + index;
@@ -120,20 +120,17 @@ public final class Checkpointer implements AutoCloseable {
             if (history == null || shardManifests.size() < source.threads.size()) {
                 return;
             }
-            List<BlobId> referenced = GroupManifest.listBlobs(shardManifests.values(), history);
-            List<byte[]> encoded = shardManifests.values().stream()
-                    .map(CheckpointManifest::encode)
-                    .toList();
-            GroupManifest.writeManifest(access, encoded, history, manifestBlobs -> {
-                referenced.addAll(manifestBlobs);
+            ManifestTree.Content content = GroupManifest.createContent(shardManifests.values(), history);
+            attemptBaseTree.writeVersion(access, content, tree -> {
+                writtenTree = tree;
                 reportCheckpoint(new CheckpointReport(
                         source.generation,
                         source.groupIndex,
                         timestamp,
                         attemptBaseTimestamp,
-                        manifestBlobs.getLast(),
-                        referenced,
-                        writtenBlobs,
+                        tree.getRoot(),
+                        BlobRanges.of(content.weakBlobs()),
+                        access.getWrittenBlobs(),
                         checksum,
                         loggedFailureId));
             });
@@ -156,9 +153,8 @@ public final class Checkpointer implements AutoCloseable {
         }
 
         private void finishAttempt() {
-            if (equals(attempt)) {
-                attempt = null;
-            }
+            isFinished = true;
+            uploads.clear();
         }
     }
 
@@ -189,18 +185,7 @@ public final class Checkpointer implements AutoCloseable {
     }
 
     public boolean isWriting() {
-        return attempt != null && !attempt.isAbandoned;
-    }
-
-    /** Returns the blobs of this replica's history and of its unfinished checkpoint. */
-    public BlobUsage getBlobUsage() {
-        List<BlobId> neededBlobs = new ArrayList<>();
-        List<BlobId> expiredBlobs = new ArrayList<>();
-        source.history.collectBlobs(neededBlobs, expiredBlobs);
-        if (attempt != null && !attempt.isAbandoned) {
-            neededBlobs.addAll(attempt.writtenBlobs);
-        }
-        return new BlobUsage(neededBlobs, expiredBlobs);
+        return attempt != null && !attempt.isFinished;
     }
 
     /** Bases the next checkpoint, and the history, on the restored one at {@code timestamp}. */
@@ -214,6 +199,9 @@ public final class Checkpointer implements AutoCloseable {
         requestedBaseTimestamp = Math.max(requestedBaseTimestamp, timestamp);
         baseManifests = shardManifests;
         source.history.adoptCheckpoint(timestamp, histories);
+        if (attempt != null && attempt.writtenTree != null && attempt.timestamp <= timestamp) {
+            close();
+        }
     }
 
     /** Adopts {@code checkpoint} if it is new and of this generation. One after {@code completedTimestamp} is only confirmed when it is reached. */
@@ -231,10 +219,15 @@ public final class Checkpointer implements AutoCloseable {
             return;
         }
         environment.whenComplete(
-                GroupManifest.readManifest(blobs, checkpoint.manifests().get(source.groupIndex)),
-                manifest -> {
+                GroupManifest.readManifest(
+                        blobs,
+                        checkpoint.manifests().get(source.groupIndex),
+                        attempt != null && attempt.writtenTree != null ? attempt.writtenTree : baseTree),
+                stored -> {
+                    GroupManifest manifest = stored.manifest();
                     List<CheckpointManifest> shardManifests = GroupManifest.decodeShardManifests(List.of(manifest));
                     if (isReached && timestamp > baseTimestamp) {
+                        baseTree = stored.tree();
                         setBase(timestamp, shardManifests, List.of(manifest.history()));
                     }
                     confirmer.addCheckpoint(shardManifests);
@@ -275,7 +268,7 @@ public final class Checkpointer implements AutoCloseable {
     @Override
     public void close() {
         if (attempt != null) {
-            attempt.access.close();
+            attempt.access.releaseWrites();
             attempt = null;
         }
     }

@@ -2,18 +2,16 @@ package dev.lockstep.worker.checkpoint;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.common.collect.ImmutableList;
-import com.google.common.collect.Iterables;
 import dev.lockstep.log.BlobId;
-import dev.lockstep.log.BlobKind;
 import dev.lockstep.state.checkpoint.CheckpointManifest;
+import dev.lockstep.storage.BlobRanges;
 import dev.lockstep.storage.ObjectClient;
 import dev.lockstep.storage.ObjectLocator;
+import dev.lockstep.storage.manifest.ManifestTree;
 import dev.lockstep.transport.rpc.StoredCodec;
 import dev.lockstep.transport.rpc.Tag;
 import dev.lockstep.worker.history.HistoryManifest;
 import dev.lockstep.worker.topology.Checkpoint;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -26,12 +24,12 @@ import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
- * One group's share of a checkpoint, stored as a blob, which the blob store checksums.
+ * One group's share of a checkpoint, stored as the payload of a {@link ManifestTree}. Format version 1 was a plain blob.
  *
  * @param shardManifests an encoded {@link CheckpointManifest} for each shard, whose part locators are the concatenated ids of
  *     the part's blobs
  * @param reserved 0; release 0.1.0 stored the timestamp of the last catalog change
- * @param pieces if the manifest is too large for one blob, the blobs that hold it; this one then has nothing else
+ * @param pieces if a manifest of format version 1 is too large for one blob, the blobs that hold it; this one then has nothing else
  */
 public record GroupManifest(
         int formatVersion,
@@ -39,39 +37,46 @@ public record GroupManifest(
         HistoryManifest history,
         long reserved,
         @Tag(5) List<BlobId> pieces) {
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
+    private static final int OLDEST_FORMAT_VERSION = 1;
     private static final StoredCodec<GroupManifest> CODEC = StoredCodec.of(GroupManifest.class);
+
+    /** A manifest and its tree, which is empty for format version 1. */
+    record Stored(GroupManifest manifest, ManifestTree tree) {}
 
     public GroupManifest {
         checkArgument(
-                formatVersion == FORMAT_VERSION, "group manifest formatVersion=%s is not supported", formatVersion);
+                formatVersion >= OLDEST_FORMAT_VERSION && formatVersion <= FORMAT_VERSION,
+                "group manifest formatVersion=%s is not supported",
+                formatVersion);
     }
 
-    /** Writes a manifest, and passes on its blobs. The last of them is the one that {@link #readManifest} takes. */
-    static void writeManifest(
-            ObjectClient blobs, List<byte[]> shardManifests, HistoryManifest history, Consumer<List<BlobId>> receiver) {
-        byte[] bytes = CODEC.encode(new GroupManifest(FORMAT_VERSION, shardManifests, history, 0, List.of()));
-        blobs.writeObject(bytes, BlobKind.CHECKPOINT, object -> {
-            List<BlobId> pieces = object.blobs();
-            if (pieces.size() == 1) {
-                receiver.accept(pieces);
-                return;
-            }
-            HistoryManifest noHistory = new HistoryManifest(0, List.of(), List.of());
-            blobs.writeObject(
-                    CODEC.encode(new GroupManifest(FORMAT_VERSION, List.of(), noHistory, 0, pieces)),
-                    BlobKind.CHECKPOINT,
-                    root -> receiver.accept(ImmutableList.copyOf(Iterables.concat(pieces, root.blobs()))));
-        });
+    /** Returns what the tree of a manifest stores. The checkpoint's lease retains the history, so that it can expire earlier. */
+    static ManifestTree.Content createContent(Collection<CheckpointManifest> shardManifests, HistoryManifest history) {
+        List<byte[]> encoded =
+                shardManifests.stream().map(CheckpointManifest::encode).toList();
+        return new ManifestTree.Content(
+                CODEC.encode(new GroupManifest(FORMAT_VERSION, encoded, history, 0, List.of())),
+                listPartBlobs(shardManifests),
+                history.getBlobs());
     }
 
-    /** Makes one attempt to read a manifest. */
-    static CompletableFuture<GroupManifest> readManifest(ObjectClient blobs, BlobId blob) {
-        return blobs.readBlob(blob).thenApply(CODEC::decode).thenCompose(root -> root.resolvePieces(blobs));
+    /** Makes one attempt to read a manifest, without the pages that {@code base} has. */
+    static CompletableFuture<Stored> readManifest(ObjectClient blobs, BlobId root, ManifestTree base) {
+        return root.hasWriter()
+                ? base.readVersion(blobs.getStore(), root)
+                        .thenApply(tree -> new Stored(CODEC.decode(tree.getPayload()), tree))
+                : blobs.readBlob(root)
+                        .thenCompose(bytes -> CODEC.decode(bytes).resolvePieces(blobs))
+                        .thenApply(manifest -> new Stored(manifest, ManifestTree.EMPTY));
     }
 
-    /** Makes one attempt to list all blobs of {@code checkpoint}, its manifests included. Holds one manifest at a time. */
-    public static CompletableFuture<Set<BlobId>> readBlobIds(ObjectClient blobs, Checkpoint checkpoint) {
+    private static CompletableFuture<GroupManifest> readManifest(ObjectClient blobs, BlobId root) {
+        return readManifest(blobs, root, ManifestTree.EMPTY).thenApply(Stored::manifest);
+    }
+
+    /** Makes one attempt to list all blobs of a legacy {@code checkpoint}, its manifests included. Holds one manifest at a time. */
+    public static CompletableFuture<BlobRanges> readLegacyBlobs(ObjectClient blobs, Checkpoint checkpoint) {
         Set<BlobId> listed = new LinkedHashSet<>(checkpoint.manifests());
         CompletableFuture<?> progress = CompletableFuture.allOf();
         for (BlobId blob : checkpoint.manifests()) {
@@ -81,10 +86,12 @@ public record GroupManifest(
                         listed.addAll(root.pieces);
                         return root.resolvePieces(blobs);
                     })
-                    .thenAccept(manifest ->
-                            listed.addAll(listBlobs(decodeShardManifests(List.of(manifest)), manifest.history)));
+                    .thenAccept(manifest -> {
+                        listed.addAll(listPartBlobs(decodeShardManifests(List.of(manifest))));
+                        listed.addAll(manifest.history.getBlobs());
+                    });
         }
-        return progress.thenApply(_ -> listed);
+        return progress.thenApply(_ -> BlobRanges.of(listed));
     }
 
     /** Makes one attempt to estimate the size of a full checkpoint of the state in {@code checkpoint}. Holds one manifest at a time. */
@@ -111,14 +118,11 @@ public record GroupManifest(
         return liveBytes;
     }
 
-    /** Returns a mutable list of the blobs that a manifest with this content refers to. */
-    static List<BlobId> listBlobs(Collection<CheckpointManifest> shardManifests, HistoryManifest history) {
-        List<BlobId> listed = new ArrayList<>(history.getBlobs());
-        shardManifests.stream()
+    private static List<BlobId> listPartBlobs(Collection<CheckpointManifest> shardManifests) {
+        return shardManifests.stream()
                 .flatMap(manifest -> manifest.getParts().stream())
-                .forEach(part ->
-                        listed.addAll(ObjectLocator.decode(part.locator()).blobs()));
-        return listed;
+                .flatMap(part -> ObjectLocator.decode(part.locator()).blobs().stream())
+                .toList();
     }
 
     private CompletableFuture<GroupManifest> resolvePieces(ObjectClient blobs) {

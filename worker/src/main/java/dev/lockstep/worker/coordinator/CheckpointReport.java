@@ -2,14 +2,14 @@ package dev.lockstep.worker.coordinator;
 
 import dev.lockstep.dataflow.output.OutputChecksum;
 import dev.lockstep.log.BlobId;
-import java.util.List;
+import dev.lockstep.storage.BlobRanges;
 
 /**
  * One group's saved checkpoint.
  *
  * @param baseTimestamp the complete checkpoint whose blobs it shares
- * @param blobs everything that a restore needs, {@code manifest} included
- * @param writtenBlobs those of {@code blobs} that no other checkpoint can list unless this one completes
+ * @param historyBlobs the feed history that {@code manifest} lists
+ * @param writtenBlobs the other blobs that it does not share with its base, which only the writer's lease retains
  * @param loggedFailureId the id of the newest view failure that the checkpoint holds
  */
 public record CheckpointReport(
@@ -18,7 +18,7 @@ public record CheckpointReport(
         long timestamp,
         long baseTimestamp,
         BlobId manifest,
-        List<BlobId> blobs,
-        List<BlobId> writtenBlobs,
+        BlobRanges historyBlobs,
+        BlobRanges writtenBlobs,
         OutputChecksum checksum,
         long loggedFailureId) {}

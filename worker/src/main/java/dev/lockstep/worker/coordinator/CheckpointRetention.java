@@ -1,32 +1,18 @@
 package dev.lockstep.worker.coordinator;
 
 import com.google.common.collect.Range;
-import com.google.common.collect.RangeSet;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
-import dev.lockstep.log.BlobId;
 import dev.lockstep.state.StateStore;
-import dev.lockstep.worker.coordinator.CheckpointScheduler.CompleteCheckpoint;
 import dev.lockstep.worker.topology.Checkpoint;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 
 /**
- * Keeps the older checkpoints from which tables are rebuilt for {@code AS OF} reads after a restore. These replay bases
+ * Selects the older checkpoints from which tables are rebuilt for {@code AS OF} reads after a restore. These replay bases
  * are about {@link StateStore#HISTORY_MILLIS} apart, and the oldest precedes the readable window.
- *
- * <p>Which checkpoints list a blob is known only in memory. A new leader assumes that all did, and so releases the
- * blobs up to two windows later.
  */
 final class CheckpointRetention {
-    /** For each retained blob, the timestamps of the first and the last checkpoint that may list it. */
-    private final Map<BlobId, Range<Long>> lifetimes = new LinkedHashMap<>();
-
-    private long checkpointTimestamp = -1;
+    private CheckpointRetention() {}
 
     /** Returns the replay bases, oldest first, once {@code added} is the newest checkpoint. */
     static List<Checkpoint> advanceBases(List<Checkpoint> bases, Checkpoint added) {
@@ -53,33 +39,5 @@ final class CheckpointRetention {
                         "timestamp=%d is older than the oldest checkpoint, %d",
                         timestamp,
                         bases.getFirst().timestamp()));
-    }
-
-    /**
-     * Returns the blobs that {@code added}, {@code bases} and the checkpoints at {@code leasedTimestamps} need.
-     *
-     * @param liveBlobs the blobs that are retained while {@code previous} is the newest checkpoint
-     */
-    Set<BlobId> selectBlobs(
-            Checkpoint previous,
-            List<BlobId> liveBlobs,
-            CompleteCheckpoint added,
-            List<Checkpoint> bases,
-            RangeSet<Long> leasedTimestamps) {
-        if (previous.timestamp() != checkpointTimestamp) {
-            lifetimes.clear();
-        }
-        lifetimes.keySet().retainAll(new HashSet<>(liveBlobs));
-        liveBlobs.forEach(blob -> lifetimes.putIfAbsent(blob, Range.closed(0L, previous.timestamp())));
-        checkpointTimestamp = added.checkpoint().timestamp();
-        added.blobs().forEach(blob -> lifetimes.merge(blob, Range.singleton(checkpointTimestamp), Range::span));
-        Set<BlobId> selected = new LinkedHashSet<>(added.blobs());
-        lifetimes.forEach((blob, lifetime) -> {
-            if (leasedTimestamps.intersects(lifetime)
-                    || bases.stream().anyMatch(base -> lifetime.contains(base.timestamp()))) {
-                selected.add(blob);
-            }
-        });
-        return selected;
     }
 }

@@ -3,6 +3,7 @@ package dev.lockstep.worker.coordinator;
 import com.google.common.collect.Maps;
 import dev.lockstep.dataflow.output.OutputChecksum;
 import dev.lockstep.log.BlobId;
+import dev.lockstep.storage.BlobRanges;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.Clock;
 import dev.lockstep.worker.checkpoint.UploadSchedule;
@@ -25,8 +26,13 @@ final class CheckpointScheduler {
     /** The flagged record follows the request within this time; a replica that is further has seen it. */
     private static final long FLAG_DELAY_MILLIS = 500;
 
-    /** A checkpoint, the blobs that it needs, and whether the replicas that keep up have its output checksums. */
-    record CompleteCheckpoint(Checkpoint checkpoint, List<BlobId> blobs, long loggedFailureId, boolean isAgreed) {}
+    /** A checkpoint, the blobs of all its {@link CheckpointReport}s, and whether the replicas that keep up have its output checksums. */
+    record CompleteCheckpoint(
+            Checkpoint checkpoint,
+            BlobRanges historyBlobs,
+            BlobRanges writtenBlobs,
+            long loggedFailureId,
+            boolean isAgreed) {}
 
     private final Clock clock;
     private final WorkerHealth health;
@@ -60,20 +66,13 @@ final class CheckpointScheduler {
     }
 
     /** Discards the reports of abandoned checkpoints, and returns the blobs that were written for them. */
-    List<BlobId> takeAbandonedBlobs() {
+    BlobRanges takeAbandonedBlobs() {
         Collection<CheckpointReport> abandoned = Maps.filterValues(
                         reportsByGroup, report -> report.timestamp() <= abandonedTimestamp)
                 .values();
-        List<BlobId> blobs = abandoned.stream()
-                .flatMap(report -> report.writtenBlobs().stream())
-                .toList();
+        BlobRanges blobs = BlobRanges.mergeSets(abandoned.stream().map(CheckpointReport::writtenBlobs));
         abandoned.clear();
         return blobs;
-    }
-
-    /** Returns the blobs of the reported checkpoints that may yet be committed. */
-    Stream<BlobId> listReportedBlobs() {
-        return reportsByGroup.values().stream().flatMap(report -> report.blobs().stream());
     }
 
     void addVote(Address worker, CheckpointVote vote) {
@@ -102,7 +101,8 @@ final class CheckpointScheduler {
                 reports.stream().map(CheckpointReport::manifest).toList();
         return new CompleteCheckpoint(
                 new Checkpoint(reports.getFirst().timestamp(), serving.generation(), manifests),
-                reports.stream().flatMap(report -> report.blobs().stream()).toList(),
+                BlobRanges.mergeSets(reports.stream().map(CheckpointReport::historyBlobs)),
+                BlobRanges.mergeSets(reports.stream().map(CheckpointReport::writtenBlobs)),
                 reports.getFirst().loggedFailureId(),
                 reports.stream()
                         .noneMatch(report -> listVotes(serving, report)

@@ -3,7 +3,6 @@ package dev.lockstep.worker.coordinator;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.dataflow.control.FailureProposal;
-import dev.lockstep.log.BlobId;
 import dev.lockstep.sequencer.SequencerClient;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.Environment;
@@ -31,8 +30,6 @@ public final class CoordinatorClient {
 
     record SealResult(boolean isSealed, long epochId) {}
 
-    record AbandonedCheckpoint(long timestamp, List<BlobId> writtenBlobs) {}
-
     record DrainChange(Address worker, boolean isDraining) {}
 
     record TopologyRequest(long knownVersion, OutputSeal published) {}
@@ -45,8 +42,7 @@ public final class CoordinatorClient {
             RpcType.of(390, Lane.LIVE, Empty.class, WriteCapacity.class);
     static final RpcType<CheckpointReport, Empty> REPORT_CHECKPOINT =
             RpcType.of(352, Lane.LIVE, CheckpointReport.class, Empty.class);
-    static final RpcType<AbandonedCheckpoint, Empty> ABANDON_CHECKPOINT =
-            RpcType.of(357, Lane.LIVE, AbandonedCheckpoint.class, Empty.class);
+    static final RpcType<Long, Empty> ABANDON_CHECKPOINT = RpcType.of(357, Lane.LIVE, Long.class, Empty.class);
     static final RpcType<Long, Empty> REPORT_DIVERGENCE = RpcType.of(353, Lane.LIVE, Long.class, Empty.class);
     static final RpcType<Long, Empty> DISCARD_OUTPUT = RpcType.of(380, Lane.LIVE, Long.class, Empty.class);
     public static final RpcType<FailureArbiter.Request, FailureArbiter.Verdict> PROPOSE_FAILURE =
@@ -123,13 +119,13 @@ public final class CoordinatorClient {
     }
 
     /** Reports that a group will not save the checkpoint at {@code timestamp}, so that all groups' blobs of it are deleted. */
-    public CompletableFuture<Empty> abandonCheckpoint(long timestamp, List<BlobId> writtenBlobs) {
-        return callLeader(ABANDON_CHECKPOINT, new AbandonedCheckpoint(timestamp, writtenBlobs));
+    public CompletableFuture<Empty> abandonCheckpoint(long timestamp) {
+        return callLeader(ABANDON_CHECKPOINT, timestamp);
     }
 
-    /** Reports full log disks, and has {@code blobs} deleted unless a checkpoint lists them. Timestamp 0 abandons no checkpoint. */
-    public void releaseBlobs(List<BlobId> blobs) {
-        var _ = abandonCheckpoint(0, blobs);
+    /** Reports full log disks, so that data expires without a checkpoint. Timestamp 0 abandons no checkpoint. */
+    public void reportFullDisks() {
+        var _ = abandonCheckpoint(0);
     }
 
     public CompletableFuture<FailureArbiter.Verdict> proposeFailure(long generation, FailureProposal proposal) {

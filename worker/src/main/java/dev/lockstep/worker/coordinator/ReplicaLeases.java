@@ -8,6 +8,7 @@ import dev.lockstep.worker.status.ReplicaStatus;
 import dev.lockstep.worker.status.ReplicaStatus.Phase;
 import dev.lockstep.worker.topology.Layout;
 import dev.lockstep.worker.topology.Topology;
+import java.util.stream.Stream;
 
 /**
  * What the replicas still read, and a new checkpoint therefore does not release. Each heartbeat renews a replica's lease,
@@ -55,5 +56,15 @@ record ReplicaLeases(RangeSet<Long> checkpointTimestamps, long inputTimestamp) {
         RangeSet<Long> timestamps = TreeRangeSet.create(checkpointTimestamps);
         timestamps.add(Range.singleton(baseTimestamp));
         return new ReplicaLeases(timestamps, Math.min(inputTimestamp, baseTimestamp));
+    }
+
+    /** Adds the checkpoints whose runs the retiring layout still reads. */
+    ReplicaLeases withRetiringLayout(Topology topology, WorkerHealth health) {
+        RangeSet<Long> timestamps = TreeRangeSet.create(checkpointTimestamps);
+        Stream.ofNullable(topology.retiring())
+                .flatMap(health::getReplicas)
+                .filter(replica -> replica.phase() != Phase.STALE && replica.leasedTimestamp() > 0)
+                .forEach(replica -> timestamps.add(Range.atLeast(replica.leasedTimestamp())));
+        return new ReplicaLeases(timestamps, inputTimestamp);
     }
 }

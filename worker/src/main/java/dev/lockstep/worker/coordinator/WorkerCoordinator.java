@@ -3,14 +3,13 @@ package dev.lockstep.worker.coordinator;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Sets;
+import com.google.common.collect.ImmutableRangeSet;
 import dev.lockstep.dataflow.control.ControlRecord;
 import dev.lockstep.dataflow.control.SemanticsVersion;
 import dev.lockstep.dataflow.output.OutputChecksum;
-import dev.lockstep.log.BlobId;
 import dev.lockstep.sequencer.SequencerNode;
 import dev.lockstep.sequencer.WorkerState;
-import dev.lockstep.state.StateStore;
+import dev.lockstep.storage.LeaseUpdate;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.Environment;
 import dev.lockstep.transport.rpc.Messenger;
@@ -28,7 +27,6 @@ import dev.lockstep.worker.topology.OutputSeal;
 import dev.lockstep.worker.topology.Topology;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -38,28 +36,32 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Places the workers and commits their checkpoints. One runs in each sequencer process and acts while that leads.
  *
- * <p>Its only durable state is the {@link Topology} and the replay bases, changed by compare-and-set, so a deposed leader changes nothing.
+ * <p>Its only durable state is the {@link Topology}, the replay bases and the {@link WorkerLeases}, changed by compare-and-set, so a deposed leader changes nothing.
  * Results are a function of the log, into which it puts the control records that the workers propose; a wrong suspicion
  * costs only time.
  */
 public final class WorkerCoordinator {
     private static final Logger LOGGER = LoggerFactory.getLogger(WorkerCoordinator.class);
     private static final Duration TICK_INTERVAL = Duration.ofMillis(100);
+    private static final Duration LEASE_CLEANUP_INTERVAL = Duration.ofSeconds(1);
     private static final long SEAL_INTERVAL_MILLIS = 1_000;
-    private static final int FORMAT_VERSION = 5;
+    private static final int FORMAT_VERSION = 6;
+    private static final int OLDEST_FORMAT_VERSION = 5;
     private static final StoredCodec<StoredTopology> CODEC = StoredCodec.of(StoredTopology.class);
 
     /** The Raft log checksums these bytes. */
     private record StoredTopology(int formatVersion, Topology topology, List<Checkpoint> replayBases) {
         StoredTopology {
-            checkArgument(formatVersion == FORMAT_VERSION, "topology formatVersion=%s is not supported", formatVersion);
+            checkArgument(
+                    formatVersion >= OLDEST_FORMAT_VERSION && formatVersion <= FORMAT_VERSION,
+                    "topology formatVersion=%s is not supported",
+                    formatVersion);
         }
     }
 
@@ -71,11 +73,11 @@ public final class WorkerCoordinator {
     private final CoordinatorConfiguration configuration;
     private final WorkerHealth health;
     private final CheckpointScheduler checkpoints;
-    private final GarbageSearch garbageSearch;
     private final LogSpaceCheck logSpace;
+    private final ExpiryPoll expiryPoll;
+    private final LeaseCleaner leaseCleaner;
     private final Rescaler rescaler;
     private final FailureArbiter arbiter;
-    private final CheckpointRetention retention = new CheckpointRetention();
     private final List<Command> commands = new ArrayList<>();
     private final Set<Address> directReporters = new TreeSet<>();
     private Topology topology = Topology.INITIAL;
@@ -95,13 +97,19 @@ public final class WorkerCoordinator {
         this.configuration = configuration;
         this.health = new WorkerHealth(environment.getClock(), configuration);
         this.checkpoints = new CheckpointScheduler(environment.getClock(), health, configuration.checkpointInterval());
-        this.garbageSearch = new GarbageSearch(messenger, sequencer.getClient().getLogClient(), health, () -> topology);
         this.logSpace = new LogSpaceCheck(environment, sequencer);
         this.rescaler = new Rescaler(environment.getClock(), health, logSpace, configuration);
+        this.expiryPoll = new ExpiryPoll(messenger, health);
+        this.leaseCleaner = new LeaseCleaner(environment, sequencer);
         this.arbiter = new FailureArbiter(health, configuration.replicaCount(), sequencer::getLatestTimestamp);
         sequencer.setInitialControl(ControlCodec.encode(ControlRecord.NONE.withSemantics(SemanticsVersion.CURRENT)));
         registerHandlers();
         environment.getScheduler().scheduleRepeating(TICK_INTERVAL, this::updateTopology);
+        environment.getScheduler().scheduleRepeating(LEASE_CLEANUP_INTERVAL, () -> {
+            if (loadTopologyIfLeader()) {
+                leaseCleaner.releaseRemovedReplicas(topology);
+            }
+        });
     }
 
     private void registerHandlers() {
@@ -126,14 +134,17 @@ public final class WorkerCoordinator {
                 CoordinatorClient.FIND_REPLAY_BASE, timestamp -> CheckpointRetention.findBase(replayBases, timestamp));
         registerQuery(CoordinatorClient.REPORT_CHECKPOINT, report -> {
             checkpoints.addReport(topology, report);
-            sequencer.releaseBlobs(checkpoints.takeAbandonedBlobs());
+            leaseCleaner.releaseBlobs(checkpoints.takeAbandonedBlobs());
             return new Empty();
         });
-        registerQuery(CoordinatorClient.ABANDON_CHECKPOINT, abandoned -> {
-            checkpoints.abandonCheckpoint(abandoned.timestamp());
-            garbageSearch.startSearch(hasUnusedReplayBases());
-            sequencer.releaseBlobs(abandoned.writtenBlobs());
-            sequencer.releaseBlobs(checkpoints.takeAbandonedBlobs());
+        registerQuery(CoordinatorClient.ABANDON_CHECKPOINT, timestamp -> {
+            checkpoints.abandonCheckpoint(timestamp);
+            if (expiryPoll.startPoll(topology)
+                    && topology.checkpoint().isLegacy()
+                    && replayBases.equals(List.of(topology.checkpoint()))) {
+                leaseCleaner.trimLegacyLease(topology.checkpoint());
+            }
+            leaseCleaner.releaseBlobs(checkpoints.takeAbandonedBlobs());
             return new Empty();
         });
 
@@ -225,7 +236,7 @@ public final class WorkerCoordinator {
     private void updateTopology() {
         if (!loadTopologyIfLeader()) {
             commands.clear();
-            garbageSearch.takeResult();
+            expiryPoll.takeResult();
             arbiter.clearProposals();
             return;
         }
@@ -235,7 +246,7 @@ public final class WorkerCoordinator {
             sequencer.reportWorkerOutage(logSpace.getFreeBytes());
         }
         decideFailures();
-        releaseGarbage();
+        releaseExpiredData();
         if (isCommitting) {
             return;
         }
@@ -369,27 +380,29 @@ public final class WorkerCoordinator {
     private void commitCheckpoint(Layout serving, CompleteCheckpoint complete) {
         WorkerState state = sequencer.getWorkerState();
         List<Checkpoint> bases = CheckpointRetention.advanceBases(replayBases, complete.checkpoint());
-        ReplicaLeases leases = ReplicaLeases.collectLeases(serving, health).withPendingLayout(topology);
-        Set<BlobId> liveBlobs = retention.selectBlobs(
-                topology.checkpoint(), state.liveBlobs(), complete, bases, leases.checkpointTimestamps());
+        ReplicaLeases leases = ReplicaLeases.collectLeases(serving, health)
+                .withPendingLayout(topology)
+                .withRetiringLayout(topology, health);
+        LeaseUpdate update = WorkerLeases.leaseCheckpoint(complete, topology.getDeletedHistory())
+                .withRemoval(leaseCleaner
+                        .getLeases()
+                        .findUnusedCheckpoints(complete.checkpoint(), bases, leases.checkpointTimestamps()));
         long replayFloor = Math.min(bases.getFirst().timestamp(), leases.inputTimestamp());
         Topology next = topology.withCheckpoint(complete.checkpoint(), complete.loggedFailureId());
         if (next.rescalingBase() == null) {
-            next = next.withDeletedHistoryBlobs(Sets.intersection(topology.deletedHistoryBlobs(), liveBlobs));
+            next = next.withDeletedHistory(topology.getDeletedHistory().getIntersection(complete.historyBlobs()));
         }
-        liveBlobs.removeAll(topology.deletedHistoryBlobs());
-        commitState(
-                next,
-                bases,
-                Math.max(replayFloor, state.replayFloorTimestamp()),
-                List.copyOf(liveBlobs),
-                isCommitted -> {
-                    if (!isCommitted && sequencer.getWorkerState().version() == state.version()) {
-                        commands.add(new Command(
-                                current -> rollBack(current, "blobs of a new checkpoint have been collected"),
-                                new CompletableFuture<>()));
-                    }
-                });
+        commitState(next, bases, Math.max(replayFloor, state.replayFloorTimestamp()), update, isCommitted -> {
+            // A writer that has restarted or begun another attempt has released its blobs, which costs only this
+            // checkpoint.
+            if (!isCommitted
+                    && sequencer.getWorkerState().version() == state.version()
+                    && sequencer.getLeases().getLeasedBlobs().containsAll(complete.writtenBlobs())) {
+                commands.add(new Command(
+                        current -> rollBack(current, "feed history of a new checkpoint has been collected"),
+                        new CompletableFuture<>()));
+            }
+        });
     }
 
     /** Returns whether older checkpoints are retained, although the window of {@code AS OF} has passed the newest one. */
@@ -402,42 +415,35 @@ public final class WorkerCoordinator {
     }
 
     /** The replicas learn from the topology which history is gone, since the manifests that list it stay as they are. */
-    private void releaseGarbage() {
-        GarbageSearch.Result garbage = isCommitting ? null : garbageSearch.takeResult();
-        if (garbage == null || !garbage.checkpoint().equals(topology.checkpoint())) {
+    private void releaseExpiredData() {
+        ExpiryPoll.Result expiry = isCommitting ? null : expiryPoll.takeResult();
+        Layout serving = topology.serving();
+        if (expiry == null || serving == null || !expiry.checkpoint().equals(topology.checkpoint())) {
             return;
         }
-        WorkerState state = sequencer.getWorkerState();
-        Set<BlobId> orphanedBlobs = new LinkedHashSet<>(garbage.unusedBlobs());
-        Stream.of(state.liveBlobs().stream(), checkpoints.listReportedBlobs(), garbage.expiredBlobs().stream())
-                .flatMap(Function.identity())
-                .forEach(orphanedBlobs::remove);
-        List<Address> evictedWorkers = orphanedBlobs.isEmpty() ? List.of() : garbage.silentWorkers();
-        Set<BlobId> releasedBlobs = new LinkedHashSet<>(garbage.expiredBlobs());
-        if (evictedWorkers.isEmpty()) {
-            sequencer.releaseBlobs(List.copyOf(orphanedBlobs));
-        } else {
-            releasedBlobs.addAll(orphanedBlobs);
-        }
-        Set<BlobId> liveBlobs = new LinkedHashSet<>(state.liveBlobs());
-        liveBlobs.removeAll(garbage.expiredBlobs());
+        WorkerLeases leases = leaseCleaner.getLeases();
+        // The write leases of a group that is silent as a whole have its only history after the checkpoint.
+        boolean hasSilentGroup = serving.groups().stream().anyMatch(expiry.silentWorkers()::containsAll);
+        List<Address> evictedWorkers = expiry.silentWorkers().stream()
+                .filter(worker ->
+                        !hasSilentGroup && !leases.findReplicas(worker).isEmpty())
+                .toList();
+        LeaseUpdate update = leases.releaseBlobs(expiry.expiredBlobs())
+                .withRemoval(evictedWorkers.stream()
+                        .flatMap(worker -> leases.findReplicas(worker).stream())
+                        .toList());
         List<Checkpoint> bases = replayBases;
-        long replayFloor = state.replayFloorTimestamp();
-        if (garbage.checkpointBlobs() != null && hasUnusedReplayBases()) {
-            liveBlobs.retainAll(garbage.checkpointBlobs());
+        long replayFloor = sequencer.getWorkerState().replayFloorTimestamp();
+        if (hasUnusedReplayBases()) {
             bases = List.of(topology.checkpoint());
-            // The garbage fence follows the floor, and must stay below the ids of later history, whose uptimes can lag.
-            replayFloor = Math.max(replayFloor, topology.checkpoint().timestamp() - StateStore.HISTORY_MILLIS);
+            replayFloor = Math.max(replayFloor, topology.checkpoint().timestamp());
+            update = update.withRemoval(
+                    leases.findUnusedCheckpoints(topology.checkpoint(), bases, ImmutableRangeSet.of()));
         }
-        Topology next = topology.withDeletedHistoryBlobs(
-                        Sets.union(topology.deletedHistoryBlobs(), garbage.expiredBlobs()))
+        Topology next = topology.withDeletedHistory(topology.getDeletedHistory().withBlobs(expiry.expiredBlobs()))
                 .withEvictedWorkers(evictedWorkers);
         if (!next.equals(topology) || !bases.equals(replayBases)) {
-            commitState(next, bases, replayFloor, List.copyOf(liveBlobs), isCommitted -> {
-                if (isCommitted) {
-                    sequencer.releaseBlobs(List.copyOf(releasedBlobs));
-                }
-            });
+            commitState(next, bases, replayFloor, update, _ -> {});
         }
     }
 
@@ -449,7 +455,7 @@ public final class WorkerCoordinator {
             return;
         }
         WorkerState state = sequencer.getWorkerState();
-        commitState(next, replayBases, state.replayFloorTimestamp(), state.liveBlobs(), isCommitted -> {
+        commitState(next, replayBases, state.replayFloorTimestamp(), LeaseUpdate.NONE, isCommitted -> {
             if (isCommitted) {
                 successListener.run();
             }
@@ -460,14 +466,14 @@ public final class WorkerCoordinator {
             Topology next,
             List<Checkpoint> bases,
             long replayFloor,
-            List<BlobId> liveBlobs,
+            LeaseUpdate leaseUpdate,
             Consumer<Boolean> listener) {
         long version = topology.version() + 1;
         Topology sealed = next.withVersion(version).withSeal(next.getSeal().advanceTo(reportedSeal));
         byte[] value = CODEC.encode(new StoredTopology(FORMAT_VERSION, sealed, bases));
         isCommitting = true;
         environment.whenComplete(
-                sequencer.compareAndSetWorkerState(new WorkerState(version, value, replayFloor, liveBlobs)),
+                sequencer.compareAndSetWorkerState(new WorkerState(version, value, replayFloor), leaseUpdate),
                 isCommitted -> {
                     isCommitting = false;
                     loadTopologyIfLeader();

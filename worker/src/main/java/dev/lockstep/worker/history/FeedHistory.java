@@ -6,6 +6,7 @@ import dev.lockstep.core.LockstepException;
 import dev.lockstep.log.BlobId;
 import dev.lockstep.log.BlobKind;
 import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.storage.BlobRanges;
 import dev.lockstep.storage.ObjectClient;
 import dev.lockstep.transport.Clock;
 import dev.lockstep.worker.output.CompletedTimestamp;
@@ -18,7 +19,6 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
@@ -48,10 +48,9 @@ public final class FeedHistory implements AutoCloseable {
      *
      * @param uploadListener runs when {@link #isFull} may have become false
      * @param hasPendingDrop whether a view's drop is committed at a timestamp that the replica has not completed
-     * @param fullDisksListener runs while the disks are full, with the blobs of a canceled upload if there are any
+     * @param fullDisksListener runs while the disks are full
      */
-    public record Callbacks(
-            Runnable uploadListener, IntPredicate hasPendingDrop, Consumer<List<BlobId>> fullDisksListener) {}
+    public record Callbacks(Runnable uploadListener, IntPredicate hasPendingDrop, Runnable fullDisksListener) {}
 
     private record UploadWaiter(long timestamp, Runnable listener) {}
 
@@ -63,6 +62,10 @@ public final class FeedHistory implements AutoCloseable {
     private final List<HistoryChunk> chunks = new ArrayList<>();
     private final Deque<HistoryChunk> recentChunks = new ArrayDeque<>();
     private final List<CompletedTimestamp> openTimestamps = new ArrayList<>();
+
+    /** The completed uploads that no adopted checkpoint covers, oldest first. */
+    private final Deque<SectionUpload> leasedUploads = new ArrayDeque<>();
+
     private RetentionPolicy policy = RetentionPolicy.of(Catalog.EMPTY, List.of());
     private long startTimestamp;
     private long completedTimestamp;
@@ -73,7 +76,7 @@ public final class FeedHistory implements AutoCloseable {
     private boolean isWriter;
     private boolean areDisksFull;
 
-    private Set<BlobId> deletedBlobs = Set.of();
+    private BlobRanges deletedBlobs = BlobRanges.EMPTY;
 
     /** The chunks up to this timestamp are uploaded as {@link BlobKind#CHECKPOINT}; see {@link #MAX_RESERVE_USE_BYTES}. */
     private long reserveUseTimestamp;
@@ -101,20 +104,17 @@ public final class FeedHistory implements AutoCloseable {
     }
 
     /** Treats the sections in {@code blobs} as expired, also in a checkpoint that is adopted later. */
-    public void setDeletedBlobs(Set<BlobId> blobs) {
+    public void setDeletedBlobs(BlobRanges blobs) {
         if (!blobs.equals(deletedBlobs)) {
             deletedBlobs = blobs;
             chunks.replaceAll(chunk -> chunk.discardDeleted(blobs));
         }
     }
 
-    /** Adds each blob that this history refers to or is writing to {@code neededBlobs} or to {@code expiredBlobs}. */
+    /** Adds each saved blob of this history to {@code neededBlobs} or to {@code expiredBlobs}. */
     public void collectBlobs(List<BlobId> neededBlobs, List<BlobId> expiredBlobs) {
         chunks.forEach(
                 chunk -> chunk.collectBlobs(serviceMillis, policy.getFullDisksPolicy(), neededBlobs, expiredBlobs));
-        if (upload != null) {
-            neededBlobs.addAll(upload.getWrittenBlobs());
-        }
     }
 
     public void setWriter(boolean writesCheckpoints) {
@@ -186,7 +186,7 @@ public final class FeedHistory implements AutoCloseable {
     @Override
     public void close() {
         if (upload != null) {
-            upload.cancelUpload();
+            upload.client().close();
         }
     }
 
@@ -198,9 +198,13 @@ public final class FeedHistory implements AutoCloseable {
                 .findFirst()
                 .orElse(serviceMillis);
         chunks.removeIf(chunk -> chunk.throughTimestamp() <= timestamp);
+        cancelUploadIf(current -> current.throughTimestamp() <= timestamp);
+        while (!leasedUploads.isEmpty() && leasedUploads.element().throughTimestamp() <= timestamp) {
+            leasedUploads.remove().client().releaseWrites();
+        }
         for (HistoryManifest manifest : manifests) {
             startTimestamp = Math.max(startTimestamp, manifest.startTimestamp());
-            manifest.resolveViewSets()
+            manifest.resolveStoredForm()
                     .chunks()
                     .forEach(chunk -> chunks.add(
                             HistoryChunk.restore(chunk, checkpointServiceMillis).discardDeleted(deletedBlobs)));
@@ -326,7 +330,7 @@ public final class FeedHistory implements AutoCloseable {
                 stored.add(description);
             }
         }
-        return new HistoryManifest(manifestStart, stored, List.of()).shareViewSets();
+        return new HistoryManifest(manifestStart, stored).toStoredForm();
     }
 
     /** Uploads the oldest unsaved section if one is due, and notifies the waiter once its chunks are saved. */
@@ -350,13 +354,20 @@ public final class FeedHistory implements AutoCloseable {
         }
         if (oldest != null && upload == null && (isWriter || waiter != null || unsavedBytes > budgetBytes)) {
             BlobKind kind = oldestTimestamp <= reserveUseTimestamp ? BlobKind.CHECKPOINT : BlobKind.HISTORY;
-            upload = new SectionUpload(oldest, kind, blobs, this::handleFullDisks);
-            upload.startUpload(() -> {
-                upload = null;
-                areDisksFull = false;
-                resumeUploads();
-            });
+            ObjectClient client = blobs.createSibling("history/" + policy.getRetentionClass(oldest.getViews()));
+            startUpload(new SectionUpload(oldest, oldestTimestamp, kind, client));
         }
+    }
+
+    private void startUpload(SectionUpload started) {
+        upload = started;
+        started.client().setFullDisksListener(this::handleFullDisks);
+        started.section().upload(started.client(), started.kind(), () -> {
+            leasedUploads.add(started);
+            upload = null;
+            areDisksFull = false;
+            resumeUploads();
+        });
     }
 
     private void resumeUploads() {
@@ -370,11 +381,11 @@ public final class FeedHistory implements AutoCloseable {
             // No further input is computed until history expires, so the timestamps cannot measure its age.
             serviceMillis += serviceTime.measureStallMillis();
         }
-        callbacks.fullDisksListener.accept(List.of());
+        callbacks.fullDisksListener.run();
         discardExpired();
         if (chunks.stream().mapToLong(HistoryChunk::getMemoryBytes).sum() <= MAX_RESERVE_USE_BYTES) {
             reserveUseTimestamp = completedTimestamp;
-            cancelUploadIf(current -> current.getKind() == BlobKind.HISTORY);
+            cancelUploadIf(current -> current.kind() == BlobKind.HISTORY);
         }
         resumeUploads();
     }
@@ -390,12 +401,12 @@ public final class FeedHistory implements AutoCloseable {
             }
         }
         cancelUploadIf(
-                current -> chunks.stream().noneMatch(chunk -> chunk.sections().contains(current.getSection())));
+                current -> chunks.stream().noneMatch(chunk -> chunk.sections().contains(current.section())));
     }
 
     private void cancelUploadIf(Predicate<SectionUpload> condition) {
         if (upload != null && condition.test(upload)) {
-            callbacks.fullDisksListener.accept(upload.cancelUpload());
+            upload.client().releaseWrites();
             upload = null;
         }
     }

@@ -3,6 +3,7 @@ package dev.lockstep.worker.history;
 import com.google.common.collect.Iterables;
 import dev.lockstep.core.ByteReader;
 import dev.lockstep.log.BlobId;
+import dev.lockstep.storage.BlobRanges;
 import dev.lockstep.storage.ObjectClient;
 import dev.lockstep.worker.history.SectionCodec.Block;
 import dev.lockstep.worker.history.SectionCodec.Header;
@@ -103,7 +104,7 @@ record HistoryChunk(
     }
 
     /** Returns this chunk with expired sections in place of those that have one of {@code deletedBlobs}. */
-    HistoryChunk discardDeleted(Set<BlobId> deletedBlobs) {
+    HistoryChunk discardDeleted(BlobRanges deletedBlobs) {
         return replaceSections(section -> List.of(
                 section.getBlobs().stream().anyMatch(deletedBlobs::contains)
                         ? HistorySection.createExpired(section.getViews())

@@ -22,6 +22,8 @@ public final class RetentionPolicy {
     /** Bounds the history that a dead sink keeps on the log nodes. The sink then takes a new snapshot. */
     static final long MAX_HOLD_MILLIS = Duration.ofHours(1).toMillis();
 
+    private static final RetentionClass DEFAULT_CLASS = new RetentionClass(DEFAULT_RETENTION_MILLIS, false);
+
     private final Catalog catalog;
     private final Collection<HistoryHold> holds;
 
@@ -30,7 +32,7 @@ public final class RetentionPolicy {
 
     private final Supplier<RetentionPolicy> fullDisksPolicy;
 
-    private record RetentionClass(long retentionMillis, boolean isHeld) {}
+    record RetentionClass(long retentionMillis, boolean isHeld) {}
 
     private RetentionPolicy(
             Catalog catalog, Collection<HistoryHold> holds, PendingRetentions pending, boolean areDisksFull) {
@@ -100,13 +102,23 @@ public final class RetentionPolicy {
     /** Groups the views that are held or have their own retention by when they expire. */
     List<ViewSet> getSeparateViewSets() {
         Map<RetentionClass, List<Integer>> viewsByClass = new LinkedHashMap<>();
-        getRetentionMillisByView().forEach((viewId, retentionMillis) -> {
-            boolean isHeld = holds.stream().anyMatch(hold -> hold.viewIds().contains(viewId));
+        for (int viewId : getRetentionMillisByView().keySet()) {
             viewsByClass
-                    .computeIfAbsent(new RetentionClass(retentionMillis, isHeld), _ -> new ArrayList<>())
+                    .computeIfAbsent(getRetentionClass(viewId), _ -> new ArrayList<>())
                     .add(viewId);
-        });
-        viewsByClass.remove(new RetentionClass(DEFAULT_RETENTION_MILLIS, false));
+        }
+        viewsByClass.remove(DEFAULT_CLASS);
         return viewsByClass.values().stream().map(ViewSet::of).toList();
+    }
+
+    /** Returns the class of the section of {@code views}. The sections of one class expire in order. */
+    RetentionClass getRetentionClass(ViewSet views) {
+        return views.ids().length == 0 ? DEFAULT_CLASS : getRetentionClass(views.ids()[0]);
+    }
+
+    private RetentionClass getRetentionClass(int viewId) {
+        return new RetentionClass(
+                getRetentionMillisByView().getOrDefault(viewId, DEFAULT_RETENTION_MILLIS),
+                holds.stream().anyMatch(hold -> hold.viewIds().contains(viewId)));
     }
 }

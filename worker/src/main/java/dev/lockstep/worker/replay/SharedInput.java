@@ -37,7 +37,7 @@ final class SharedInput {
     /** Frees the cache and abandons the reads in progress. */
     void clear() {
         blobs.close();
-        blobs = blobs.createSibling();
+        blobs = blobs.createSibling("input");
         readsBySlice.clear();
         cachedBytes = 0;
     }

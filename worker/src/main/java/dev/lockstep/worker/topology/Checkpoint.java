@@ -12,4 +12,9 @@ import java.util.List;
 public record Checkpoint(long timestamp, long generation, List<BlobId> manifests) {
     /** The empty state before the first timestamp. */
     public static final Checkpoint INITIAL = new Checkpoint(0, 0, List.of());
+
+    /** Returns whether a build up to 2bbc5462 wrote this checkpoint, which then has no lease of its own. */
+    public boolean isLegacy() {
+        return !manifests.isEmpty() && !manifests.getFirst().hasWriter();
+    }
 }

@@ -2,6 +2,7 @@ package dev.lockstep.worker.topology;
 
 import dev.lockstep.dataflow.control.ViewFailure;
 import dev.lockstep.log.BlobId;
+import dev.lockstep.storage.BlobRanges;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.rpc.Tag;
 import java.util.ArrayList;
@@ -31,8 +32,9 @@ import org.jspecify.annotations.Nullable;
  * @param seal null until a gateway has reported its frontier
  * @param viewFailures the committed failures that were not logged before a layout's checkpoint; see {@link #listViewFailures}
  * @param isDegraded whether a serving replica is missing or behind, so that clients wait for whatever slows its peer
- * @param deletedHistoryBlobs expired feed history that was deleted from full log disks, although a checkpoint may list it
- * @param evictionVersions by worker, the last version at which its blobs were deleted while it was silent; its earlier replicas must restart
+ * @param legacyDeletedBlobs the form of {@code deletedHistory} up to build 2bbc5462
+ * @param deletedHistory expired feed history that was deleted from full log disks, although a checkpoint may list it
+ * @param evictionVersions by worker, the last version at which its write leases were revoked while it was silent; its earlier replicas must restart
  */
 public record Topology(
         long version,
@@ -49,8 +51,9 @@ public record Topology(
         @Tag(12) List<ViewFailure> viewFailures,
         @Tag(13) boolean isDegraded,
         @Tag(14) @Nullable RescalingBase rescalingBase,
-        @Tag(20) Set<BlobId> deletedHistoryBlobs,
-        @Tag(21) Map<Address, Long> evictionVersions) {
+        @Tag(20) Set<BlobId> legacyDeletedBlobs,
+        @Tag(21) Map<Address, Long> evictionVersions,
+        @Tag(160) @Nullable BlobRanges deletedHistory) {
     public static final Topology INITIAL = new Topology(
             0,
             null,
@@ -67,7 +70,8 @@ public record Topology(
             false,
             null,
             Set.of(),
-            Map.of());
+            Map.of(),
+            BlobRanges.EMPTY);
 
     /** A failure's id has its generation above these bits, and the versions since that generation began in them. */
     private static final int FAILURE_VERSION_BITS = 30;
@@ -143,8 +147,12 @@ public record Topology(
         return failure.cause().id() >> FAILURE_VERSION_BITS;
     }
 
-    public Topology withDeletedHistoryBlobs(Set<BlobId> blobs) {
-        return copyWith(draft -> draft.deletedHistoryBlobs = new LinkedHashSet<>(blobs));
+    public BlobRanges getDeletedHistory() {
+        return deletedHistory != null ? deletedHistory : BlobRanges.of(legacyDeletedBlobs);
+    }
+
+    public Topology withDeletedHistory(BlobRanges blobs) {
+        return copyWith(draft -> draft.deletedHistory = blobs);
     }
 
     /** Evicts the replicas of {@code workers} as of the next version, and forgets the workers that are in no layout. */
@@ -214,8 +222,9 @@ public record Topology(
                 List.copyOf(draft.viewFailures),
                 draft.isDegraded,
                 draft.rescalingBase,
-                draft.deletedHistoryBlobs,
-                draft.evictionVersions);
+                Set.of(),
+                draft.evictionVersions,
+                draft.deletedHistory);
     }
 
     /** A mutable copy of the components. */
@@ -245,6 +254,6 @@ public record Topology(
         Checkpoint checkpoint = checkpoint();
         boolean isCheckpointAwaited = isCheckpointAwaited();
         boolean isDegraded = isDegraded();
-        Set<BlobId> deletedHistoryBlobs = deletedHistoryBlobs();
+        BlobRanges deletedHistory = getDeletedHistory();
     }
 }

@@ -6,39 +6,30 @@ import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import dev.lockstep.log.BlobId;
+import dev.lockstep.storage.BlobRanges;
+import dev.lockstep.storage.LeaseService;
+import dev.lockstep.storage.LeaseTable;
+import dev.lockstep.storage.LeaseUpdate;
 import dev.lockstep.worker.coordinator.CheckpointScheduler.CompleteCheckpoint;
 import dev.lockstep.worker.topology.Checkpoint;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Checkpoints are 20 s apart, and each lists one blob of its own and one that all share. */
+/** Checkpoints are 20 s apart. */
 class CheckpointRetentionTest {
-    private static final BlobId SHARED_BLOB = new BlobId(0, 0);
-
     private final RangeSet<Long> leasedTimestamps = TreeRangeSet.create();
-    private CheckpointRetention retention = new CheckpointRetention();
+    private final LeaseTable table = new LeaseTable();
     private Checkpoint newest = Checkpoint.INITIAL;
     private List<Checkpoint> bases = List.of(Checkpoint.INITIAL);
-    private List<BlobId> liveBlobs = List.of();
 
     @Test
-    void keepsOnlyBlobsOfReplayBasesAndNewestCheckpoint() {
+    void leasesOnlyReplayBasesAndNewestCheckpoint() {
         commitCheckpointsThrough(220);
 
         assertThat(bases).extracting(Checkpoint::timestamp).containsExactly(80_000L, 160_000L);
-        assertThat(liveBlobs).containsExactlyInAnyOrder(SHARED_BLOB, createBlob(80), createBlob(160), createBlob(220));
-    }
-
-    @Test
-    void newLeaderKeepsInheritedBlobsUntilTheirBasesExpire() {
-        commitCheckpointsThrough(180);
-        retention = new CheckpointRetention();
-
-        commitCheckpointsThrough(220);
-        assertThat(liveBlobs).contains(createBlob(80), createBlob(160));
-
-        commitCheckpointsThrough(320);
-        assertThat(liveBlobs).containsExactlyInAnyOrder(SHARED_BLOB, createBlob(240), createBlob(320));
+        assertThat(listLeasedSeconds()).containsExactlyInAnyOrder(80L, 160L, 220L);
     }
 
     @Test
@@ -46,25 +37,47 @@ class CheckpointRetentionTest {
         commitCheckpointsThrough(100);
         leasedTimestamps.add(Range.singleton(100_000L));
         commitCheckpointsThrough(320);
-        assertThat(liveBlobs).containsExactlyInAnyOrder(SHARED_BLOB, createBlob(100), createBlob(240), createBlob(320));
+        assertThat(listLeasedSeconds()).containsExactlyInAnyOrder(100L, 240L, 320L);
 
         leasedTimestamps.clear();
         commitCheckpointsThrough(340);
-        assertThat(liveBlobs).doesNotContain(createBlob(100));
+        assertThat(listLeasedSeconds()).doesNotContain(100L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsLegacyLeaseWhileAReplayBaseOrAReplicaNeedsIt(boolean isReadByReplica) {
+        BlobId manifest = new BlobId(1, 1);
+        table.updateLegacyLease(List.of(manifest), List.of());
+        newest = new Checkpoint(20_000, 1, List.of(manifest));
+        bases = List.of(newest);
+
+        commitCheckpointsThrough(160);
+        assertThat(table.getLegacyBlobs().contains(manifest)).isTrue();
+
+        if (isReadByReplica) {
+            leasedTimestamps.add(Range.singleton(20_000L));
+        }
+        commitCheckpointsThrough(180);
+        assertThat(table.getLegacyBlobs().contains(manifest)).isEqualTo(isReadByReplica);
     }
 
     private void commitCheckpointsThrough(int lastSecond) {
+        table.openWriter(new LeaseService.WriterRequest("writer", 0, 0));
         for (long second = newest.timestamp() / 1_000 + 20; second <= lastSecond; second += 20) {
-            Checkpoint added = new Checkpoint(second * 1_000, 1, List.of());
-            CompleteCheckpoint complete =
-                    new CompleteCheckpoint(added, List.of(SHARED_BLOB, createBlob(second)), 0, true);
-            bases = CheckpointRetention.advanceBases(bases, added);
-            liveBlobs = List.copyOf(retention.selectBlobs(newest, liveBlobs, complete, bases, leasedTimestamps));
-            newest = added;
+            newest = new Checkpoint(second * 1_000, 1, List.of(BlobId.forWriter(1, 0, second)));
+            bases = CheckpointRetention.advanceBases(bases, newest);
+            CompleteCheckpoint complete = new CompleteCheckpoint(newest, BlobRanges.EMPTY, BlobRanges.EMPTY, 0, true);
+            LeaseUpdate update = WorkerLeases.leaseCheckpoint(complete, BlobRanges.EMPTY)
+                    .withRemoval(new WorkerLeases(table).findUnusedCheckpoints(newest, bases, leasedTimestamps));
+            assertThat(table.applyUpdate(update, 0)).isTrue();
         }
     }
 
-    private static BlobId createBlob(long second) {
-        return new BlobId(0, second);
+    private List<Long> listLeasedSeconds() {
+        return table.listLeases().stream()
+                .flatMap(lease -> lease.roots().stream())
+                .map(BlobId::uniqueId)
+                .toList();
     }
 }

@@ -6,6 +6,7 @@ import com.google.common.reflect.Reflection;
 import dev.lockstep.dataflow.control.SemanticsVersion;
 import dev.lockstep.dataflow.output.OutputChecksum;
 import dev.lockstep.log.BlobId;
+import dev.lockstep.storage.BlobRanges;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.Clock;
 import dev.lockstep.worker.status.Heartbeats;
@@ -40,7 +41,8 @@ class CheckpointSchedulerTest {
         scheduler.addVote(writer, new CheckpointVote(1, 0, TIMESTAMP, CHECKSUM));
         scheduler.addReport(
                 topology,
-                new CheckpointReport(1, 0, TIMESTAMP, 0, new BlobId(1, 1), List.of(), List.of(), CHECKSUM, 0));
+                new CheckpointReport(
+                        1, 0, TIMESTAMP, 0, new BlobId(1, 1), BlobRanges.EMPTY, BlobRanges.EMPTY, CHECKSUM, 0));
         assertThat(scheduler.takeCompleteCheckpoint(topology, layout)).isNull();
 
         scheduler.addVote(peer, new CheckpointVote(1, 0, TIMESTAMP, isEqual ? CHECKSUM : new OutputChecksum(1, 8)));

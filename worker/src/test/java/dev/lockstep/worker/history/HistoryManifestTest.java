@@ -30,12 +30,29 @@ final class HistoryManifestTest {
                                         0),
                                 new Section(ViewSet.EMPTY, 9, List.of(), 0))))
                 .toList();
-        HistoryManifest manifest = new HistoryManifest(0, chunks, List.of());
+        HistoryManifest manifest = new HistoryManifest(0, chunks);
         StoredCodec<HistoryManifest> codec = StoredCodec.of(HistoryManifest.class);
 
-        byte[] stored = codec.encode(manifest.shareViewSets());
+        byte[] stored = codec.encode(manifest.toStoredForm());
 
         assertThat(stored.length).isLessThan(100 * chunks.size());
-        assertThat(codec.decode(stored).resolveViewSets()).isEqualTo(manifest);
+        assertThat(codec.decode(stored).resolveStoredForm()).isEqualTo(manifest);
+    }
+
+    @Test
+    void storesOlderChunksAlikeInLaterCheckpoints() {
+        HistoryManifest earlier = createManifest(5).toStoredForm();
+        HistoryManifest later = createManifest(8).toStoredForm();
+
+        assertThat(later.chunks().subList(0, 4)).isEqualTo(earlier.chunks().subList(0, 4));
+        assertThat(later.resolveStoredForm()).isEqualTo(createManifest(8));
+    }
+
+    private static HistoryManifest createManifest(int chunkCount) {
+        return new HistoryManifest(
+                0,
+                IntStream.range(0, chunkCount)
+                        .mapToObj(index -> new Chunk(index, index + 1, 10, 10L * (chunkCount - index), 1, List.of()))
+                        .toList());
     }
 }
