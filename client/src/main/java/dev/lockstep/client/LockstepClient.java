@@ -145,7 +145,7 @@ public final class LockstepClient implements AutoCloseable {
 
     /** Starts a feed on a connection of its own, and returns at once. */
     public Subscription subscribe(SubscriptionRequest request, SubscriptionListener listener) {
-        return Subscription.start(connector, request, listener, connector.getHistory()::recordTimestamp);
+        return Subscription.start(connector, request, listener);
     }
 
     /** Closes all connections. Unacknowledged commits fail with {@code OUTCOME_UNKNOWN}, so close producers first. */
@@ -156,7 +156,7 @@ public final class LockstepClient implements AutoCloseable {
 
     private ProducerChannel openChannel(String producerId, @Nullable Long replayFirstSequence) {
         Utf8Text.checkEncodable("producerId", producerId);
-        return new ProducerChannel(connector, producerId, replayFirstSequence, connector.getHistory()::recordTimestamp);
+        return new ProducerChannel(connector, producerId, replayFirstSequence);
     }
 
     private Message.TableDescription describeTable(String tableName) {

@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a {@link ProducerProtocol} on an event loop and a connection, and blocks its callers while it keeps too much. */
@@ -28,7 +27,6 @@ final class ProducerChannel implements Connection.Handler, ProducerProtocol.List
 
     private final Connector connector;
     private final String producerId;
-    private final LongConsumer timestampObserver;
     private final EventLoop eventLoop;
     private final Connection connection;
     private final ProducerProtocol protocol;
@@ -46,11 +44,9 @@ final class ProducerChannel implements Connection.Handler, ProducerProtocol.List
     ProducerChannel(
             Connector connector,
             String producerId,
-            @Nullable Long replayFirstSequence,
-            LongConsumer timestampObserver) {
+            @Nullable Long replayFirstSequence) {
         this.connector = connector;
         this.producerId = producerId;
-        this.timestampObserver = timestampObserver;
         this.eventLoop = connector.selectEventLoop();
         this.protocol = new ProducerProtocol(producerId, replayFirstSequence, RANDOM, this);
         this.connection = new Connection(connector, eventLoop, this);
@@ -220,7 +216,7 @@ final class ProducerChannel implements Connection.Handler, ProducerProtocol.List
     public void handleMessage(Message message) {
         if (message instanceof Message.Acknowledgment acknowledgment) {
             connection.recordProgress();
-            timestampObserver.accept(acknowledgment.timestamp());
+            connector.getHistory().recordCursor(acknowledgment.cursor());
         }
         protocol.handleMessage(message);
         sendWaiting();

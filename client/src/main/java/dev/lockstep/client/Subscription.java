@@ -1,5 +1,6 @@
 package dev.lockstep.client;
 
+import dev.lockstep.client.session.SeenHistory;
 import dev.lockstep.client.connection.Connection;
 import dev.lockstep.client.connection.Connector;
 import dev.lockstep.client.protocol.Message;
@@ -8,14 +9,13 @@ import dev.lockstep.core.LockstepException;
 import io.netty.channel.EventLoop;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A running feed, which fails over between gateways and resumes from its cursor by itself. Thread-safe. */
 public final class Subscription implements AutoCloseable {
     private final FeedProtocol protocol;
     private final SubscriptionListener listener;
-    private final LongConsumer timestampObserver;
+    private final SeenHistory history;
     private final EventLoop eventLoop;
     private final Connection connection;
     private final CompletableFuture<Void> completion = new CompletableFuture<>();
@@ -23,11 +23,10 @@ public final class Subscription implements AutoCloseable {
     private Subscription(
             Connector connector,
             SubscriptionRequest request,
-            SubscriptionListener listener,
-            LongConsumer timestampObserver) {
+            SubscriptionListener listener) {
         this.protocol = new FeedProtocol(request, this::deliverEvent);
         this.listener = listener;
-        this.timestampObserver = timestampObserver;
+        this.history = connector.getHistory();
 
         this.eventLoop = connector.selectEventLoop();
         this.connection = new Connection(connector, eventLoop, new FeedHandler());
@@ -36,9 +35,8 @@ public final class Subscription implements AutoCloseable {
     static Subscription start(
             Connector connector,
             SubscriptionRequest request,
-            SubscriptionListener listener,
-            LongConsumer timestampObserver) {
-        Subscription subscription = new Subscription(connector, request, listener, timestampObserver);
+            SubscriptionListener listener) {
+        Subscription subscription = new Subscription(connector, request, listener);
         subscription.connection.start();
         return subscription;
     }
@@ -80,7 +78,6 @@ public final class Subscription implements AutoCloseable {
 
     private boolean deliverEvent(ChangeEvent event) {
         connection.recordProgress();
-        timestampObserver.accept(event.getTimestamp());
         return callListener(() -> listener.handleEvent(event));
     }
 
@@ -104,7 +101,10 @@ public final class Subscription implements AutoCloseable {
 
         @Override
         public void handleMessage(Message message) {
-            protocol.handleMessage(message);
+if (message instanceof Message.FeedPage page && page.isComplete()) {
+history.recordCursor(page.cursor());
+}
+protocol.handleMessage(message);
         }
 
         @Override

@@ -101,6 +101,8 @@ class MalformedInputTest {
     void neverAnswersMutatedHttpRequestsWithAnInternalError() throws IOException {
         String head =
                 " HTTP/1.1\r\nauthorization: " + http.headers().get("authorization") + "\r\ncontent-length: %d\r\n\r\n";
+        for (int count = 0; count < MUTATION_COUNT; count++) {
+// A refusal ends the epoch, after which producer_fenced would replace an internal error.
         Map<String, String> bodiesByTarget = new TreeMap<>(Map.of(
                 "POST /v1/query",
                 "{'queries':['SELECT * FROM %s WHERE id = 1'],'min_timestamp':0,'max_staleness_ms':100}"
@@ -109,10 +111,9 @@ class MalformedInputTest {
                 "{'scope':'subscribe','views':['a'],'ttl_seconds':10}",
                 "POST /v1/producers/fuzz/epochs",
                 "{'first_sequence':1}",
-                "POST " + http.openEpoch("fuzz", 1) + 5,
+                "POST " + http.openEpoch("mutated", 1) + 5,
                 "{'changes':[{'op':'update','table':'%s','key':{'id':1},'set':{'note':'a'},'add':{'balance':1.5}}]}"
                         .formatted(table)));
-        for (int count = 0; count < MUTATION_COUNT; count++) {
             for (Map.Entry<String, String> entry : bodiesByTarget.entrySet()) {
                 byte[] body = entry.getValue().replace('\'', '"').getBytes(UTF_8);
                 body = count % 2 == 0 ? mutateBytes(body) : body;
@@ -133,10 +134,10 @@ class MalformedInputTest {
                 .contains("exceeds the limit");
         assertThat(exchangeBytes(port, encodeFrame(new Message.Execute(1, "DROP TABLE " + table))))
                 .contains("must authenticate first");
-        assertThat(exchangeBytes(port, encodeFrame(new Message.Hello(99, "a", "", new Message.Position(0, 0, 0)))))
+        assertThat(exchangeBytes(port, encodeFrame(new Message.Hello(99, "a", "", Message.Position.INITIAL))))
                 .contains("protocolVersion=99");
         byte[] hello = encodeFrame(new Message.Hello(
-                Message.PROTOCOL_VERSION, Gateway.SUPERUSER_NAME, "n,,n=*,r=abcdef", new Message.Position(0, 0, 0)));
+                Message.PROTOCOL_VERSION, Gateway.SUPERUSER_NAME, "n,,n=*,r=abcdef", Message.Position.INITIAL));
         for (int count = 0; count < MUTATION_COUNT; count++) {
             assertThat(exchangeBytes(port, mutateBytes(hello))).doesNotContain("Exception");
         }

@@ -35,7 +35,7 @@ final class SubmissionSession {
         return startMillisByNumber.size() < MAX_PENDING_COUNT && getLongestWaitMillis() < MAX_WAIT_MILLIS;
     }
 
-    CompletableFuture<List<EntryOutcome>> submit(List<InputEntry> entries, long catalogVersion) {
+    CompletableFuture<SequencerProtocol.SubmissionResponse> submit(List<InputEntry> entries, long catalogVersion) {
         if (!isAccepting()) {
             return failedFuture(new LockstepException(
                     ErrorCode.OVERLOADED,
@@ -54,7 +54,7 @@ final class SubmissionSession {
                                 ErrorCode.OVERLOADED,
                                 "the transaction was not applied, because the timestamps must first catch up with the clock after an outage; retry later");
                     }
-                    return response.outcomes();
+                    return response;
                 });
     }
 

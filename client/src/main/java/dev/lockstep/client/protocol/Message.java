@@ -22,10 +22,12 @@ public sealed interface Message {
     record Hello(int protocolVersion, String userName, String scramMessage, Position seen) implements Message {}
 
     /**
-     * The newest point of a cluster's history that the sender has seen; all zero for a new client. A gateway's first one
+     * The newest point of a cluster's history that the sender has seen; INITIAL for a new client. A gateway's first one
      * follows the authentication if its history includes the client's, and opens the connection.
      */
-    record Position(long clusterId, long epochId, long timestamp) implements Message {}
+    record Position(long clusterId, Cursor cursor) implements Message {
+ public static final Position INITIAL = new Position(0, new Cursor(0, 0));
+}
 
     /** Both directions: SCRAM's server-first, client-final and server-final messages. */
     record Authentication(String scramMessage) implements Message {}
@@ -122,8 +124,8 @@ public sealed interface Message {
     /** Client: discards the chunks of the unfinished transaction. */
     record Rollback() implements Message {}
 
-    /** Gateway: the next transactionCount transactions are saved, with consecutive indexes in one timestamp. */
-    record Acknowledgment(int transactionCount, long timestamp, int firstIndex) implements Message {}
+    /** Gateway: the next transactionCount transactions are saved, with consecutive indexes in the timestamp of cursor. */
+    record Acknowledgment(int transactionCount, Cursor cursor, int firstIndex) implements Message {}
 
     /** Gateway: the next transactionCount transactions were applied earlier, at positions that are no longer kept. */
     record AlreadyApplied(int transactionCount) implements Message {}

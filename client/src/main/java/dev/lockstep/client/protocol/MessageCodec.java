@@ -221,10 +221,11 @@ public final class MessageCodec {
         registerType(
                 23,
                 Acknowledgment.class,
-                (message, out) -> out.writeVarint(message.transactionCount())
-                        .writeVarint(message.timestamp())
-                        .writeVarint(message.firstIndex()),
-                in -> new Acknowledgment(in.readVarintAsInt(), in.readVarint(), in.readVarintAsInt()));
+                (message, out) -> {
+ message.cursor().writeTo(out.writeVarint(message.transactionCount()));
+ out.writeVarint(message.firstIndex());
+ },
+                in -> new Acknowledgment(in.readVarintAsInt(), Cursor.readFrom(in), in.readVarintAsInt()));
         registerType(
                 24,
                 DeclareTable.class,
@@ -270,11 +271,11 @@ public final class MessageCodec {
     }
 
     private static void writePosition(Message.Position position, ByteWriter writer) {
-        writer.writeLong(position.clusterId()).writeLong(position.epochId()).writeVarint(position.timestamp());
+        position.cursor().writeTo(writer.writeLong(position.clusterId()));
     }
 
     private static Message.Position readPosition(ByteReader reader) {
-        return new Message.Position(reader.readLong(), reader.readLong(), reader.readVarint());
+        return new Message.Position(reader.readLong(), Cursor.readFrom(reader));
     }
 
     private static void writeQuery(Query query, ByteWriter writer) {

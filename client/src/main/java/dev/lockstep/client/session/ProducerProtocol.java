@@ -1,5 +1,6 @@
 package dev.lockstep.client.session;
 
+import dev.lockstep.core.Cursor;
 import dev.lockstep.client.Commit;
 import dev.lockstep.client.connection.Connection;
 import dev.lockstep.client.protocol.Message;
@@ -123,11 +124,11 @@ public final class ProducerProtocol {
     /** Handles a gateway's message. An exception must end the connection. */
     public void handleMessage(Message message) {
         switch (message) {
-            case Message.Acknowledgment(int transactionCount, long timestamp, int firstIndex) ->
+            case Message.Acknowledgment(int transactionCount, Cursor cursor, int firstIndex) ->
                 completeCommits(
                         transactionCount,
                         (commit, sequence, offset) ->
-                                commit.complete(new Commit(sequence, timestamp, firstIndex + offset)));
+                                commit.complete(new Commit(sequence, cursor.timestamp(), firstIndex + offset)));
             case Message.AlreadyApplied(int transactionCount) -> {
                 LockstepException reply = LockstepException.format(
                         ErrorCode.ALREADY_APPLIED,

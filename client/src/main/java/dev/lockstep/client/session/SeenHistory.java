@@ -1,5 +1,6 @@
 package dev.lockstep.client.session;
 
+import dev.lockstep.core.Cursor;
 import dev.lockstep.client.protocol.Message;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
@@ -8,18 +9,19 @@ import java.util.concurrent.atomic.LongAccumulator;
 /** What a client has seen of one cluster's history. Each gateway checks it before it serves the client. Thread-safe. */
 public final class SeenHistory {
     private final LongAccumulator highestTimestamp = new LongAccumulator(Math::max, 0);
-    private final LongAccumulator highestIssuedTimestamp = new LongAccumulator(Math::max, 0);
-    private Message.Position position = new Message.Position(0, 0, 0);
+    private volatile Message.Position position = Message.Position.INITIAL;
 
     /** Returns the highest timestamp of a commit, read or event. */
     public long getHighestTimestamp() {
         return highestTimestamp.get();
     }
 
-    /** Records the timestamp of a commit or an event. */
-    public void recordTimestamp(long timestamp) {
-        highestTimestamp.accumulate(timestamp);
-        highestIssuedTimestamp.accumulate(timestamp);
+    /** Records the cursor of a commit or an event, which follows the position of its connection. */
+    public void recordCursor(Cursor cursor) {
+        highestTimestamp.accumulate(cursor.timestamp());
+        if (cursor.timestamp() > position.cursor().timestamp()) {
+            recordPosition(new Message.Position(position.clusterId(), cursor));
+        }
     }
 
     /** Records the timestamp of a read, which with AS OF may be a number that the cluster has skipped. */
@@ -27,9 +29,8 @@ public final class SeenHistory {
         highestTimestamp.accumulate(timestamp);
     }
 
-    public synchronized Message.Position getPosition() {
-        return new Message.Position(
-                position.clusterId(), position.epochId(), Math.max(position.timestamp(), highestIssuedTimestamp.get()));
+    public Message.Position getPosition() {
+ return position;
     }
 
     /** Records a gateway's position, or throws if an earlier gateway belonged to another cluster. */
@@ -41,6 +42,6 @@ public final class SeenHistory {
                     position.clusterId(),
                     reported.clusterId());
         }
-        position = reported.timestamp() >= position.timestamp() ? reported : position;
+        position = reported.cursor().timestamp() >= position.cursor().timestamp() ? reported : position;
     }
 }

@@ -20,10 +20,10 @@ class MessageCodecTest {
     private static final List<Column> COLUMNS = List.of(new Column("amount", DataType.numeric(18, 2), true));
     private static final Message.EncodedRows ROWS = new Message.EncodedRows(1, 2, new byte[] {3, 4});
     private static final List<Message> MESSAGES = List.of(
-            new Message.Hello(Message.PROTOCOL_VERSION, "user", "first", new Message.Position(0, 0, 0)),
+            new Message.Hello(Message.PROTOCOL_VERSION, "user", "first", Message.Position.INITIAL),
             new Message.Authentication("proof"),
             new Message.Heartbeat(5),
-            new Message.Position(-1, 2, 3),
+            new Message.Position(-1, new Cursor(3, 2)),
             new Message.Failure(1, ErrorCode.SEQUENCE_GAP, "gap"),
             new Message.DescribeTable(2, "accounts"),
             new Message.TableDescription(2, new TableDefinition(3, "accounts", COLUMNS, List.of(0)), new byte[] {0}),
@@ -42,7 +42,7 @@ class MessageCodecTest {
             new Message.Refusal(ErrorCode.SEQUENCE_CONFLICT, "conflict", true),
             new Message.Append(true, new byte[] {1}),
             new Message.Rollback(),
-            new Message.Acknowledgment(1, 2, 3),
+            new Message.Acknowledgment(1, new Cursor(2, 4), 3),
             new Message.Subscribe(
                     List.of(new Message.ViewFilter("a", null), new Message.ViewFilter("b", "x = 1")),
                     new Cursor(11, 2),

@@ -4,7 +4,6 @@ import dev.lockstep.client.protocol.Message;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.sequencer.ClusterHistory;
-import dev.lockstep.sequencer.HistoryPosition;
 
 /** Compares what a Java client has seen with the cluster's history. */
 public final class ClientPositions {
@@ -12,7 +11,7 @@ public final class ClientPositions {
 
     /** Returns the position of a client that has read at strictTimestamp. */
     static Message.Position createPosition(ClusterHistory history, long strictTimestamp) {
-        return new Message.Position(history.clusterId(), history.getEpochId(), strictTimestamp);
+        return new Message.Position(history.clusterId(), history.createCursor(strictTimestamp));
     }
 
     /**
@@ -21,14 +20,14 @@ public final class ClientPositions {
      * @param strictTimestamp acquired after the client sent seen
      */
     public static Message.Position checkPosition(ClusterHistory history, long strictTimestamp, Message.Position seen) {
-        if ((seen.clusterId() != 0 && seen.clusterId() != history.clusterId())
-                || !history.containsPosition(new HistoryPosition(seen.epochId(), seen.timestamp()), strictTimestamp)) {
+        boolean isIncluded = seen.clusterId() == history.clusterId() && seen.cursor().timestamp() <= strictTimestamp && history.containsCursor(seen.cursor());
+        if (!isIncluded && !seen.equals(Message.Position.INITIAL)) {
             throw LockstepException.format(
                     ErrorCode.HISTORY_MISMATCH,
                     "this client has seen timestamp=%d of %s; create a new client",
-                    seen.timestamp(),
+                    seen.cursor().timestamp(),
                     seen.clusterId() == history.clusterId()
-                            ? "a history that a restore has discarded"
+                            ? "another copy of this cluster, or a history that a restore has discarded"
                             : "another cluster");
         }
         return createPosition(history, strictTimestamp);

@@ -182,7 +182,7 @@ public final class ProducerSession implements CommitListener {
 
     @Override
     public void handleCommit(int transactionCount, long timestamp, int firstIndex) {
-        peer.sendMessage(new Message.Acknowledgment(transactionCount, timestamp, firstIndex));
+        peer.sendMessage(new Message.Acknowledgment(transactionCount, gateway.createCursor(timestamp), firstIndex));
     }
 
     @Override

@@ -276,7 +276,7 @@ public final class TimestampIssuer {
         PendingChange pending = catalogChanges.remove(change.requestId());
         if (pending != null) {
             pending.result()
-                    .complete(new CatalogChangeResponse(state.getCatalogs().findTimestamp(change)));
+                    .complete(new CatalogChangeResponse(state.getCatalogs().findTimestamp(change), state.getHistory().getEpochId()));
         }
     }
 

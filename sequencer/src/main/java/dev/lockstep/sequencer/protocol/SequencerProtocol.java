@@ -70,7 +70,7 @@ public final class SequencerProtocol {
     public record Presence(long intervalMillis) {}
 
     /** One outcome for each entry of a submission. */
-    public record SubmissionResponse(List<EntryOutcome> outcomes) {}
+    public record SubmissionResponse(List<EntryOutcome> outcomes, long historyEpochId) {}
 
     /** Asks for the catalog changes after {@code knownVersion}. */
     public record CatalogRequest(long knownVersion) {}
@@ -85,7 +85,7 @@ public final class SequencerProtocol {
     public record InputPause(long pauseId) {}
 
     /** The timestamp at which a catalog change took effect, or null if it was refused. */
-    public record CatalogChangeResponse(@Nullable Long timestamp) {}
+    public record CatalogChangeResponse(@Nullable Long timestamp, long historyEpochId) {}
 
     /** Asks for a producer's entries that overlap an inclusive range of sequence numbers. */
     public record ProducerRequest(String producer, long fromSequence, long toSequence) {}

@@ -136,7 +136,7 @@ final class ProducerInstance extends SimulatedClient implements ProducerProtocol
     @Override
     void handleMessage(Message message) {
         if (message instanceof Message.Acknowledgment acknowledgment) {
-            history.recordTimestamp(acknowledgment.timestamp());
+            history.recordCursor(acknowledgment.cursor());
         }
         protocol.handleMessage(message);
         protocol.sendWaiting();
