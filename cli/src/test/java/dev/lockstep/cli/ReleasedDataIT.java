@@ -3,10 +3,12 @@ package dev.lockstep.cli;
 import static dev.lockstep.cli.Database.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.collect.Streams;
+import dev.lockstep.core.Cursor;
 import dev.lockstep.testing.PostgresServer;
 import java.io.IOException;
 import java.net.URI;
@@ -145,6 +147,23 @@ final class ReleasedDataIT {
             }
         }
         assertThat(lockstep.queryRows("SELECT * FROM category_totals")).containsExactlyInAnyOrderElementsOf(rows);
+    }
+
+    /** Such a cursor comes from a copy of the cluster whose output has diverged. */
+    @Test
+    void refusesAFingerprintWithThisClustersIdAndAnotherChecksum() throws Exception {
+        String storedCursor = readExpected("cursor").getFirst();
+        assumeTrue(release.equals("2bbc5462"), "only this build has issued fingerprints");
+        Cursor cursor = Cursor.parseText("cursor", storedCursor);
+        Cursor diverged = new Cursor(cursor.timestamp(), cursor.lineageId() ^ 1);
+
+        for (String script : List.of(
+                "SET min_timestamp = '%s'; TABLE category_totals",
+                "BEGIN; DECLARE feed CURSOR FOR SUBSCRIBE category_totals AFTER '%s'; FETCH 1 FROM feed")) {
+            lockstep.execute(script.formatted(cursor));
+            assertThatThrownBy(() -> lockstep.execute(script.formatted(diverged)))
+                    .hasMessageContaining("is from another cluster or from a history that a restore has discarded");
+        }
     }
 
     @Test

@@ -41,10 +41,7 @@ final class ProducerChannel implements Connection.Handler, ProducerProtocol.List
 
     private volatile long unacknowledgedBytes;
 
-    ProducerChannel(
-            Connector connector,
-            String producerId,
-            @Nullable Long replayFirstSequence) {
+    ProducerChannel(Connector connector, String producerId, @Nullable Long replayFirstSequence) {
         this.connector = connector;
         this.producerId = producerId;
         this.eventLoop = connector.selectEventLoop();

@@ -1,10 +1,10 @@
 package dev.lockstep.client;
 
-import dev.lockstep.client.session.SeenHistory;
 import dev.lockstep.client.connection.Connection;
 import dev.lockstep.client.connection.Connector;
 import dev.lockstep.client.protocol.Message;
 import dev.lockstep.client.session.FeedProtocol;
+import dev.lockstep.client.session.SeenHistory;
 import dev.lockstep.core.LockstepException;
 import io.netty.channel.EventLoop;
 import java.util.Objects;
@@ -20,10 +20,7 @@ public final class Subscription implements AutoCloseable {
     private final Connection connection;
     private final CompletableFuture<Void> completion = new CompletableFuture<>();
 
-    private Subscription(
-            Connector connector,
-            SubscriptionRequest request,
-            SubscriptionListener listener) {
+    private Subscription(Connector connector, SubscriptionRequest request, SubscriptionListener listener) {
         this.protocol = new FeedProtocol(request, this::deliverEvent);
         this.listener = listener;
         this.history = connector.getHistory();
@@ -32,10 +29,7 @@ public final class Subscription implements AutoCloseable {
         this.connection = new Connection(connector, eventLoop, new FeedHandler());
     }
 
-    static Subscription start(
-            Connector connector,
-            SubscriptionRequest request,
-            SubscriptionListener listener) {
+    static Subscription start(Connector connector, SubscriptionRequest request, SubscriptionListener listener) {
         Subscription subscription = new Subscription(connector, request, listener);
         subscription.connection.start();
         return subscription;
@@ -101,10 +95,10 @@ public final class Subscription implements AutoCloseable {
 
         @Override
         public void handleMessage(Message message) {
-if (message instanceof Message.FeedPage page && page.isComplete()) {
-history.recordCursor(page.cursor());
-}
-protocol.handleMessage(message);
+            if (message instanceof Message.FeedPage page && page.isComplete()) {
+                history.recordCursor(page.cursor());
+            }
+            protocol.handleMessage(message);
         }
 
         @Override

@@ -13,7 +13,8 @@ import org.junit.jupiter.api.Test;
 class ClientPositionsTest {
     private static final long LAST_SHARED_TIMESTAMP = 1_800_000_000_001L;
     private static final long LATER_TIMESTAMP = LAST_SHARED_TIMESTAMP + 8_000;
-    private static final ClusterHistory ORIGINAL = ClusterHistory.EMPTY.withEpoch(7, 0).withTimestamp(1, 1);
+    private static final ClusterHistory ORIGINAL =
+            ClusterHistory.EMPTY.withEpoch(7, 0).withTimestamp(1, 1);
     private static final ClusterHistory SUCCESSOR =
             ORIGINAL.withEpoch(8, LAST_SHARED_TIMESTAMP).withTimestamp(LAST_SHARED_TIMESTAMP + 1_600, 1);
 

@@ -102,18 +102,18 @@ class MalformedInputTest {
         String head =
                 " HTTP/1.1\r\nauthorization: " + http.headers().get("authorization") + "\r\ncontent-length: %d\r\n\r\n";
         for (int count = 0; count < MUTATION_COUNT; count++) {
-// A refusal ends the epoch, after which producer_fenced would replace an internal error.
-        Map<String, String> bodiesByTarget = new TreeMap<>(Map.of(
-                "POST /v1/query",
-                "{'queries':['SELECT * FROM %s WHERE id = 1'],'min_timestamp':0,'max_staleness_ms':100}"
-                        .formatted(table),
-                "POST /v1/tokens",
-                "{'scope':'subscribe','views':['a'],'ttl_seconds':10}",
-                "POST /v1/producers/fuzz/epochs",
-                "{'first_sequence':1}",
-                "POST " + http.openEpoch("mutated", 1) + 5,
-                "{'changes':[{'op':'update','table':'%s','key':{'id':1},'set':{'note':'a'},'add':{'balance':1.5}}]}"
-                        .formatted(table)));
+            // A refusal ends the epoch, after which producer_fenced would replace an internal error.
+            Map<String, String> bodiesByTarget = new TreeMap<>(Map.of(
+                    "POST /v1/query",
+                    "{'queries':['SELECT * FROM %s WHERE id = 1'],'min_timestamp':0,'max_staleness_ms':100}"
+                            .formatted(table),
+                    "POST /v1/tokens",
+                    "{'scope':'subscribe','views':['a'],'ttl_seconds':10}",
+                    "POST /v1/producers/fuzz/epochs",
+                    "{'first_sequence':1}",
+                    "POST " + http.openEpoch("mutated", 1) + 5,
+                    "{'changes':[{'op':'update','table':'%s','key':{'id':1},'set':{'note':'a'},'add':{'balance':1.5}}]}"
+                            .formatted(table)));
             for (Map.Entry<String, String> entry : bodiesByTarget.entrySet()) {
                 byte[] body = entry.getValue().replace('\'', '"').getBytes(UTF_8);
                 body = count % 2 == 0 ? mutateBytes(body) : body;

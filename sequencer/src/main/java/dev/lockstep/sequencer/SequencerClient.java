@@ -137,7 +137,8 @@ public final class SequencerClient {
      * was applied if the failure is {@code OVERLOADED}.
      */
     public CompletableFuture<List<EntryOutcome>> submit(List<InputEntry> entries, long catalogVersion) {
-        return session.submit(entries, catalogVersion).thenCompose(response -> loadEpoch(response.historyEpochId()).thenApply(_ -> response.outcomes()));
+        return session.submit(entries, catalogVersion)
+                .thenCompose(response -> loadEpoch(response.historyEpochId()).thenApply(_ -> response.outcomes()));
     }
 
     /** Returns for how long input may be collected for one submission: a fraction of the timestamps' recent spacing. */
@@ -261,7 +262,7 @@ public final class SequencerClient {
                 readTimestamp,
                 readsExpiringRows);
         return channel.call(SequencerProtocol.CHANGE_CATALOG, () -> change, Policy.WRITE)
-.thenCompose(response -> loadEpoch(response.historyEpochId()).thenApply(_ -> response))
+                .thenCompose(response -> loadEpoch(response.historyEpochId()).thenApply(_ -> response))
                 .thenApply(response ->
                         response.timestamp() == null ? OptionalLong.empty() : OptionalLong.of(response.timestamp()))
                 .exceptionallyCompose(failure -> CompletableFuture.failedFuture(describeCatalogTimeout(failure)));
@@ -392,8 +393,13 @@ public final class SequencerClient {
 
     /** Completes once {@link #getHistory} has the epoch of a commit's reply, which the cursor of that commit names. */
     private CompletableFuture<?> loadEpoch(long epochId) {
-        return epochId == history.getEpochId() ? completedFuture(null) : getStrictTimestamp().exceptionallyCompose(failure -> CompletableFuture.failedFuture(
-            new LockstepException(ErrorCode.OUTCOME_UNKNOWN, LockstepException.from(failure).getMessage(), failure)));
+        return epochId == history.getEpochId()
+                ? completedFuture(null)
+                : getStrictTimestamp()
+                        .exceptionallyCompose(failure -> CompletableFuture.failedFuture(new LockstepException(
+                                ErrorCode.OUTCOME_UNKNOWN,
+                                LockstepException.from(failure).getMessage(),
+                                failure)));
     }
 
     /** Sets history first, so that a thread that reads seenTimestamp then finds its epoch. */

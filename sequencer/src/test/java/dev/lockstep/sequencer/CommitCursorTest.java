@@ -1,19 +1,19 @@
 package dev.lockstep.sequencer;
 
-import dev.lockstep.transport.simulation.SimulatedNetwork;
-import java.time.Duration;
-import dev.lockstep.core.CatalogDifference;
-import java.util.stream.LongStream;
-import java.util.OptionalLong;
-import java.util.TreeMap;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lockstep.core.CatalogDifference;
 import dev.lockstep.core.Cursor;
+import dev.lockstep.transport.simulation.SimulatedNetwork;
 import dev.lockstep.transport.simulation.SimulatedNode;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** The sequencers restart together, and so begin an epoch, while a client waits for a commit. */
@@ -36,7 +36,9 @@ class CommitCursorTest {
     void reportsNoCatalogChangeBeforeItKnowsItsEpoch() {
         LongStream.range(0, RESTART_COUNT).forEach(version -> {
             byte[] difference = new CatalogDifference(new TreeMap<>(Map.of("key" + version, new byte[1]))).encode();
-            assertCursorSurvivesRestart(() -> cluster.client.compareAndSetCatalog(version, difference, false).thenApply(OptionalLong::orElseThrow));
+            assertCursorSurvivesRestart(() -> cluster.client
+                    .compareAndSetCatalog(version, difference, false)
+                    .thenApply(OptionalLong::orElseThrow));
         });
     }
 

@@ -26,8 +26,8 @@ public sealed interface Message {
      * follows the authentication if its history includes the client's, and opens the connection.
      */
     record Position(long clusterId, Cursor cursor) implements Message {
- public static final Position INITIAL = new Position(0, new Cursor(0, 0));
-}
+        public static final Position INITIAL = new Position(0, new Cursor(0, 0));
+    }
 
     /** Both directions: SCRAM's server-first, client-final and server-final messages. */
     record Authentication(String scramMessage) implements Message {}

@@ -222,9 +222,9 @@ public final class MessageCodec {
                 23,
                 Acknowledgment.class,
                 (message, out) -> {
- message.cursor().writeTo(out.writeVarint(message.transactionCount()));
- out.writeVarint(message.firstIndex());
- },
+                    message.cursor().writeTo(out.writeVarint(message.transactionCount()));
+                    out.writeVarint(message.firstIndex());
+                },
                 in -> new Acknowledgment(in.readVarintAsInt(), Cursor.readFrom(in), in.readVarintAsInt()));
         registerType(
                 24,

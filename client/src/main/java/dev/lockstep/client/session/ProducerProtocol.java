@@ -1,9 +1,9 @@
 package dev.lockstep.client.session;
 
-import dev.lockstep.core.Cursor;
 import dev.lockstep.client.Commit;
 import dev.lockstep.client.connection.Connection;
 import dev.lockstep.client.protocol.Message;
+import dev.lockstep.core.Cursor;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TableDefinition;

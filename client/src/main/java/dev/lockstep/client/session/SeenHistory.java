@@ -1,7 +1,7 @@
 package dev.lockstep.client.session;
 
-import dev.lockstep.core.Cursor;
 import dev.lockstep.client.protocol.Message;
+import dev.lockstep.core.Cursor;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import java.util.concurrent.atomic.LongAccumulator;
@@ -30,7 +30,7 @@ public final class SeenHistory {
     }
 
     public Message.Position getPosition() {
- return position;
+        return position;
     }
 
     /** Records a gateway's position, or throws if an earlier gateway belonged to another cluster. */

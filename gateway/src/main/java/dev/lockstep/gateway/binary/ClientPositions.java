@@ -20,7 +20,9 @@ public final class ClientPositions {
      * @param strictTimestamp acquired after the client sent seen
      */
     public static Message.Position checkPosition(ClusterHistory history, long strictTimestamp, Message.Position seen) {
-        boolean isIncluded = seen.clusterId() == history.clusterId() && seen.cursor().timestamp() <= strictTimestamp && history.containsCursor(seen.cursor());
+        boolean isIncluded = seen.clusterId() == history.clusterId()
+                && seen.cursor().timestamp() <= strictTimestamp
+                && history.containsCursor(seen.cursor());
         if (!isIncluded && !seen.equals(Message.Position.INITIAL)) {
             throw LockstepException.format(
                     ErrorCode.HISTORY_MISMATCH,

@@ -50,7 +50,8 @@ final class SubmissionQueue {
     CompletableFuture<SubmissionResponse> addSubmission(Submission submission) {
         List<EntryOutcome> outcomes = state.getSessions().getOutcomes(submission);
         if (outcomes != null) {
-            return completedFuture(new SubmissionResponse(outcomes, state.getHistory().getEpochId()));
+            return completedFuture(
+                    new SubmissionResponse(outcomes, state.getHistory().getEpochId()));
         }
         if (submission.number() < state.getSessions().getNextNumber(submission)) {
             return failedFuture(LockstepException.format(
@@ -126,7 +127,9 @@ final class SubmissionQueue {
                 Submission submission = pending.submission();
                 List<EntryOutcome> outcomes = state.getSessions().getOutcomes(submission);
                 if (outcomes != null) {
-                    pending.result().complete(new SubmissionResponse(outcomes, state.getHistory().getEpochId()));
+                    pending.result()
+                            .complete(new SubmissionResponse(
+                                    outcomes, state.getHistory().getEpochId()));
                 }
                 return submission.number() < state.getSessions().getNextNumber(submission)
                         || pending.receivedMillis() < expiredMillis;

@@ -276,7 +276,9 @@ public final class TimestampIssuer {
         PendingChange pending = catalogChanges.remove(change.requestId());
         if (pending != null) {
             pending.result()
-                    .complete(new CatalogChangeResponse(state.getCatalogs().findTimestamp(change), state.getHistory().getEpochId()));
+                    .complete(new CatalogChangeResponse(
+                            state.getCatalogs().findTimestamp(change),
+                            state.getHistory().getEpochId()));
         }
     }
 

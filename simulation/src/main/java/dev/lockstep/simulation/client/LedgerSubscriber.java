@@ -101,7 +101,7 @@ final class LedgerSubscriber extends SimulatedClient {
         Invariant.EXACTLY_ONCE_FEED.check(
                 timestamp > history.getHighestTimestamp(), "timestamp=%d is repeated or out of order", timestamp);
         cursors.add(Cursor.parseText("cursor", String.valueOf(event.getCursor())));
-history.recordCursor(cursors.getLast());
+        history.recordCursor(cursors.getLast());
         Rows rows = event.getChanges(LedgerSchema.VIEW_NAME);
         for (int index = 0; index < rows.getRowCount(); index++) {
             TransactionId id = new TransactionId(

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Compares the replies that ended producers got with the transactions that are applied. */
 record ReplyChecker(Map<TransactionId, Application> applications) {
-    private static final ImmutableSet<ErrorCode> EXPECTED_REFUSALS = ImmutableSet.of(
+    static final ImmutableSet<ErrorCode> EXPECTED_REFUSALS = ImmutableSet.of(
             ErrorCode.SEQUENCE_CONFLICT,
             ErrorCode.PRODUCER_FENCED,
             ErrorCode.UNDEFINED_TABLE,

@@ -142,11 +142,14 @@ final class RequestProducer {
 
     private final class Reply implements CommitListener {
         private final long author;
+        private final boolean isPredecessorAcknowledged;
         private long sequence;
 
         Reply(long sequence, long author) {
             this.author = author;
             this.sequence = sequence;
+            this.isPredecessorAcknowledged = sequence == firstSequence
+                    || acknowledgments.stream().anyMatch(earlier -> earlier.sequence() == sequence - 1);
         }
 
         @Override
@@ -165,6 +168,14 @@ final class RequestProducer {
             if (author == epochId
                     && !failure.getCode().isRetryable()
                     && failure.getCode() != ErrorCode.ALREADY_APPLIED) {
+                Invariant.TRUTHFUL_REPLY.check(
+                        failure.getCode() == ErrorCode.SEQUENCE_GAP
+                                ? !isPredecessorAcknowledged
+                                : ReplyChecker.EXPECTED_REFUSALS.contains(failure.getCode()),
+                        "epochId=%d got %s for sequence=%d",
+                        epochId,
+                        failure,
+                        sequence);
                 refusalsBySequence.putIfAbsent(sequence, failure);
             }
         }

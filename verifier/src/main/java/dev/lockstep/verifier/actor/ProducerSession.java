@@ -20,8 +20,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +34,9 @@ public final class ProducerSession {
     private static final int BYTES_PER_TIMEOUT_MILLI = 2_000;
 
     private static final String FENCED = "producer_fenced";
+
+    /** A gateway opens a second epoch for one request if a leader's failure has lost the reply for the first. */
+    private static final int MAX_FENCE_COUNT_PER_OPENING = 2;
 
     /** An acknowledged batch. */
     record Batch(long firstSequence, List<List<Change>> transactions, List<Position> positions, long submittedNanos) {}
@@ -44,11 +50,11 @@ public final class ProducerSession {
 
     private @Nullable ProducerEpoch epoch;
 
-    /** Whether a gateway may still hold a request for an epoch, which would fence the current one. */
-    private volatile boolean hasUnansweredOpening;
+    /** The requests for an epoch that a gateway may still hold, and that would fence the current one. */
+    private final AtomicInteger unansweredOpeningCount = new AtomicInteger();
 
-    /** The last epoch that such a request may have fenced. */
-    private volatile @Nullable ProducerEpoch fencedEpoch;
+    /** The epochs that such requests may have fenced. */
+    private final Set<ProducerEpoch> fencedEpochs = ConcurrentHashMap.newKeySet();
 
     public ProducerSession(Context context, Random random) {
         this.context = context;
@@ -95,15 +101,16 @@ public final class ProducerSession {
     SubmitReply sendUntilAnswered(long sequence, List<List<Change>> transactions) throws InterruptedException {
         byte[] body = JsonText.formatTransactions(transactions);
         for (boolean isRetry = false; ; isRetry = true) {
+            ProducerEpoch sendEpoch = getOrOpenEpoch();
             try {
                 SubmitReply reply = HttpConnection.awaitReply(
-                        context.pickGateway(random).getHttp().submitTransactions(getOrOpenEpoch(), sequence, body),
+                        context.pickGateway(random).getHttp().submitTransactions(sendEpoch, sequence, body),
                         getTimeout(body));
                 if (reply.error().isPresent() && !reply.isRetryable()) {
                     epoch = null;
                 }
                 // The refusal of an earlier attempt, whose reply was lost, may have ended the epoch.
-                boolean isFenced = reply.getErrorCode().equals(FENCED) && (isRetry || hasUnansweredOpening);
+                boolean isFenced = reply.getErrorCode().equals(FENCED) && (isRetry || recordFence(sendEpoch));
                 if (!reply.isRetryable() && !isFenced) {
                     return reply;
                 }
@@ -115,14 +122,14 @@ public final class ProducerSession {
     }
 
     ProducerEpoch getOrOpenEpoch() throws InterruptedException {
-        while (epoch == null || epoch.equals(fencedEpoch)) {
+        while (epoch == null || fencedEpochs.contains(epoch)) {
             try {
                 epoch = context.pickGateway(random).getHttp().openEpoch(producerId, nextSequence);
             } catch (IOException failure) {
                 if (RequestException.isPermanent(failure)) {
                     throw new UncheckedIOException(failure);
                 }
-                hasUnansweredOpening = true;
+                unansweredOpeningCount.incrementAndGet();
                 Thread.sleep(Context.RETRY_DELAY);
             }
         }
@@ -178,12 +185,17 @@ public final class ProducerSession {
 
     /** Makes reply retryable if it reports a fence that an unanswered request for an epoch explains. */
     private SubmitReply handleFence(ProducerEpoch sendEpoch, SubmitReply reply) {
-        if (!reply.getErrorCode().equals(FENCED) || !hasUnansweredOpening) {
+        if (!reply.getErrorCode().equals(FENCED) || !recordFence(sendEpoch)) {
             return reply;
         }
-        fencedEpoch = sendEpoch;
         return new SubmitReply(
                 reply.positions(), Optional.of(new RequestException(FENCED, sendEpoch.toString(), true)));
+    }
+
+    /** Returns whether the unanswered requests for an epoch explain all fences, including that of fencedEpoch. */
+    private boolean recordFence(ProducerEpoch fencedEpoch) {
+        fencedEpochs.add(fencedEpoch);
+        return fencedEpochs.size() <= MAX_FENCE_COUNT_PER_OPENING * unansweredOpeningCount.get();
     }
 
     private static Duration getTimeout(byte[] body) {
