@@ -30,9 +30,9 @@ helps with neither H9 nor W15.
 
 The source uses classes outside the client's public API, so an upgrade of the client may need changes. A partition whose last applied
 record expires during a disconnection needs `ACCEPT GAP`. After a recorded deletion, a restore that is refilled and then
-trimmed exactly to the position is still indistinguishable: Kafka keeps nothing to compare.
+trimmed exactly to the position leaves nothing in the topic to compare.
 
-## The open case
+## A restore after a recorded deletion
 
 A run on a real broker compared four partitions, each with position 10 and a recorded deletion. One was never restored. Three were restored to offset 5 and refilled to 15: in one batch, in
 two batches of two producers, and in two batches of one producer. All four were then trimmed to 10.
@@ -45,11 +45,15 @@ two batches of two producers, and in two batches of one producer. All four were 
 | Offsets by timestamp | Only the single batch gave an offset below 10. |
 | Producer states and sequence numbers | They differed, but prove nothing: a partition that was never restored may also have producers that the source has not read, and a producer whose state has expired continues its sequence. The restart removed the states of trimmed records, and producers without idempotence leave none. |
 
-So the case stays open where a batch of the refill begins exactly at the position, as it always does when retention deletes whole segments. An idle partition whose records have all expired begins there too.
+So reading cannot find the case where a batch of the refill begins exactly at the position, as it always does when retention deletes whole segments. An idle partition whose records have all expired begins there too.
 
 Dropping the recorded deletion would report the case. But every gateway failover, `ALTER SOURCE` and broker restart would then make the
 tables of a topic with one idle partition unavailable until an operator accepts a gap, although connectors promise to continue through
 those. The undetected records are gone from Kafka either way, so the recorded deletion stays.
+
+That analysis considered only reading. **The source now writes evidence:** it commits the record's end offset to a consumer group (`GroupOffsets`), and records
+the deletion only after the acknowledgment. A restore to before the record loses that commit, which is a gap. It costs one group ACL; without that, the
+deletion is not recorded, so the next connection reports a gap. A restore of single partitions keeps the commit, and is outside the failure model.
 
 The opposite error is accepted: a follower may expire the last record before its leader does, and a leader change in that interval is a gap.
 
@@ -58,7 +62,7 @@ The opposite error is accepted: a follower may expire the last record before its
 `KafkaSourceIT.usesStartOffsetsOnlyAtItsFirstStart`, `stopsIfCompactionHasDeletedUnreadRecords` and
 `stopsOnlyIfItsLastRecordIsDeletedWhileItIsDisconnected`. `SavedGapTest.comparesADeletedLastRecordThatSharesItsBatchWithTheNextOne`.
 `SavedGapTest.noticesARefillThatIsTrimmedToItsPositionAfterARecordedDeletion`
-shows the open case as a known bug; the broker's responses in it equal those of a broker that was never restored.
+and `continuesAfterARecordedDeletionWhileTheBrokerHasItsGroupOffset` cover the group offset.
 
 ## Throughput
 

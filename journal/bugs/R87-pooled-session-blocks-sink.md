@@ -10,4 +10,6 @@
 and whose cursor was still. An independent model-run test noticed that the attempt had narrowed the input of `waitsWhileACopyOfTheClusterIsConnectedWithoutAdvancingTheCursor`. The attempt is undone and that input restored:
 a sink that waits and says why is better than rows of another cluster.
 
-**Test.** `ClusterCopyTest.ignoresALockThatAPoolerHasPassedOnToAnotherClient` is the expected failure.
+**Fix.** A takeover is [explicit](../incarnations.md), so the advisory lock is gone.
+
+**Test.** `ClusterCopyTest.endsTheSessionOfACopyThatHoldsItsLocksOnlyAfterResume`.

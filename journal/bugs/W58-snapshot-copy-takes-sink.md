@@ -6,7 +6,7 @@
 
 **Cause.** An attempt ended the sessions of every epoch in its history. The original's current epoch is in such a copy's history.
 
-**Fix, in part.** An attempt first reads the claims without a lock, and ends those sessions only if none is foreign. It takes a foreign cursor after 12 s instead of 4 s, which
+**First fix, since removed.** An attempt first reads the claims without a lock, and ends those sessions only if none is foreign. It takes a foreign cursor after 12 s instead of 4 s, which
 covers the move of the original's sink to another gateway.
 
 An original that has not committed since the copy was taken, or is reading a snapshot, has a claim that is not foreign. So a sink now sends a statement every second while its gateway's
@@ -15,11 +15,10 @@ On real processes, a copy took the tables of an original with a view in error be
 
 For a sink behind a pooler that shares sessions, see [R87](R87-pooled-session-blocks-sink.md).
 
-**No fix is possible** for an original that is disconnected or stalled. Take two runs: in one, an operator copies the disks and starts the copy while the original is cut off; in the other, the original's
+**No fix seemed possible** for an original that is disconnected or stalled. Take two runs: in one, an operator copies the disks and starts the copy while the original is cut off; in the other, the original's
 site is cut off and the operator restores the same disks. Every process receives the same input in both, also after the original returns. The sink must take the tables in the second run, since it is promised
 to continue after a restore, so it takes them in the first. Only an operator's step after every restore could separate the two.
 
-**Cost.** After a restore, a sink starts 8 s later. It waits 12 s for a session of an earlier epoch that a power loss or a paused gateway has left open, and for as long as that session's statement runs.
+**Fix.** That step is `RESUME`: a sink never takes a foreign claim by itself. See [incarnations](../incarnations.md).
 
-**Tests.** In `ClusterCopyTest`: `leavesASessionOfItsOwnHistoryOpenWhileTheCursorIsForeign`, `waitsWhileTheSinkOfACopyMovesToAnotherGateway`, `waitsWhileAnOwnerOfAnotherEpochSendsHeartbeats`
-and `sendsHeartbeatsWithoutATransactionWhileAViewIsInError`. `waitsWhileACopyIsDisconnectedForAnHour` is the expected failure.
+**Tests.** `ClusterCopyTest` and `RestoredConnectorsIT`.

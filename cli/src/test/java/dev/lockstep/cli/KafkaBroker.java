@@ -51,6 +51,8 @@ final class KafkaBroker {
                 log.cleaner.backoff.ms=200
                 broker.session.timeout.ms=3000
                 broker.heartbeat.interval.ms=500
+                offsets.topic.replication.factor=1
+                offsets.topic.num.partitions=1
                 transaction.state.log.replication.factor=1
                 transaction.state.log.min.isr=1
                 transaction.state.log.num.partitions=1

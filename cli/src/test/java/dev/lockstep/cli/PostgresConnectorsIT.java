@@ -220,7 +220,7 @@ final class PostgresConnectorsIT {
 
         postgres.execute("""
                 UPDATE copies.lockstep_cursors SET cursor_timestamp = 0 WHERE table_name = 'answer';
-                UPDATE copies.answer SET value = 7""");
+                SET lockstep.is_sink = on; UPDATE copies.answer SET value = 7""");
         postgres.waitForRows("SELECT value FROM copies.answer", List.of("42"));
         waitUntil(() ->
                 assertThat(cluster.getConnectorStatus("answer", "last_error")).contains("the cursor is no longer"));

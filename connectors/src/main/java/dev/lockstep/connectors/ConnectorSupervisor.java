@@ -6,6 +6,7 @@ import dev.lockstep.connectors.postgres.source.PostgresSource;
 import dev.lockstep.connectors.postgres.source.SlotRemover;
 import dev.lockstep.connectors.runtime.Connector;
 import dev.lockstep.connectors.runtime.ConnectorContext;
+import dev.lockstep.connectors.runtime.ConnectorPausedException;
 import dev.lockstep.connectors.runtime.ConnectorTask;
 import dev.lockstep.connectors.runtime.GatewayAccess;
 import dev.lockstep.connectors.runtime.SqlText;
@@ -93,7 +94,9 @@ public final class ConnectorSupervisor {
         catalog.getConnectors().forEach(connector -> connectors.put(connector.id(), connector));
         Map<Integer, ConnectorTask> previousTasks = Map.copyOf(tasksById);
         previousTasks.forEach((id, task) -> {
-            if (!task.getDefinition().equals(connectors.get(id)) || !leases.isHeldBy(id, gatewayName)) {
+            if (!task.getDefinition().equals(connectors.get(id))
+                    || !leases.isHeldBy(id, gatewayName)
+                    || isPaused(task.getDefinition())) {
                 tasksById.remove(id);
                 task.stop();
             }
@@ -138,12 +141,27 @@ public final class ConnectorSupervisor {
         ConnectorContext.Status initialStatus = mayHaveNewTarget(connector, previousTask)
                 ? new ConnectorContext.Status(ConnectorContext.State.STARTING, null, null, 0)
                 : leases.getInitialStatus(connector.id());
-        if (leases.isHeldBy(connector.id(), gatewayName)) {
+        boolean isHeld = leases.isHeldBy(connector.id(), gatewayName);
+        if (isHeld && isPaused(connector)) {
+            String message = ConnectorPausedException.formatMessage(connector, "the cluster was restored or copied");
+            statusTable.addStatus(
+                    connector,
+                    leases.timestamp(),
+                    new ConnectorContext.Status(
+                            ConnectorContext.State.PAUSED,
+                            initialStatus.position(),
+                            message,
+                            initialStatus.currentAsOf()));
+        } else if (isHeld) {
             ConnectorTask task = tasksById.computeIfAbsent(connector.id(), _ -> startTask(connector, initialStatus));
             statusTable.addStatus(connector, leases.timestamp(), task.getStatus());
         } else if (leaseExpiry.isExpired(connector.id())) {
             statusTable.addStatus(connector, leases.timestamp(), initialStatus);
         }
+    }
+
+    private boolean isPaused(CatalogConnector connector) {
+        return connector.isPaused(cluster.gateway().getIncarnationId());
     }
 
     /** Returns whether a sink's last status may describe another database than the one that its options name. */

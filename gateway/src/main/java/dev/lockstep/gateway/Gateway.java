@@ -367,6 +367,11 @@ public final class Gateway implements Backend {
     }
 
     @Override
+    public long getIncarnationId() {
+        return getHistory().incarnationId();
+    }
+
+    @Override
     public SecretCipher getSecretCipher() {
         return secretCipher;
     }

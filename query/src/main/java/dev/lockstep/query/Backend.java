@@ -117,6 +117,11 @@ public interface Backend {
     /** Returns the causes of the suspended views, by view id. */
     Map<Integer, FailureCause> getFailedViews();
 
+    /** Returns the id of the cluster's incarnation as of the last strict read. A restore or copy of the cluster changes it. */
+    default long getIncarnationId() {
+        return 0;
+    }
+
     /** Returns the cipher of the passwords in the catalog. */
     default SecretCipher getSecretCipher() {
         return SecretCipher.EPHEMERAL;

@@ -7,6 +7,7 @@ import dev.lockstep.expression.Expression.Literal;
 import dev.lockstep.expression.value.SqlTimeZone;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogUser;
+import dev.lockstep.plan.catalog.ConnectorActivation;
 import dev.lockstep.plan.catalog.Grant;
 import dev.lockstep.sql.binder.Binder;
 import dev.lockstep.sql.parser.ParsedStatement;
@@ -189,7 +190,10 @@ final class SessionBinder {
             }
             return new Statement.ChangeCatalog(
                     change.commandTag(),
-                    backend.getSecretCipher().encryptPasswords(change.catalog()),
+                    ConnectorActivation.resolveMarks(
+                            backend.getSecretCipher().encryptPasswords(change.catalog()),
+                            backend.getIncarnationId(),
+                            System.currentTimeMillis()),
                     change.notices());
         }
         return bound.statement();

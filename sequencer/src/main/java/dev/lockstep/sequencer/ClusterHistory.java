@@ -6,6 +6,7 @@ import static dev.lockstep.core.CatchUpSteps.STEP_MODULUS;
 
 import dev.lockstep.core.Cursor;
 import dev.lockstep.core.Hashing;
+import dev.lockstep.transport.rpc.Tag;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -21,6 +22,7 @@ import java.util.List;
  * @param firstTimestamp the cluster's first timestamp, or 0
  * @param truncatedTimestamp the timestamp below which epochs are no longer listed, or 0
  * @param isCatchingUp whether the last epoch's timestamps have yet to reach the clock
+ * @param incarnationId the last epoch that began on copied or restored directories, or discarded timestamps on request, or 0
  */
 public record ClusterHistory(
         long version,
@@ -28,8 +30,9 @@ public record ClusterHistory(
         long firstTimestamp,
         long truncatedTimestamp,
         List<Epoch> epochs,
-        boolean isCatchingUp) {
-    public static final ClusterHistory EMPTY = new ClusterHistory(0, 0, 0, 0, List.of(), false);
+        boolean isCatchingUp,
+        @Tag(130) long incarnationId) {
+    public static final ClusterHistory EMPTY = new ClusterHistory(0, 0, 0, 0, List.of(), false, 0);
 
     private static final int MAX_EPOCH_COUNT = 1_024;
 
@@ -132,6 +135,11 @@ public record ClusterHistory(
 
     /** Returns the history with an epoch that discards whatever followed latestTimestamp. */
     public ClusterHistory withEpoch(long epochId, long latestTimestamp) {
+        return withEpoch(epochId, latestTimestamp, false);
+    }
+
+    /** If beginsIncarnation, epochId also becomes the {@link #incarnationId}. */
+    public ClusterHistory withEpoch(long epochId, long latestTimestamp, boolean beginsIncarnation) {
         List<Epoch> retained = new ArrayList<>(epochs);
         retained.add(new Epoch(epochId, latestTimestamp, latestTimestamp));
         return new ClusterHistory(
@@ -140,7 +148,8 @@ public record ClusterHistory(
                         firstTimestamp,
                         truncatedTimestamp,
                         List.copyOf(retained),
-                        true)
+                        true,
+                        beginsIncarnation ? epochId : incarnationId)
                 .limitEpochs(MAX_EPOCH_COUNT);
     }
 
@@ -156,7 +165,8 @@ public record ClusterHistory(
                 firstTimestamp,
                 retained.getFirst().previousTimestamp() + 1,
                 retained,
-                isCatchingUp);
+                isCatchingUp,
+                incarnationId);
     }
 
     /** Returns the history after the commit of timestamp in a log that begins at logStartTimestamp. */
@@ -173,6 +183,7 @@ public record ClusterHistory(
                 logStartTimestamp,
                 truncatedTimestamp,
                 List.copyOf(updated),
-                timestamp % STEP_MODULUS == 0);
+                timestamp % STEP_MODULUS == 0,
+                incarnationId);
     }
 }

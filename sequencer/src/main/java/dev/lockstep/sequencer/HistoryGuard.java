@@ -60,6 +60,8 @@ final class HistoryGuard {
     private final SequencerClient client;
     private final Runnable pollListener;
     private final SequencedSet<Address> verifiedNodes = new LinkedHashSet<>();
+    private final CompletableFuture<Boolean> firstOpening = new CompletableFuture<>();
+    private DirectoryOrigin initialOrigin = DirectoryOrigin.UNKNOWN;
     private State state = State.COLLECTING;
     private NodeReports reports = new NodeReports();
     private @Nullable Suspicion suspicion;
@@ -85,6 +87,15 @@ final class HistoryGuard {
 
     void setDiscardAfterTimestamp(long timestamp) {
         discardAfterTimestamp = timestamp;
+    }
+
+    CompletableFuture<?> setDirectoryOrigin(DirectoryOrigin origin) {
+        initialOrigin = origin;
+        return firstOpening;
+    }
+
+    DirectoryOrigin getDirectoryOrigin() {
+        return firstOpening.isDone() ? DirectoryOrigin.ORIGINAL : initialOrigin;
     }
 
     void recordProbe(Address node, LeaderProbe probe) {
@@ -184,6 +195,7 @@ final class HistoryGuard {
         timer.cancel();
         reports = new NodeReports();
         suspicion = null;
+        firstOpening.complete(true);
     }
 
     private void transitionToCollecting() {
@@ -226,7 +238,7 @@ final class HistoryGuard {
         // The reports are fixed from here on, and a confirmed leader has everything committed before them.
         environment.whenComplete(
                 replica.confirmLeadership()
-                        .thenCompose(_ -> replica.replicateCommand(Command.CODEC.encode(createEpoch()))),
+                        .thenCompose(_ -> replica.replicateCommand(Command.CODEC.encode(createEpoch(replica)))),
                 _ -> {
                     reopenedVersion = closedVersion;
                     transitionToOpen();
@@ -259,7 +271,7 @@ final class HistoryGuard {
     }
 
     /** Returns the command that begins an epoch, or halts if that would discard what other nodes have seen. */
-    private Command createEpoch() {
+    private Command createEpoch(RaftReplica replica) {
         LogSummary summary = log.getLogSummary();
         if (isOlder(summary, reports)) {
             LockstepException refusal = createRefusal(summary, reports);
@@ -270,7 +282,8 @@ final class HistoryGuard {
                 environment.getRandom().nextLong(1, Long.MAX_VALUE),
                 summary.latestTimestamp() == 0
                         ? 0
-                        : reports.listBlobUptimes(summary).reduce(0, Math::max));
+                        : reports.listBlobUptimes(summary).reduce(0, Math::max),
+                replica.isGroupCopied() || !reports.findNewerNodes(summary).isEmpty());
     }
 
     private boolean isOlder(LogSummary summary, NodeReports compared) {

@@ -87,6 +87,14 @@ public final class SequencerNode {
         guard.setDiscardAfterTimestamp(timestamp);
     }
 
+    /**
+     * Sets the origin of the data directory, in the same task as the constructor. The result completes once the directory belongs
+     * to a running group, which has begun a new incarnation if it is a copy.
+     */
+    public CompletableFuture<?> setDirectoryOrigin(DirectoryOrigin origin) {
+        return guard.setDirectoryOrigin(origin);
+    }
+
     public boolean isLeader() {
         return getLeadership() != null;
     }
@@ -352,6 +360,11 @@ public final class SequencerNode {
         @Override
         public int countReachableNodes() {
             return reachableNodes.countNodes();
+        }
+
+        @Override
+        public DirectoryOrigin getDirectoryOrigin() {
+            return guard.getDirectoryOrigin();
         }
     }
 }

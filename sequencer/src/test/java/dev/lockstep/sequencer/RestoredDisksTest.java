@@ -12,6 +12,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RestoredDisksTest {
     private final TestCluster cluster = new TestCluster(1, 3);
@@ -95,5 +97,33 @@ class RestoredDisksTest {
                 .isInstanceOf(EntryOutcome.Accepted.class);
         assertThat(cluster.client.getHistory().isForeign(lostTimestamp)).isTrue();
         assertThat(cluster.client.getHistory().isForeign(copiedTimestamp)).isFalse();
+        assertThat(cluster.client.getHistory().incarnationId()).isNotZero();
+    }
+
+    /** The sequencer with the unusual directory takes each position, so it is also elected. */
+    @ParameterizedTest
+    @CsvSource({
+        "ORIGINAL, COPIED, false",
+        "UNKNOWN, ORIGINAL, false",
+        "UNKNOWN, UNKNOWN, false",
+        "COPIED, ORIGINAL, true",
+        "UNKNOWN, COPIED, true"
+    })
+    void beginsAnIncarnationOnlyOnCopiedDirectories(
+            DirectoryOrigin majority, DirectoryOrigin minority, boolean isCopy) {
+        for (SimulatedNode minorityMachine : cluster.sequencerMachines) {
+            cluster.simulation.runFor(Duration.ofSeconds(5));
+            ClusterHistory previous = cluster.client.getHistory();
+            cluster.sequencerMachines.forEach(SimulatedNode::kill);
+            cluster.sequencerMachines.forEach(SimulatedNode::start);
+            cluster.sequencers.forEach((address, sequencer) -> {
+                var _ = sequencer.setDirectoryOrigin(
+                        address.equals(minorityMachine.getAddress()) ? minority : majority);
+            });
+            cluster.simulation.runFor(Duration.ofSeconds(10));
+            ClusterHistory history = cluster.client.getHistory();
+            assertThat(history.getEpochId()).isNotEqualTo(previous.getEpochId());
+            assertThat(history.incarnationId()).isEqualTo(isCopy ? history.getEpochId() : previous.incarnationId());
+        }
     }
 }

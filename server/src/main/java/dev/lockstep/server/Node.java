@@ -1,5 +1,8 @@
 package dev.lockstep.server;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.lockstep.sequencer.DirectoryOrigin;
 import dev.lockstep.sequencer.LogService;
 import dev.lockstep.sequencer.NodeDescriptor;
 import dev.lockstep.sequencer.SequencerNode;
@@ -34,15 +37,22 @@ public final class Node {
         NodeEnvironment environment = NodeEnvironment.start(options, metrics);
         // Handlers are registered in the same task as the messenger, so that no message finds the node half built.
         switch (settings) {
-            case RoleSettings.Sequencer role ->
+            case RoleSettings.Sequencer role -> {
+                DirectoryIdentity identity = new DirectoryIdentity(requireNonNull(options.dataDirectory()));
+                DirectoryOrigin origin = identity.readOrigin();
+                if (origin == DirectoryOrigin.COPIED) {
+                    LOGGER.warn("dataDirectory={} was copied, moved or restored", identity.directory());
+                }
                 environment
                         .callOnEventLoop(() -> {
                             Messenger messenger = NodeMetrics.createMessenger(environment, metrics);
                             SequencerNode sequencer = new SequencerNode(messenger, role.sequencer(), descriptor);
                             sequencer.setDiscardAfterTimestamp(role.discardAfterTimestamp());
+                            var _ = sequencer.setDirectoryOrigin(origin).thenRunAsync(identity::saveIdentity);
                             return new WorkerCoordinator(messenger, sequencer, role.coordinator());
                         })
                         .join();
+            }
             case RoleSettings.Log _ ->
                 environment
                         .callOnEventLoop(() -> new LogService(

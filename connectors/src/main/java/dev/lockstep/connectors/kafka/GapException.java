@@ -15,6 +15,9 @@ final class GapException extends RuntimeException {
         TRUNCATED("the log was truncated, so it lacks applied records, and may have new ones at their offsets"),
         LAST_DELETED("retention has deleted the last applied record while the source was not connected to the leader,"
                 + " so the log may have been truncated and refilled"),
+        GROUP_OFFSET_LOST(
+                "the last applied record was deleted, and the brokers have lost the offset that the source then"
+                        + " committed, so the log may have been restored and refilled"),
         LAST_COMPACTED("compaction has deleted the last applied record, so the log may have been truncated and refilled"
                 + COMPACTION_ADVICE),
         UNREAD_COMPACTED("compaction may have deleted unread records" + COMPACTION_ADVICE),

@@ -32,7 +32,7 @@ record GapFinder(RecordFetcher fetcher, BatchReader batchReader) {
             try {
                 cursor.checkEndOffset(
                         requireNonNull(endOffsets.get(partition)),
-                        requireNonNull(fetcher.epochs().get(partition)));
+                        requireNonNull(fetcher.getEpochs().get(partition)));
                 cursor.rewindToLastRecord(requireNonNull(firstOffsets.get(partition)));
                 pendingCursors.put(partition, cursor);
             } catch (GapException gap) {

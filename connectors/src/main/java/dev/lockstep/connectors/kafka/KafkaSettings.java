@@ -1,12 +1,16 @@
 package dev.lockstep.connectors.kafka;
 
+import com.google.common.base.Splitter;
 import dev.lockstep.connectors.runtime.ConnectorContext;
+import dev.lockstep.connectors.runtime.Hosts;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import org.apache.kafka.clients.CommonClientConfigs;
 import org.apache.kafka.common.config.SaslConfigs;
 import org.apache.kafka.common.config.SslConfigs;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.network.Selectable;
 import org.apache.kafka.common.security.plain.PlainLoginModule;
 import org.apache.kafka.common.security.scram.ScramLoginModule;
 
@@ -21,7 +25,9 @@ final class KafkaSettings {
         settings.put(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG, bootstrapServers);
         settings.put(CommonClientConfigs.DEFAULT_API_TIMEOUT_MS_CONFIG, TIMEOUT_MILLIS);
         settings.put(CommonClientConfigs.REQUEST_TIMEOUT_MS_CONFIG, TIMEOUT_MILLIS);
-        String protocol = context.getOption("security_protocol");
+        // The default of 64 KiB would also be the TCP window, whatever the round trip.
+        settings.put(CommonClientConfigs.RECEIVE_BUFFER_CONFIG, Selectable.USE_DEFAULT_BUFFER_SIZE);
+        String protocol = resolveProtocol(context);
         settings.put(CommonClientConfigs.SECURITY_PROTOCOL_CONFIG, protocol.toUpperCase(Locale.ROOT));
         if (!context.getOption("sslrootcert").isEmpty()) {
             settings.put(SslConfigs.SSL_TRUSTSTORE_TYPE_CONFIG, "PEM");
@@ -40,6 +46,28 @@ final class KafkaSettings {
                                     quoteValue(context.getOption("password"))));
         }
         return settings;
+    }
+
+    /** Returns the security protocol. {@code auto} is plaintext only for loopback servers without a root certificate. */
+    static String resolveProtocol(ConnectorContext context) {
+        String protocol = context.getOption("security_protocol");
+        if (!protocol.equals("auto")) {
+            return protocol;
+        }
+        boolean isLocal = Splitter.on(',')
+                .trimResults()
+                .splitToStream(context.getOption("bootstrap_servers"))
+                .allMatch(server -> Hosts.isLoopback(server.substring(0, server.lastIndexOf(':'))));
+        return isLocal && context.getOption("sslrootcert").isEmpty() ? "plaintext" : "ssl";
+    }
+
+    /** Returns timeout with a hint if TLS was not requested, since a plaintext broker only closes such connections. */
+    static TimeoutException explainTimeout(ConnectorContext context, TimeoutException timeout) {
+        return context.getOption("security_protocol").equals("auto")
+                        && resolveProtocol(context).equals("ssl")
+                ? new TimeoutException(
+                        "no broker answers over TLS; set security_protocol = plaintext for brokers without it", timeout)
+                : timeout;
     }
 
     private static String quoteValue(String value) {

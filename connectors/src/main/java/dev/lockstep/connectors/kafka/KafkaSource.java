@@ -12,12 +12,12 @@ import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
-import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.utils.Utils;
 
 /**
  * Applies each record of a topic as one transaction, in the order of its partition. The position of a partition is the
- * offset of its next record. Kafka stores nothing for the source.
+ * offset of its next record.
  */
 public final class KafkaSource implements Connector {
     private static final Duration PROGRESS_INTERVAL = Duration.ofMillis(100);
@@ -29,9 +29,6 @@ public final class KafkaSource implements Connector {
     private static final Duration STABLE_INTERVAL = Duration.ofSeconds(5);
 
     private final ConnectorContext context;
-
-    /** The end offsets of the partitions, read after {@code timestamp} was published. */
-    private record Watermark(long timestamp, Map<TopicPartition, Long> endOffsets) {}
 
     public KafkaSource(ConnectorContext context) {
         this.context = context;
@@ -63,7 +60,9 @@ public final class KafkaSource implements Connector {
                     writer.rollBackTransaction();
                     writer.saveCommitted();
                     reportStoppedPosition(writer);
-                    throw failure;
+                    throw failure instanceof TimeoutException timeout
+                            ? KafkaSettings.explainTimeout(context, timeout)
+                            : failure;
                 }
             }
         }
@@ -86,7 +85,6 @@ public final class KafkaSource implements Connector {
             TopicReader reader = new TopicReader(
                     context,
                     new TopicMetadata(admin, context.getOption("topic")),
-                    metadataClient,
                     fetchClient,
                     () -> new BrokerClient(settings),
                     writer);
@@ -95,42 +93,26 @@ public final class KafkaSource implements Connector {
             }
             try {
                 reader.startReading();
-                copyRecords(reader, writer);
+                copyRecords(reader, metadataClient, writer);
             } catch (GapException gap) {
                 throw state.saveGap(reader.commitLosses(gap));
             }
         }
     }
 
-    private void copyRecords(TopicReader reader, SourceWriter writer) {
+    private void copyRecords(TopicReader reader, BrokerClient metadataClient, SourceWriter writer) {
         IntervalTimer progressTimer = new IntervalTimer(PROGRESS_INTERVAL);
-        Watermark newest = fetchWatermark(reader);
-        Watermark pending = newest;
-        while (!Thread.currentThread().isInterrupted()) {
-            reader.applyRecords();
-            if (progressTimer.restartIfElapsed()) {
-                newest = fetchWatermark(reader);
-                if (!reader.isAtMalformedRecord()) {
+        try (WatermarkTracker watermarks = new WatermarkTracker(
+                reader, metadataClient, context.getCluster().gateway()::getPublishedTimestamp)) {
+            while (!Thread.currentThread().isInterrupted()) {
+                reader.applyRecords();
+                writer.commitCurrentAsOf(watermarks.pollReachedTimestamp());
+                if (progressTimer.restartIfElapsed() && !reader.isAtMalformedRecord()) {
                     context.reportPosition(formatOffsets(writer.getSavedPositions()));
                 }
+                writer.sendIfIdle();
             }
-            if (reader.hasReached(pending.endOffsets)) {
-                writer.commitCurrentAsOf(pending.timestamp);
-                pending = newest;
-            }
-            writer.sendIfIdle();
         }
-    }
-
-    /** Returns a watermark that claims nothing if the leaders cannot be confirmed. */
-    private Watermark fetchWatermark(TopicReader reader) {
-        long timestamp = context.getCluster().gateway().getPublishedTimestamp();
-        Map<TopicPartition, Long> endOffsets = reader.fetchEndOffsets();
-        if (endOffsets == null) {
-            return new Watermark(0, Map.of());
-        }
-        reader.checkEndOffsets(endOffsets);
-        return new Watermark(timestamp, endOffsets);
     }
 
     /** Uses the syntax of the option {@code start_offsets}. */

@@ -16,7 +16,9 @@ import org.apache.kafka.common.requests.MetadataResponse;
  * with its old metadata and end offsets. Its successor is one of the other replicas, so those are asked for their epochs.
  */
 record LeaderVerifier(BrokerClient client, String topicName) {
-    private static final Duration TIMEOUT = Duration.ofMillis(500);
+    /** Includes the handshakes of TCP, TLS and SASL, which take about 10 round trips. */
+    private static final Duration TIMEOUT = Duration.ofSeconds(8);
+
     private static final Duration POLL_TIMEOUT = Duration.ofMillis(5);
 
     /**
@@ -26,7 +28,8 @@ record LeaderVerifier(BrokerClient client, String topicName) {
      * @throws LeaderChangeException if a replica knows a later leader or a new partition
      */
     boolean confirmEpochs(TopicMetadata.Description topic, Map<TopicPartition, Integer> epochs) {
-        // A response to an earlier call's request confirms nothing, and waiting for it again would delay every fetch.
+        // A response to an earlier call's request confirms nothing, and waiting for it again would delay the other
+        // replicas' answers.
         client.pollResponses(Duration.ZERO).forEach(response -> compareEpochs(response, topic, epochs));
         Set<Node> unanswered = new HashSet<>();
         for (Node broker : topic.followers()) {

@@ -18,6 +18,7 @@ final class PartitionCursor {
 
     private final TopicPartition partition;
     private final SourceWriter writer;
+    private final GroupOffsets groupOffsets;
     private final boolean allowsCompaction;
 
     /** Whether the cursor only verifies records, and leaves the position where it is. */
@@ -37,11 +38,17 @@ final class PartitionCursor {
     /** The offset of a last record that retention deleted while the source was connected, or before it had a fingerprint. */
     private final String deletedOffsetName;
 
+    /** The offset that the brokers have acknowledged for {@link GroupOffsets}. Earlier releases recorded deletions without one. */
+    private final String groupOffsetName;
+
     /** The offset of the last malformed record at which the source has stopped. */
     private final String malformedOffsetName;
 
     /** The next offset to examine. It precedes the position until the last record is read again. */
     private long readOffset;
+
+    /** The first offset of the log in the last fetch at a verified position. */
+    private long fetchedFirstOffset;
 
     private boolean isVerified;
 
@@ -51,9 +58,15 @@ final class PartitionCursor {
     /** Whether the next fetch must check that the last record's leader epoch reaches {@link #readOffset}. */
     private boolean needsEpochCheck;
 
-    PartitionCursor(TopicPartition partition, SourceWriter writer, boolean allowsCompaction, boolean isDryRun) {
+    PartitionCursor(
+            TopicPartition partition,
+            SourceWriter writer,
+            GroupOffsets groupOffsets,
+            boolean allowsCompaction,
+            boolean isDryRun) {
         this.partition = partition;
         this.writer = writer;
+        this.groupOffsets = groupOffsets;
         this.allowsCompaction = allowsCompaction;
         this.isDryRun = isDryRun;
         offsetName = getOffsetName(partition);
@@ -61,11 +74,12 @@ final class PartitionCursor {
         skippedCountName = "skipped count of " + offsetName;
         acceptedOffsetName = "accepted offset of " + offsetName;
         deletedOffsetName = "deleted offset of " + offsetName;
+        groupOffsetName = "group offset of " + offsetName;
         malformedOffsetName = "malformed offset of " + offsetName;
     }
 
     PartitionCursor createDryRun() {
-        return new PartitionCursor(partition, writer, allowsCompaction, true);
+        return new PartitionCursor(partition, writer, groupOffsets, allowsCompaction, true);
     }
 
     static String getOffsetName(TopicPartition partition) {
@@ -89,6 +103,9 @@ final class PartitionCursor {
     void rewindToLastRecord(long firstOffset) {
         if (getNextOffset() < firstOffset) {
             throw new GapException(Reason.UNREAD_DELETED, partition);
+        }
+        if (getLastRecordOffset() < firstOffset && hasLostGroupOffset()) {
+            throw new GapException(Reason.GROUP_OFFSET_LOST, partition);
         }
         boolean hasFingerprint = writer.getPosition(fingerprintName) != null;
         if (!hasFingerprint) {
@@ -118,9 +135,19 @@ final class PartitionCursor {
     /** Notes a fetch without an error or a diverging epoch, from a partition that begins at {@code firstOffset}. */
     void recordFetch(long firstOffset) {
         needsEpochCheck = false;
-        if (isVerified && writer.getPosition(fingerprintName) != null) {
-            recordFirstOffset(firstOffset);
+        if (!isVerified || isDryRun) {
+            return;
         }
+        fetchedFirstOffset = firstOffset;
+        if (groupOffsets.isAcknowledged(partition, getDeletedEndOffset()) && !isGroupOffsetRecorded()) {
+            writer.putPosition(deletedOffsetName, getLastRecordOffset());
+            writer.commitTransaction(groupOffsetName, getDeletedEndOffset());
+        }
+    }
+
+    /** Returns the offset after the last record if a fetch has shown that record's deletion, and else 0. */
+    long getDeletedEndOffset() {
+        return getLastRecordOffset() < fetchedFirstOffset ? getLastRecordOffset() + 1 : 0;
     }
 
     /** Verifies an applied record, or commits a new one with what {@code applier} adds to the open transaction. */
@@ -231,6 +258,7 @@ final class PartitionCursor {
         writer.removePosition(fingerprintName);
         writer.removePosition(skippedCountName);
         writer.removePosition(deletedOffsetName);
+        writer.removePosition(groupOffsetName);
         writer.removePosition(malformedOffsetName);
         writer.removePosition(acceptedOffsetName);
         writer.putPosition(offsetName, offset);
@@ -266,13 +294,24 @@ final class PartitionCursor {
         return Long.valueOf(getLastRecordOffset()).equals(writer.getPosition(deletedOffsetName));
     }
 
+    private boolean isGroupOffsetRecorded() {
+        return Long.valueOf(getLastRecordOffset() + 1).equals(writer.getPosition(groupOffsetName));
+    }
+
+    private boolean hasLostGroupOffset() {
+        long expectedOffset = getLastRecordOffset() + 1;
+        return isGroupOffsetRecorded()
+                && !groupOffsets.isAcknowledged(partition, expectedOffset)
+                && groupOffsets.fetchInitialOffset(partition) < expectedOffset;
+    }
+
     private Optional<Integer> getLastEpoch() {
         return Optional.ofNullable(writer.getPosition(fingerprintName))
                 .map(fingerprint -> (int) (fingerprint >> Integer.SIZE))
                 .filter(epoch -> epoch >= 0);
     }
 
-    private long getNextOffset() {
+    long getNextOffset() {
         return requireNonNull(writer.getPosition(offsetName));
     }
 

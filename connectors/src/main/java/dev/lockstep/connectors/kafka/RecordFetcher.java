@@ -25,14 +25,44 @@ import org.apache.kafka.common.requests.FetchResponse;
  * Fetches raw record batches from fixed leaders. Unlike a consumer's records, they show whether an offset is a transaction
  * marker or was compacted, and they can be decompressed one record at a time.
  */
-record RecordFetcher(BrokerClient client, Map<TopicPartition, Node> leaders, Map<TopicPartition, Integer> epochs) {
-    /** The last version of the fetch request that identifies a topic by its name. */
-    private static final short FETCH_VERSION = 12;
+final class RecordFetcher {
+    /** The first version of the fetch request that identifies a topic by its id. Brokers before release 3.1 use an earlier one. */
+    private static final short TOPIC_ID_VERSION = 13;
 
-    private static final int MAX_PARTITION_BYTES = 1 << 20;
+    private static final short TOPIC_NAME_VERSION = 12;
+    private static final int MIN_RESPONSE_BYTES = 256 << 10;
     private static final int MAX_TOTAL_BYTES = 16 << 20;
+    private static final int MAX_PARTITION_BYTES = 1 << 20;
     private static final int MAX_WAIT_MILLIS = 100;
     private static final Duration POLL_TIMEOUT = Duration.ofMillis(5);
+
+    /** A fifth of the request timeout. */
+    private static final Duration TARGET_FETCH_TIME = Duration.ofSeconds(2);
+
+    private final BrokerClient client;
+    private final TopicMetadata.Description topic;
+    private final Map<TopicPartition, Integer> epochs;
+    private final Runnable topicCheck;
+    private final Map<Node, Long> requestNanos = new HashMap<>();
+
+    /** What each leader's link has last been able to deliver in {@link #TARGET_FETCH_TIME}. */
+    private final Map<Node, Long> deliverableBytes = new HashMap<>();
+
+    /** topicCheck runs after records were fetched by the topic's name, and throws if that now means another topic. */
+    RecordFetcher(
+            BrokerClient client,
+            TopicMetadata.Description topic,
+            Map<TopicPartition, Integer> epochs,
+            Runnable topicCheck) {
+        this.client = client;
+        this.topic = topic;
+        this.epochs = epochs;
+        this.topicCheck = topicCheck;
+    }
+
+    Map<TopicPartition, Integer> getEpochs() {
+        return epochs;
+    }
 
     /**
      * Requests the records at the cursors from the leaders without a pending request, and returns what has arrived. A cursor may
@@ -40,17 +70,19 @@ record RecordFetcher(BrokerClient client, Map<TopicPartition, Node> leaders, Map
      */
     Map<TopicPartition, FetchResponseData.PartitionData> pollPartitions(Collection<PartitionCursor> cursors) {
         ListMultimap<Node, PartitionCursor> cursorsByLeader = ArrayListMultimap.create();
-        cursors.forEach(cursor -> cursorsByLeader.put(requireNonNull(leaders.get(cursor.getPartition())), cursor));
+        cursors.forEach(
+                cursor -> cursorsByLeader.put(requireNonNull(topic.leaders().get(cursor.getPartition())), cursor));
         for (Node leader : cursorsByLeader.keySet()) {
             if (!client.isPending(leader)) {
-                client.addRequest(
-                        leader,
-                        createRequest(
-                                cursorsByLeader.get(leader),
-                                MAX_TOTAL_BYTES / cursorsByLeader.keySet().size()));
+                int maxBytes = (int) Math.min(
+                        Math.max(deliverableBytes.getOrDefault(leader, 0L), MIN_RESPONSE_BYTES),
+                        MAX_TOTAL_BYTES / cursorsByLeader.keySet().size());
+                client.addRequest(leader, createRequest(cursorsByLeader.get(leader), maxBytes));
+                requestNanos.put(leader, System.nanoTime());
             }
         }
         Map<TopicPartition, FetchResponseData.PartitionData> partitions = new HashMap<>();
+        boolean needsTopicCheck = false;
         for (BrokerClient.Response response : client.pollResponses(POLL_TIMEOUT)) {
             // A broker that has lost records without a new leader epoch has restarted, so each connection verifies the
             // cursors.
@@ -58,11 +90,21 @@ record RecordFetcher(BrokerClient client, Map<TopicPartition, Node> leaders, Map
                 throw ConnectorException.createTransient("the connection to broker=%s has failed", response.broker());
             }
             fetched.error().maybeThrow();
-            fetched.data()
-                    .responses()
-                    .forEach(topic -> topic.partitions()
-                            .forEach(data ->
-                                    partitions.put(new TopicPartition(topic.topic(), data.partitionIndex()), data)));
+            long sizeBytes = 0;
+            for (FetchResponseData.FetchableTopicResponse topicResponse :
+                    fetched.data().responses()) {
+                for (FetchResponseData.PartitionData data : topicResponse.partitions()) {
+                    partitions.put(new TopicPartition(topic.getName(), data.partitionIndex()), data);
+                    sizeBytes += FetchResponse.recordsSize(data);
+                }
+                needsTopicCheck |= sizeBytes > 0 && topicResponse.topicId().equals(Uuid.ZERO_UUID);
+            }
+            long elapsedNanos = System.nanoTime() - requireNonNull(requestNanos.get(response.broker()));
+            deliverableBytes.put(
+                    response.broker(), sizeBytes * TARGET_FETCH_TIME.toNanos() / Math.max(1, elapsedNanos));
+        }
+        if (needsTopicCheck) {
+            topicCheck.run();
         }
         return partitions;
     }
@@ -75,7 +117,7 @@ record RecordFetcher(BrokerClient client, Map<TopicPartition, Node> leaders, Map
             requests.put(
                     cursor.getPartition(),
                     new FetchRequest.PartitionData(
-                            Uuid.ZERO_UUID,
+                            topic.id(),
                             cursor.getReadOffset(),
                             FetchRequest.INVALID_LOG_START_OFFSET,
                             MAX_PARTITION_BYTES,
@@ -83,7 +125,8 @@ record RecordFetcher(BrokerClient client, Map<TopicPartition, Node> leaders, Map
                                     .filter(epoch -> epoch >= 0),
                             cursor.getUnverifiedEpoch()));
         }
-        return FetchRequest.Builder.forConsumer(FETCH_VERSION, MAX_WAIT_MILLIS, 1, requests)
+        short maxVersion = topic.id().equals(Uuid.ZERO_UUID) ? TOPIC_NAME_VERSION : TOPIC_ID_VERSION;
+        return FetchRequest.Builder.forConsumer(maxVersion, MAX_WAIT_MILLIS, 1, requests)
                 .isolationLevel(IsolationLevel.READ_COMMITTED)
                 .setMaxBytes(maxBytes);
     }

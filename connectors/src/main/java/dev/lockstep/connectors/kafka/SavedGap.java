@@ -19,7 +19,7 @@ record SavedGap(SourceWriter writer) {
     private static final String COMPACTION_END_PREFIX = PREFIX + "compaction end of ";
 
     /** The total for all partitions. With the reasons, it stays below the length at which an error is cut. */
-    private static final int MAX_DETAILS_LENGTH = 2700;
+    private static final int MAX_DETAILS_LENGTH = 2500;
 
     /** A partition with a gap, whose log has the offsets from firstOffset to before endOffset. */
     record Loss(TopicPartition partition, Reason reason, long position, long firstOffset, long endOffset) {
@@ -69,6 +69,10 @@ record SavedGap(SourceWriter writer) {
                 (reason, details) -> message.add(reason.getDescription() + ": " + String.join(", ", details)));
         if (omittedCount > 0) {
             message.add("%d more partitions have gaps, which the next error names".formatted(omittedCount));
+        }
+        if (losses.stream().anyMatch(loss -> loss.position > loss.endOffset)) {
+            message.add(
+                    "unless the applied offsets return, add AT 'partition:offset,...' with the offsets to read next");
         }
         return message.toString();
     }

@@ -35,6 +35,10 @@ record TopicMetadata(Admin admin, String topic) {
             return id.getMostSignificantBits() ^ id.getLeastSignificantBits();
         }
 
+        String getName() {
+            return getPartitions().iterator().next().topic();
+        }
+
         Set<TopicPartition> getPartitions() {
             return leaders.keySet();
         }
@@ -65,7 +69,7 @@ record TopicMetadata(Admin admin, String topic) {
         return awaitResult(admin.listOffsets(Maps.toMap(partitions, _ -> spec)).all());
     }
 
-    private <T> T awaitResult(KafkaFuture<T> future) {
+    <T> T awaitResult(KafkaFuture<T> future) {
         try {
             return future.get();
         } catch (ExecutionException failure) {

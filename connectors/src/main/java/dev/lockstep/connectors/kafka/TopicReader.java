@@ -4,12 +4,15 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.Collections2;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.lockstep.connectors.kafka.GapException.Reason;
 import dev.lockstep.connectors.runtime.ConnectorContext;
 import dev.lockstep.connectors.runtime.ConnectorException;
+import dev.lockstep.connectors.runtime.SqlText;
 import dev.lockstep.connectors.source.SourceWriter;
+import dev.lockstep.plan.catalog.CatalogConnector;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -22,7 +25,6 @@ import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.FetchResponseData;
-import org.apache.kafka.common.requests.FetchResponse;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,7 +42,7 @@ final class TopicReader {
 
     private final ConnectorContext context;
     private final TopicMetadata metadata;
-    private final LeaderVerifier leaderVerifier;
+    private final GroupOffsets groupOffsets;
     private final SourceWriter writer;
     private final BatchReader batchReader;
     private final TopicMetadata.Description topic;
@@ -53,7 +55,6 @@ final class TopicReader {
     TopicReader(
             ConnectorContext context,
             TopicMetadata metadata,
-            BrokerClient metadataClient,
             BrokerClient fetchClient,
             Supplier<BrokerClient> clientFactory,
             SourceWriter writer) {
@@ -62,15 +63,16 @@ final class TopicReader {
         this.writer = writer;
         this.clientFactory = clientFactory;
         savedGap = new SavedGap(writer);
-        leaderVerifier = new LeaderVerifier(metadataClient, metadata.topic());
+        groupOffsets = new GroupOffsets(context, metadata);
         batchReader = new BatchReader(new RecordApplier(context, writer));
         topic = metadata.fetchDescription();
         epochs = getEpochs(metadata.fetchOffsets(topic.getPartitions(), OffsetSpec.latest()));
-        fetcher = new RecordFetcher(fetchClient, topic.leaders(), epochs);
+        fetcher = new RecordFetcher(fetchClient, topic, epochs, this::fetchUnchangedTopic);
         boolean allowsCompaction =
                 Boolean.parseBoolean(context.getDefinition().options().get("allow_compaction"));
         cursors = Maps.toMap(
-                topic.getPartitions(), partition -> new PartitionCursor(partition, writer, allowsCompaction, false));
+                topic.getPartitions(),
+                partition -> new PartitionCursor(partition, writer, groupOffsets, allowsCompaction, false));
     }
 
     /** Passes the losses that the saved gap has named, in one transaction with the changes of tableRevealer. */
@@ -81,6 +83,7 @@ final class TopicReader {
             // A log that has got its records back keeps its position, since an earlier one would repeat them.
             verifiedCursors = verifyNamedPartitions();
         }
+        Map<TopicPartition, Long> resumeOffsets = isDescribed ? chooseResumeOffsets(verifiedCursors) : Map.of();
         tableRevealer.run();
         savedGap.removeLosses();
         if (!isDescribed) {
@@ -94,9 +97,8 @@ final class TopicReader {
             cursors.values().forEach(cursor -> cursor.resumeAt(0));
         }
         for (PartitionCursor cursor : cursors.values()) {
-            Long resumeOffset = savedGap.getResumeOffset(cursor.getPartition());
-            PartitionCursor verified = verifiedCursors.get(cursor.getPartition());
-            if (resumeOffset != null && (verified == null || !verified.canKeepPosition(resumeOffset))) {
+            Long resumeOffset = resumeOffsets.get(cursor.getPartition());
+            if (resumeOffset != null) {
                 cursor.resumeAt(resumeOffset);
             }
             Long compactionEnd = savedGap.getCompactionEnd(cursor.getPartition());
@@ -105,6 +107,39 @@ final class TopicReader {
             }
         }
         writer.commitTransaction(TOPIC_ID_NAME, topic.getIdHash());
+    }
+
+    /**
+     * Returns the partitions that cannot keep their positions, with their next offsets. Throws if one of those is below its position
+     * and the operator has not named it: the brokers may get the applied records back, which would look like new ones.
+     */
+    private Map<TopicPartition, Long> chooseResumeOffsets(Map<TopicPartition, PartitionCursor> verifiedCursors) {
+        Map<TopicPartition, Long> offsets = parseOffsets(
+                "ACCEPT GAP AT", context.getDefinition().options().getOrDefault(CatalogConnector.ACCEPTED_OFFSETS, ""));
+        Map<String, Long> lowerOffsets = new HashMap<>();
+        cursors.forEach((partition, cursor) -> {
+            Long nearestOffset = savedGap.getResumeOffset(partition);
+            PartitionCursor verified = verifiedCursors.get(partition);
+            if (nearestOffset == null) {
+                if (offsets.containsKey(partition) && !isTopicReplaced()) {
+                    throw ConnectorException.createPermanent(
+                            "ACCEPT GAP AT names partition=%s, which has no gap at its position", partition);
+                }
+            } else if (verified != null && verified.canKeepPosition(nearestOffset)) {
+                offsets.remove(partition);
+            } else if (offsets.putIfAbsent(partition, nearestOffset) == null
+                    && !isTopicReplaced()
+                    && nearestOffset < cursor.getNextOffset()) {
+                lowerOffsets.put(PartitionCursor.getOffsetName(partition), nearestOffset);
+            }
+        });
+        if (!lowerOffsets.isEmpty()) {
+            throw ConnectorException.createPermanent(
+                    "ACCEPT GAP lowers no position, since applied records may return and would apply twice; if the topic has only new"
+                            + " records from these offsets on, run ALTER SOURCE %s ACCEPT GAP AT '%s', or else name other offsets",
+                    SqlText.quoteIdentifier(context.getDefinition().name()), KafkaSource.formatOffsets(lowerOffsets));
+        }
+        return offsets;
     }
 
     /** Returns the named partitions that no longer have a gap. Throws if that is unknown for one that would be read again. */
@@ -167,7 +202,7 @@ final class TopicReader {
                 .map(partition -> getCursor(partition).createDryRun())
                 .toList();
         try (BrokerClient client = clientFactory.get()) {
-            GapFinder.Result result = new GapFinder(new RecordFetcher(client, topic.leaders(), epochs), batchReader)
+            GapFinder.Result result = new GapFinder(new RecordFetcher(client, topic, epochs, () -> {}), batchReader)
                     .findGaps(dryRuns, firstOffsets, endOffsets, timeout);
             fetchUnchangedTopic();
             return result;
@@ -194,23 +229,26 @@ final class TopicReader {
         writer.commitTransaction(PartitionCursor.RECORDS_DELETIONS_NAME, 1);
     }
 
-    /** Returns offsets that include every record acknowledged before this call, or null if the leaders cannot be confirmed. */
+    /** Returns offsets that include every record acknowledged before this call, or null if the leaders cannot be confirmed. Any thread may call it with a client of its own. */
     @Nullable
-    Map<TopicPartition, Long> fetchEndOffsets() {
+    Map<TopicPartition, Long> fetchEndOffsets(BrokerClient client) {
         TopicMetadata.Description current = fetchUnchangedTopic();
         Map<TopicPartition, ListOffsetsResultInfo> offsets =
                 metadata.fetchOffsets(cursors.keySet(), OffsetSpec.latest());
         if (!getEpochs(offsets).equals(epochs)) {
             throw new LeaderChangeException(null);
         }
-        return leaderVerifier.confirmEpochs(current, epochs)
+        return new LeaderVerifier(client, metadata.topic()).confirmEpochs(current, epochs)
                 ? Maps.transformValues(offsets, ListOffsetsResultInfo::offset)
                 : null;
     }
 
     /** Like {@link #fetchEndOffsets}, but throws unless the leaders are confirmed. A deposed one may lack any records. */
     private Map<TopicPartition, Long> requireEndOffsets() {
-        Map<TopicPartition, Long> endOffsets = fetchEndOffsets();
+        Map<TopicPartition, Long> endOffsets;
+        try (BrokerClient client = clientFactory.get()) {
+            endOffsets = fetchEndOffsets(client);
+        }
         if (endOffsets == null) {
             throw ConnectorException.createTransient(
                     "a replica of topic \"%s\" does not answer, so its leaders cannot be confirmed", metadata.topic());
@@ -218,10 +256,17 @@ final class TopicReader {
         return endOffsets;
     }
 
-    /** Throws if the partitions end before their positions. No record may have been applied since endOffsets were fetched. */
-    void checkEndOffsets(Map<TopicPartition, Long> endOffsets) {
-        endOffsets.forEach((partition, endOffset) ->
-                getCursor(partition).checkEndOffset(endOffset, requireNonNull(epochs.get(partition))));
+    Map<TopicPartition, Long> copyPositions() {
+        return Map.copyOf(Maps.transformValues(cursors, PartitionCursor::getNextOffset));
+    }
+
+    /** Throws if a partition ends before its position. It skips those that have moved from the positions before endOffsets were requested. */
+    void checkEndOffsets(Map<TopicPartition, Long> endOffsets, Map<TopicPartition, Long> positions) {
+        endOffsets.forEach((partition, endOffset) -> {
+            if (getCursor(partition).getNextOffset() == requireNonNull(positions.get(partition))) {
+                getCursor(partition).checkEndOffset(endOffset, requireNonNull(epochs.get(partition)));
+            }
+        });
     }
 
     boolean hasReached(Map<TopicPartition, Long> offsets) {
@@ -241,24 +286,28 @@ final class TopicReader {
                         .toList()
                 : cursors.values();
         Map<TopicPartition, FetchResponseData.PartitionData> partitions = fetcher.pollPartitions(readCursors);
-        if (partitions.values().stream().anyMatch(data -> FetchResponse.recordsSize(data) > 0)) {
-            fetchUnchangedTopic();
-        }
         partitions.forEach((partition, data) -> batchReader.applyFetch(getCursor(partition), data));
+        groupOffsets.commitDeletions(Collections2.transform(partitions.keySet(), this::getCursor));
     }
 
     private Map<TopicPartition, Long> listStartOffsets(Map<TopicPartition, Long> firstOffsets) {
         Map<TopicPartition, Long> startOffsets = new HashMap<>(firstOffsets);
-        for (String item :
-                Splitter.on(',').trimResults().omitEmptyStrings().split(context.getOption("start_offsets"))) {
+        startOffsets.putAll(parseOffsets("start_offsets", context.getOption("start_offsets")));
+        return startOffsets;
+    }
+
+    private Map<TopicPartition, Long> parseOffsets(String parameterName, String text) {
+        Map<TopicPartition, Long> offsets = new HashMap<>();
+        for (String item : Splitter.on(',').trimResults().omitEmptyStrings().split(text)) {
             List<String> parts = Splitter.on(':').splitToList(item);
             TopicPartition partition = new TopicPartition(metadata.topic(), Integer.parseInt(parts.get(0)));
-            if (startOffsets.put(partition, Long.parseLong(parts.get(1))) == null) {
+            if (!cursors.containsKey(partition)) {
                 throw ConnectorException.createPermanent(
-                        "start_offsets names partition=%s, which does not exist", partition);
+                        "%s names partition=%s, which does not exist", parameterName, partition);
             }
+            offsets.put(partition, Long.parseLong(parts.get(1)));
         }
-        return startOffsets;
+        return offsets;
     }
 
     private boolean isTopicReplaced() {

@@ -1,7 +1,7 @@
 package dev.lockstep.connectors.postgres;
 
-import com.google.common.net.InetAddresses;
 import dev.lockstep.connectors.runtime.ConnectorContext;
+import dev.lockstep.connectors.runtime.Hosts;
 import dev.lockstep.connectors.runtime.SqlText;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -33,12 +33,12 @@ public record PostgresDatabase(ConnectorContext context) {
 
     /** Returns a name that no other connector of any cluster has, except this connector in other incarnations. */
     public String getInstancePrefix() {
-        return "lockstep_" + context.getOption("instance_id");
+        return formatInstanceName(context.getOption("instance_id"));
     }
 
     /** Returns the incarnation of the cluster in which the connector was created or last resumed. */
     public long getIncarnationId() {
-        return Long.parseLong(context.getDefinition().options().getOrDefault("incarnation_id", "0"));
+        return context.getDefinition().getIncarnationId();
     }
 
     /**
@@ -53,6 +53,10 @@ public record PostgresDatabase(ConnectorContext context) {
                         + Integer.toUnsignedString(Long.hashCode(incarnationId), Character.MAX_RADIX);
     }
 
+    public static String formatInstanceName(String instanceId) {
+        return "lockstep_" + instanceId;
+    }
+
     public String qualifyName(String tableName) {
         return SqlText.quoteIdentifier(context.getOption("schema")) + "." + SqlText.quoteIdentifier(tableName);
     }
@@ -63,32 +67,7 @@ public record PostgresDatabase(ConnectorContext context) {
 
     /** Connects, and ends the connector's other sessions: a paused gateway's would keep their locks and slot. */
     public Connection connectExclusively() throws SQLException {
-        return connectExclusively(getInstanceName());
-    }
-
-    /** Connects with a session that is named after the cluster's epoch, and ends those of earlier releases, which name none. */
-    public Connection connectInEpoch() throws SQLException {
-        return connectExclusively(
-                getSessionName(context.getCluster().gateway().getHistory().getEpochId()));
-    }
-
-    /** Ends the connector's sessions of all epochs in the cluster's history. The original of a copy may still run in one of them. */
-    public void endSessionsOfHistory(Connection connection) throws SQLException {
-        endSessions(
-                connection,
-                context.getCluster().gateway().getHistory().epochs().stream()
-                        .map(epoch -> getSessionName(epoch.id()))
-                        .toArray(String[]::new));
-    }
-
-    private String getSessionName(long epochId) {
-        return getInstanceName() + "_" + Long.toHexString(epochId);
-    }
-
-    private Connection connectExclusively(String sessionName) throws SQLException {
-        PGSimpleDataSource dataSource = createDataSource();
-        dataSource.setApplicationName(sessionName);
-        Connection connection = connect(dataSource);
+        Connection connection = connect();
         try {
             endSessions(connection, getInstanceName());
             return connection;
@@ -188,18 +167,11 @@ public record PostgresDatabase(ConnectorContext context) {
         }
     }
 
-    /** It resolves no name, since whoever can forge a server may forge the answer too. */
-    private static boolean isLoopback(String host) {
-        return host.equalsIgnoreCase("localhost")
-                || (InetAddresses.isUriInetAddress(host)
-                        && InetAddresses.forUriString(host).isLoopbackAddress());
-    }
-
     private void configureTls(PGSimpleDataSource dataSource, String host) {
         String sslMode = context.getOption("sslmode");
         String rootCertificate = context.getOption("sslrootcert");
         if (sslMode.equals("auto")) {
-            sslMode = isLoopback(host) ? "prefer" : VERIFY_FULL;
+            sslMode = Hosts.isLoopback(host) ? "prefer" : VERIFY_FULL;
             if (sslMode.equals(VERIFY_FULL) && rootCertificate.isEmpty()) {
                 dataSource.setSslfactory(DefaultJavaSSLFactory.class.getName());
             }

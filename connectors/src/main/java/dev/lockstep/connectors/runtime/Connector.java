@@ -7,11 +7,4 @@ import java.sql.SQLException;
 public interface Connector {
     /** Resumes from the durable position and copies changes until it fails or the thread is interrupted. */
     void runAttempt() throws IOException, SQLException, InterruptedException;
-
-    /**
-     * Frees what the connector holds outside the catalog, after it was dropped.
-     *
-     * @param isRetry whether an earlier call has failed, perhaps long ago
-     */
-    default void releaseResources(boolean isRetry) throws SQLException {}
 }

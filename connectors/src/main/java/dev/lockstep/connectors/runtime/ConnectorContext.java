@@ -22,6 +22,7 @@ public final class ConnectorContext {
         RUNNING,
         LAGGING,
         DROPPING,
+        PAUSED,
         RETRYING,
         FAILED
     }
@@ -97,9 +98,11 @@ public final class ConnectorContext {
                 .toList();
     }
 
-    /** Throws if the connector is absent from catalog, or its thread was interrupted. */
+    /** Throws if the connector is absent from catalog or paused, or its thread was interrupted. */
     public void checkActive(Catalog catalog) {
-        if (Thread.currentThread().isInterrupted() || isDropped(catalog)) {
+        if (Thread.currentThread().isInterrupted()
+                || isDropped(catalog)
+                || definition.isPaused(cluster.gateway().getIncarnationId())) {
             throw ConnectorException.createTransient("the connector was stopped");
         }
     }

@@ -1,6 +1,5 @@
 package dev.lockstep.connectors.runtime;
 
-import com.google.common.base.Stopwatch;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -25,9 +24,6 @@ public final class ConnectorTask {
 
     /** Connection failures, rollbacks, lack of resources, objects in use, shutdowns and I/O errors. */
     private static final String TRANSIENT_SQL_STATES = "(08|40|53|57|58)...|55006|55P03";
-
-    /** A refused login, and a missing privilege. */
-    private static final String LOGIN_SQL_STATES = "28...|42501";
 
     private final ConnectorContext context;
     private final Connector connector;
@@ -80,7 +76,7 @@ public final class ConnectorTask {
         }
         LOGGER.info("{} stops on this gateway", context.getDefinition());
         if (context.isDropped(context.getCluster().gateway().getCachedCatalog())) {
-            releaseResources();
+            releaseHistory();
         }
     }
 
@@ -99,7 +95,8 @@ public final class ConnectorTask {
     private Duration recordFailure(Exception failure) {
         boolean isTransient = isTransient(failure);
         ConnectorContext.Status previous = getStatus();
-        context.reportError(isTransient ? State.RETRYING : State.FAILED, describeFailure(failure));
+        State permanentState = failure instanceof ConnectorPausedException ? State.PAUSED : State.FAILED;
+        context.reportError(isTransient ? State.RETRYING : permanentState, describeFailure(failure));
         if (!Objects.equals(previous.lastError(), getStatus().lastError())) {
             LOGGER.warn(
                     "{} has failed: {}", context.getDefinition(), getStatus().lastError());
@@ -112,31 +109,15 @@ public final class ConnectorTask {
         return isTransient ? TRANSIENT_RETRY_DELAY : permanentRetryDelay;
     }
 
-    /** The catalog no longer has the connector, so no other gateway can take over. */
-    private void releaseResources() {
+    /** The supervisor releases a dropped sink's history hold, but a last attempt may have renewed it. */
+    private void releaseHistory() {
         Thread.interrupted();
-        Stopwatch stopwatch = Stopwatch.createStarted();
-        ReleaseBackoff backoff = new ReleaseBackoff(getStatus().currentAsOf() > 0);
-        for (boolean isRetry = false; ; isRetry = true) {
+        while (true) {
             try {
-                connector.releaseResources(isRetry);
+                context.getCluster().releaseHistory(getDefinition().id());
                 return;
-            } catch (SQLException | RuntimeException failure) {
-                Duration retryDelay = backoff.computeDelay(
-                        isTransient(failure), hasSqlState(failure, LOGIN_SQL_STATES), stopwatch.elapsed());
-                boolean isFinal = retryDelay == null;
-                if (isFinal || !isRetry) {
-                    LOGGER.warn(
-                            "{} with instance_id={} was dropped, but its replication slot or history hold may remain{}: {}",
-                            context.getDefinition(),
-                            context.getOption("instance_id"),
-                            isFinal ? "" : " until a retry succeeds",
-                            context.redactSecrets(describeFailure(failure)));
-                }
-                if (retryDelay == null) {
-                    return;
-                }
-                Uninterruptibles.sleepUninterruptibly(retryDelay);
+            } catch (ConnectorException _) {
+                Uninterruptibles.sleepUninterruptibly(TRANSIENT_RETRY_DELAY);
             }
         }
     }

@@ -2,9 +2,9 @@ package dev.lockstep.connectors.kafka;
 
 import static dev.lockstep.connectors.ConnectorCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lockstep.connectors.kafka.FakeBroker.Log;
-import dev.lockstep.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -14,7 +14,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** ACCEPT GAP passes only the losses that the error has named. Partition 0 starts with the ids 0 and 1, partition 1 with 10. */
 final class AcceptedGapTest extends KafkaFixture {
@@ -91,7 +90,7 @@ final class AcceptedGapTest extends KafkaFixture {
         waitForError("events-0 has lost the applied offsets 1 to 1");
         setLogs(createLog(0, 0, 2, 3), createLog(0, 10));
 
-        acceptGap();
+        acceptGapAt("0:1");
 
         waitForIds(0, 1, 2, 3, 10);
     }
@@ -106,7 +105,7 @@ final class AcceptedGapTest extends KafkaFixture {
         waitForError("events-1 has lost the applied offsets 0 to 1");
         setLogs(createLog(0, 0, 1), createLog(0, 12, 13, 14));
 
-        acceptGap();
+        acceptGapAt("1:0");
 
         waitForIds(0, 1, 10, 12, 13, 14);
     }
@@ -146,7 +145,7 @@ final class AcceptedGapTest extends KafkaFixture {
                                 listRecords(13).getLast()),
                         0));
 
-        acceptGap();
+        acceptGapAt("1:1");
 
         waitForIds(0, 1, 10, 11, 12);
         assertThat(CLUSTER.queryRows("SELECT error FROM lockstep.rejected_records WHERE source_id = "
@@ -180,30 +179,46 @@ final class AcceptedGapTest extends KafkaFixture {
         waitForIds(0, 1, 2, 10);
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    @KnownBug(id = "R72", failure = "the status after the return.*was truncated|the ids after the return.*\"11\"")
-    void continuesAfterDeletedRecordsThatHaveReturned(boolean wereReportedLost) {
+    @Test
+    void repeatsNoDeletedRecordThatReturnsAfterItWasReportedLost() {
         passDeletedRecord();
-        if (wereReportedLost) {
-            leaderEpoch++;
-            setLogsWhileStopped(createLog(0, 0, 1), createLog(0));
-            waitForError("events-1 has lost the applied offsets 0 to 1");
-        }
+        setLogsWhileStopped(createLog(0, 0, 1), createLog(0));
+        waitForError("events-1 has lost the applied offsets 0 to 1");
+        setLogs(createLog(0, 0, 1), createLog(0, 10, 11, 12));
+        acceptGap();
+        waitForError("ACCEPT GAP AT '1:0'");
+        acceptGapAt("1:2");
+        waitForIds(0, 1, 10, 12);
+    }
 
-        leaderEpoch++;
-        setLogsWhileStopped(createLog(0, 0, 1), createLog(0, 10, 11, 12));
-        if (wereReportedLost) {
-            acceptGap();
-        }
+    @Test
+    void repeatsNoRecordThatReturnsAfterTheGapWasAccepted() {
+        setLogsWhileStopped(createLog(0, 0), createLog(0, 10));
+        waitForError("events-0 has lost the applied offsets 1 to 1");
+        acceptGap();
+        waitForError("lowers no position");
+        setLogs(createLog(0, 0, 1, 2), createLog(0, 10));
+        waitForIds(0, 1, 2, 10);
+    }
 
-        waitUntil(() ->
-                assertThat(queryStatus("position, last_error")).containsAnyOf("1:3|", "events-1 before offset=2"));
-        assertThat(queryStatus("position, last_error"))
-                .as("the status after the return")
-                .startsWith("0:2,1:3|");
-        waitUntil(() -> assertThat(queryIds()).contains("12"));
-        assertThat(queryIds()).as("the ids after the return").containsExactly("0", "1", "10", "12");
+    @Test
+    void refusesOffsetsOutsideTheGap() {
+        setLogsWhileStopped(createLog(0, 0), createLog(0, 10));
+        waitForError("events-0 has lost the applied offsets 1 to 1");
+        assertThatThrownBy(() -> acceptGapAt("first")).hasMessageContaining("partition:offset");
+        acceptGapAt("0:1,1:0");
+        waitForError("events-1, which has no gap");
+        acceptGapAt("7:0");
+        waitForError("events-7, which does not exist");
+    }
+
+    @Test
+    void savesAndAcceptsAGapWithADistantReplica() {
+        follower.setResponseDelay(Duration.ofMillis(600));
+        setLogsWhileStopped(createLog(3, 0, 1, 2, 3), createLog(0, 10));
+        waitForError("events-0 has lost the unread offsets 2 to 2");
+        acceptGap();
+        waitForIds(0, 1, 3, 10);
     }
 
     /** A controller that was restored too reuses leader epochs, and a producer may repeat its timestamps. */
@@ -267,6 +282,10 @@ final class AcceptedGapTest extends KafkaFixture {
 
     private void acceptGap() {
         execute("ALTER SOURCE $t ACCEPT GAP");
+    }
+
+    private void acceptGapAt(String offsets) {
+        execute("ALTER SOURCE $t ACCEPT GAP AT '%s'".formatted(offsets));
     }
 
     private String waitForError(String expectedText) {

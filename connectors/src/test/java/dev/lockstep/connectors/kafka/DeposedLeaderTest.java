@@ -4,6 +4,7 @@ import static dev.lockstep.connectors.ConnectorCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -42,6 +43,14 @@ final class DeposedLeaderTest extends KafkaFixture {
         follower.setState(new FakeBroker.State(List.of(leader, follower), 1, listRecords(2)));
 
         waitForState("retrying");
+    }
+
+    /** Each fetch returns one record, so a watermark between fetches would take 200 s. */
+    @Test
+    void readsABacklogWhileItWaitsForADistantReplica() {
+        follower.setResponseDelay(Duration.ofMillis(400));
+        leader.setState(new FakeBroker.State(List.of(leader, follower), 0, listRecords(500)));
+        waitForRowCount(500);
     }
 
     private void electNewLeader(int recordCount) {

@@ -12,16 +12,20 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
@@ -32,7 +36,11 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.FetchRequest;
+import org.apache.kafka.common.requests.FindCoordinatorRequest;
+import org.apache.kafka.common.requests.FindCoordinatorResponse;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
+import org.apache.kafka.common.requests.OffsetCommitRequest;
+import org.apache.kafka.common.requests.OffsetFetchRequest;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.requests.RequestUtils;
 import org.apache.kafka.common.requests.ResponseHeader;
@@ -45,7 +53,10 @@ final class FakeBroker implements AutoCloseable {
     static final String MARKER = "marker";
 
     private static final Uuid TOPIC_ID = Uuid.randomUuid();
-    private static final short MAX_FETCH_VERSION = 12;
+
+    /** The last versions that identify a topic by its name. */
+    private static final Map<ApiKeys, Short> TOPIC_NAME_VERSIONS =
+            Map.of(ApiKeys.FETCH, (short) 12, ApiKeys.OFFSET_COMMIT, (short) 9, ApiKeys.OFFSET_FETCH, (short) 9);
 
     /** The value that starts one compressed batch with all later values. Its record has 65 MiB. */
     static final String OVERSIZED = "oversized";
@@ -78,6 +89,8 @@ final class FakeBroker implements AutoCloseable {
     private final ServerSocket listener = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
     private final AtomicInteger connectionCount = new AtomicInteger();
+    private final Map<Integer, Long> groupOffsets = new ConcurrentHashMap<>();
+    private volatile Duration responseDelay = Duration.ZERO;
     private volatile State state = new State(List.of(this), 0, List.of());
     private volatile Duration fetchDelay = Duration.ZERO;
 
@@ -104,6 +117,16 @@ final class FakeBroker implements AutoCloseable {
         fetchDelay = delay;
     }
 
+    /** Delays every response, like a long round trip. */
+    void setResponseDelay(Duration delay) {
+        responseDelay = delay;
+    }
+
+    /** Deletes the committed offsets, as a restore of the broker does. */
+    void clearGroupOffsets() {
+        groupOffsets.clear();
+    }
+
     void setState(State newState) {
         state = newState;
     }
@@ -128,6 +151,7 @@ final class FakeBroker implements AutoCloseable {
                 if (request instanceof FetchRequest) {
                     Thread.sleep(fetchDelay);
                 }
+                Thread.sleep(responseDelay);
                 ResponseHeader responseHeader = header.toResponseHeader();
                 ByteBuffer response = RequestUtils.serialize(
                         responseHeader.data(),
@@ -140,25 +164,61 @@ final class FakeBroker implements AutoCloseable {
         }
     }
 
-    private static ApiMessage createResponse(AbstractRequest request, State state) throws InterruptedException {
+    private ApiMessage createResponse(AbstractRequest request, State state) throws InterruptedException {
         return switch (request.apiKey()) {
             case METADATA -> describeTopic(state);
             case LIST_OFFSETS -> listOffsets((ListOffsetsRequest) request, state);
             case FETCH -> fetchRecords((FetchRequest) request, state);
+            case FIND_COORDINATOR -> findCoordinator((FindCoordinatorRequest) request, state);
+            case OFFSET_COMMIT -> commitOffsets((OffsetCommitRequest) request);
+            case OFFSET_FETCH -> fetchOffsets((OffsetFetchRequest) request);
             default -> listVersions();
         };
     }
 
     private static ApiMessage listVersions() {
         ApiVersionsResponseData response = new ApiVersionsResponseData();
-        for (ApiKeys key : List.of(ApiKeys.API_VERSIONS, ApiKeys.METADATA, ApiKeys.LIST_OFFSETS, ApiKeys.FETCH)) {
+        for (ApiKeys key : List.of(
+                ApiKeys.API_VERSIONS,
+                ApiKeys.METADATA,
+                ApiKeys.LIST_OFFSETS,
+                ApiKeys.FETCH,
+                ApiKeys.FIND_COORDINATOR,
+                ApiKeys.OFFSET_COMMIT,
+                ApiKeys.OFFSET_FETCH)) {
             response.apiKeys()
                     .add(new ApiVersionsResponseData.ApiVersion()
                             .setApiKey(key.id)
                             .setMinVersion(key.oldestVersion())
-                            .setMaxVersion(key == ApiKeys.FETCH ? MAX_FETCH_VERSION : key.latestVersion(false)));
+                            .setMaxVersion(TOPIC_NAME_VERSIONS.getOrDefault(key, key.latestVersion(false))));
         }
         return response;
+    }
+
+    private static ApiMessage findCoordinator(FindCoordinatorRequest request, State state) {
+        int port = state.replicas.getFirst().getPort();
+        return FindCoordinatorResponse.prepareResponse(
+                        Errors.NONE, request.data().coordinatorKeys().getFirst(), new Node(port, "127.0.0.1", port))
+                .data();
+    }
+
+    private ApiMessage commitOffsets(OffsetCommitRequest request) {
+        for (var partition : request.data().topics().getFirst().partitions()) {
+            groupOffsets.put(partition.partitionIndex(), partition.committedOffset());
+        }
+        return OffsetCommitRequest.getErrorResponse(request.data(), Errors.NONE);
+    }
+
+    private ApiMessage fetchOffsets(OffsetFetchRequest request) {
+        var topic = new OffsetFetchResponseData.OffsetFetchResponseTopics().setName(TOPIC);
+        groupOffsets.forEach((index, offset) -> topic.partitions()
+                .add(new OffsetFetchResponseData.OffsetFetchResponsePartitions()
+                        .setPartitionIndex(index)
+                        .setCommittedOffset(offset)));
+        return new OffsetFetchResponseData()
+                .setGroups(List.of(new OffsetFetchResponseData.OffsetFetchResponseGroup()
+                        .setGroupId(request.data().groups().getFirst().groupId())
+                        .setTopics(List.of(topic))));
     }
 
     private static ApiMessage describeTopic(State state) {

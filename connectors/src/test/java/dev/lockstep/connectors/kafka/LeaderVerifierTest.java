@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 final class LeaderVerifierTest {
-    /** A wait of 500 ms in each call would take 500 s. */
+    /** A timeout in each call would take hours. */
     @Test
     @Timeout(60)
     void waitsOnlyOnceForAFollowerThatDoesNotAnswer() throws Exception {

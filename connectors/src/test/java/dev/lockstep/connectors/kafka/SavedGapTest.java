@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.lockstep.connectors.runtime.ConnectorContext;
 import dev.lockstep.connectors.source.SourceState;
 import dev.lockstep.connectors.source.SourceWriter;
-import dev.lockstep.testing.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -16,7 +15,7 @@ final class SavedGapTest extends KafkaFixture {
     void noticesARefillOfAPartitionThatWasIdleSinceAnAcceptedGap() {
         setRecords(listRecords(1));
         waitForState("failed");
-        execute("ALTER SOURCE $t ACCEPT GAP");
+        execute("ALTER SOURCE $t ACCEPT GAP AT '0:1'");
         waitForPosition("fingerprint of 0");
 
         setRecords(listRecords(3).subList(2, 3));
@@ -29,7 +28,7 @@ final class SavedGapTest extends KafkaFixture {
     void verifiesATransactionMarkerBeforeItsPosition() {
         setRecords(List.of(FakeBroker.MARKER));
         waitForState("failed");
-        execute("ALTER SOURCE $t ACCEPT GAP");
+        execute("ALTER SOURCE $t ACCEPT GAP AT '0:1'");
         waitForPosition("fingerprint of 0");
         // The same marker is no gap.
         execute("ALTER SOURCE $t RETRY");
@@ -41,7 +40,7 @@ final class SavedGapTest extends KafkaFixture {
     void noticesARefillOfAPartitionThatEndedInATransactionMarker() {
         setRecords(List.of(FakeBroker.MARKER));
         waitForState("failed");
-        execute("ALTER SOURCE $t ACCEPT GAP");
+        execute("ALTER SOURCE $t ACCEPT GAP AT '0:1'");
         waitForPosition("fingerprint of 0");
 
         setRecords(listRecords(3).subList(2, 3));
@@ -51,14 +50,15 @@ final class SavedGapTest extends KafkaFixture {
     }
 
     @Test
-    @KnownBug(id = "L20", failure = "the source must not continue after the unread records.*\"4\"")
     void noticesARefillThatIsTrimmedToItsPositionAfterARecordedDeletion() {
         leader.setState(new FakeBroker.State(List.of(leader, follower), 0, listRecords(2), 2));
         waitForPosition("deleted offset of 0");
+        stopSource();
+        leader.clearGroupOffsets();
 
         leader.setState(new FakeBroker.State(
                 List.of(leader, follower), 0, listRecords(5).subList(2, 5), 2));
-        execute("ALTER SOURCE $t RETRY");
+        execute("ALTER SOURCE $t RESET (security_protocol, sslrootcert)");
 
         waitUntil(() -> assertThat(CLUSTER.queryRows("""
                         SELECT 1 FROM lockstep.connectors WHERE name = '%1$s' AND state = 'failed'
@@ -66,6 +66,16 @@ final class SavedGapTest extends KafkaFixture {
         assertThat(CLUSTER.queryRows("TABLE " + name))
                 .as("the source must not continue after the unread records")
                 .hasSize(2);
+    }
+
+    @Test
+    void continuesAfterARecordedDeletionWhileTheBrokerHasItsGroupOffset() {
+        leader.setState(new FakeBroker.State(List.of(leader, follower), 0, listRecords(2), 2));
+        waitForPosition("deleted offset of 0");
+        stopSource();
+        leader.setState(new FakeBroker.State(List.of(leader, follower), 0, listRecords(3), 2));
+        execute("ALTER SOURCE $t RESET (security_protocol, sslrootcert)");
+        waitForRowCount(3);
     }
 
     @Test
@@ -92,7 +102,7 @@ final class SavedGapTest extends KafkaFixture {
         waitForState("failed");
         leader.setState(new FakeBroker.State(List.of(leader, follower), 0, listRecords(5), 4));
 
-        execute("ALTER SOURCE $t ACCEPT GAP");
+        execute("ALTER SOURCE $t ACCEPT GAP AT '0:1'");
 
         waitUntil(() -> assertThat(CLUSTER.queryRows(
                         "SELECT last_error FROM lockstep.connectors WHERE name = '%s'".formatted(name)))

@@ -43,11 +43,21 @@ public record CatalogConnector(
 
     public static final String DROPPED_SOURCE_NAME = "dropped_source_name";
 
+    /** The incarnation of the cluster in which the connector was created or last resumed. */
+    public static final String INCARNATION_ID = "incarnation_id";
+
+    /** The wall time of the last RESUME, in milliseconds. It orders the claims of a cluster's copies to a sink's tables. */
+    public static final String RESUME_MILLIS = "resume_millis";
+
+    /** The offsets that the last ACCEPT GAP has named, as {@code partition:offset,...}. */
+    public static final String ACCEPTED_OFFSETS = "accepted_offsets";
+
     /** What an ALTER asks of a connector. Each ALTER gets the next revision number, and is also a {@code RETRY}. */
     public enum Request {
         RETRY,
         RESNAPSHOT,
-        ACCEPT_GAP;
+        ACCEPT_GAP,
+        RESUME;
 
         /** Returns the option that holds the revision of the last such request. */
         public String getOptionName() {
@@ -111,6 +121,21 @@ public record CatalogConnector(
         return Long.parseLong(options.getOrDefault(request.getOptionName(), "0"));
     }
 
+    /** Returns whether the connector must not run in the cluster's current incarnation, which has incarnationId. */
+    public boolean isPaused(long incarnationId) {
+        return getIncarnationId() != incarnationId;
+    }
+
+    /** Returns the value of {@link #INCARNATION_ID}, or 0. */
+    public long getIncarnationId() {
+        return Long.parseLong(options.getOrDefault(INCARNATION_ID, "0"));
+    }
+
+    /** Returns the value of {@link #RESUME_MILLIS}, or 0. */
+    public long getResumeMillis() {
+        return Long.parseLong(options.getOrDefault(RESUME_MILLIS, "0"));
+    }
+
     /** Returns the value of {@link #RETENTION_REVISION}, or 0. */
     public long getRetentionRevision() {
         return Long.parseLong(options.getOrDefault(RETENTION_REVISION, "0"));
@@ -122,6 +147,12 @@ public record CatalogConnector(
         String revision = Long.toString(getRevision(Request.RETRY) + 1);
         newOptions.put(Request.RETRY.getOptionName(), revision);
         newOptions.put(optionName, revision);
+        return withOptions(newOptions);
+    }
+
+    public CatalogConnector withOption(String optionName, String value) {
+        Map<String, String> newOptions = new TreeMap<>(options);
+        newOptions.put(optionName, value);
         return withOptions(newOptions);
     }
 

@@ -2,13 +2,16 @@ package dev.lockstep.sequencer.raft;
 
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.sequencer.DirectoryOrigin;
 import dev.lockstep.sequencer.Lineage;
 import dev.lockstep.sequencer.SequencerConfiguration;
 import dev.lockstep.sequencer.raft.RaftProtocol.GroupState;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.Environment;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 
@@ -29,7 +32,9 @@ final class GroupIdentity {
     private final SequencerConfiguration configuration;
     private final RaftStorage storage;
     private final Supplier<Lineage> lineage;
+    private final Supplier<DirectoryOrigin> origin;
     private final Runnable closeListener;
+    private final Map<Address, DirectoryOrigin> peerOrigins = new HashMap<>();
     private final Set<Address> divergedPeers = new HashSet<>();
     private long closedVersion;
 
@@ -39,11 +44,13 @@ final class GroupIdentity {
             SequencerConfiguration configuration,
             RaftStorage storage,
             Supplier<Lineage> lineage,
+            Supplier<DirectoryOrigin> origin,
             Runnable closeListener) {
         this.environment = environment;
         this.configuration = configuration;
         this.storage = storage;
         this.lineage = lineage;
+        this.origin = origin;
         this.closeListener = closeListener;
     }
 
@@ -64,11 +71,18 @@ final class GroupIdentity {
     }
 
     GroupState describeGroup() {
-        return new GroupState(getRoster(), lineage.get(), closedVersion);
+        return new GroupState(getRoster(), lineage.get(), closedVersion, origin.get());
     }
 
     GroupState describeGroupBriefly() {
-        return new GroupState(getRoster(), lineage.get().limitEpochs(MAX_ENVELOPE_EPOCH_COUNT), closedVersion);
+        return new GroupState(
+                getRoster(), lineage.get().limitEpochs(MAX_ENVELOPE_EPOCH_COUNT), closedVersion, origin.get());
+    }
+
+    boolean isGroupCopied() {
+        peerOrigins.put(environment.getNetwork().getLocalAddress(), origin.get());
+        peerOrigins.keySet().retainAll(getRoster().getAddresses());
+        return DirectoryOrigin.isGroupCopied(peerOrigins.values(), getRoster().getSize());
     }
 
     long getClosedVersion() {
@@ -79,6 +93,7 @@ final class GroupIdentity {
     boolean verifyPeer(Address peer, GroupState group) {
         if (lineage.get().isCompatible(group.lineage())) {
             divergedPeers.remove(peer);
+            peerOrigins.put(peer, group.origin());
             closeHistory(group.closedVersion());
             return true;
         }

@@ -1,5 +1,6 @@
 package dev.lockstep.sequencer.raft;
 
+import dev.lockstep.sequencer.DirectoryOrigin;
 import dev.lockstep.sequencer.Lineage;
 import dev.lockstep.sequencer.raft.RaftFileFormat.Entry;
 import dev.lockstep.transport.Lane;
@@ -11,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** The messages between sequencers: MicroRaft's, in an envelope, and the restart gate's probe. */
 final class RaftProtocol {
     /** What every message says about the sender's group; see {@link GroupIdentity}. */
-    record GroupState(Roster roster, Lineage lineage, long closedVersion) {}
+    record GroupState(Roster roster, Lineage lineage, long closedVersion, DirectoryOrigin origin) {}
 
     /** A Raft message together with what every member tells the others about itself. */
     record Envelope(

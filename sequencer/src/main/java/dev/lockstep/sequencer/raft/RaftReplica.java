@@ -2,6 +2,7 @@ package dev.lockstep.sequencer.raft;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.lockstep.sequencer.DirectoryOrigin;
 import dev.lockstep.sequencer.SequencerConfiguration;
 import dev.lockstep.sequencer.raft.RaftProtocol.Envelope;
 import dev.lockstep.sequencer.raft.RaftProtocol.GroupState;
@@ -39,6 +40,8 @@ public final class RaftReplica {
         boolean mayBeginTerm(RaftReplica replica);
 
         int countReachableNodes();
+
+        DirectoryOrigin getDirectoryOrigin();
     }
 
     private record Admitted(Member member, RaftNodeImpl node, RaftModels models, RaftPeers peers) {}
@@ -69,8 +72,13 @@ public final class RaftReplica {
         this.onLeadershipChange = () -> environment.getScheduler().execute(owner::handleLeadershipChange);
         this.machine = new StateMachineAdapter(
                 environment, storage, machine, onLeadershipChange, () -> owner.mayBeginTerm(this));
-        this.identity =
-                new GroupIdentity(environment, configuration, storage, machine::getLineage, this::resignLeadership);
+        this.identity = new GroupIdentity(
+                environment,
+                configuration,
+                storage,
+                machine::getLineage,
+                owner::getDirectoryOrigin,
+                this::resignLeadership);
         this.transfer = new LeadershipTransfer(environment.getClock(), owner::countReachableNodes);
         identity.checkStoredRoster();
         this.machine.compactStoredLog();
@@ -126,6 +134,11 @@ public final class RaftReplica {
     /** Returns the version of the history up to which a leader must begin a new epoch; see {@link GroupIdentity}. */
     public long getClosedVersion() {
         return identity.getClosedVersion();
+    }
+
+    /** Returns whether the group runs on copies of its data directories; see {@link DirectoryOrigin}. */
+    public boolean isGroupCopied() {
+        return identity.isGroupCopied();
     }
 
     /** Returns the current term if this member leads and has applied every entry of the earlier terms, and else 0. */

@@ -111,7 +111,8 @@ public sealed interface Command {
 
     /** Begins an epoch of the cluster's history, at an uptime of at least {@code minUptimeMillis}. */
     @Tag(22)
-    record BeginEpoch(long epochId, long minUptimeMillis) implements Command {}
+    record BeginEpoch(
+            long epochId, long minUptimeMillis, @Tag(130) boolean beginsIncarnation) implements Command {}
 
     /** Replaces the seal of the workers' output, which is opaque to the sequencers, if {@code timestamp} is later than its own. */
     @Tag(60)

@@ -407,7 +407,7 @@ public final class SequencerState implements ReplicatedStateMachine {
     }
 
     private boolean beginEpoch(Command.BeginEpoch epoch) {
-        history = history.withEpoch(epoch.epochId(), getLatestTimestamp());
+        history = history.withEpoch(epoch.epochId(), getLatestTimestamp(), epoch.beginsIncarnation());
         return true;
     }
 

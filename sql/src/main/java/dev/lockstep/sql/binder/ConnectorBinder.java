@@ -8,6 +8,7 @@ import dev.lockstep.plan.catalog.CatalogConnector;
 import dev.lockstep.plan.catalog.CatalogConnector.Direction;
 import dev.lockstep.plan.catalog.CatalogConnector.Request;
 import dev.lockstep.plan.catalog.CatalogTable;
+import dev.lockstep.plan.catalog.ConnectorActivation;
 import dev.lockstep.plan.catalog.ConnectorTable;
 import dev.lockstep.plan.catalog.TableRetention;
 import dev.lockstep.sql.SqlErrors;
@@ -55,7 +56,7 @@ final class ConnectorBinder {
                         other.name());
             }
         }
-        return extended.buildNextVersion().putConnector(connector);
+        return extended.buildNextVersion().putConnector(ConnectorActivation.CREATE.markConnector(connector));
     }
 
     static Catalog.Builder alterConnector(Catalog catalog, AlterConnector alter) {
@@ -83,6 +84,12 @@ final class ConnectorBinder {
         CatalogConnector altered = connector
                 .withOptions(ConnectorOptions.alterOptions(connector, change.options(), change.resetNames()))
                 .withNextRevision(alter.request().getOptionName());
+        if (alter.request() == Request.RESUME) {
+            altered = ConnectorActivation.RESUME.markConnector(altered);
+        } else if (alter.request() == Request.ACCEPT_GAP) {
+            altered = altered.withOption(
+                    CatalogConnector.ACCEPTED_OFFSETS, ConnectorOptions.checkAcceptedOffsets(alter.acceptedOffsets()));
+        }
         return ConnectorTable.addMissingTables(catalog).buildNextVersion().putConnector(altered);
     }
 

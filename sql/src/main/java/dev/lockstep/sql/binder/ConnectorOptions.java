@@ -5,6 +5,8 @@ import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
 import dev.lockstep.plan.catalog.CatalogConnector;
 import dev.lockstep.plan.catalog.CatalogConnector.Direction;
 import java.util.Arrays;
@@ -20,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class ConnectorOptions {
     private static final String HOST = "([\\w.-]++|\\[[\\p{XDigit}:.]++])";
     private static final String OFFSET = "\\s*+\\d{1,9}:\\d{1,18}\\s*+";
+    private static final String OFFSET_LIST = "(%1$s(,%1$s)*+)?".formatted(OFFSET);
     private static final int DEFAULT_POSTGRES_PORT = 5432;
     private static final int MAX_PORT = 65_535;
 
@@ -28,6 +31,9 @@ final class ConnectorOptions {
                     Stream.of(
                             CatalogConnector.INSTANCE_ID,
                             CatalogConnector.ENCRYPTED_PASSWORD,
+                            CatalogConnector.INCARNATION_ID,
+                            CatalogConnector.RESUME_MILLIS,
+                            CatalogConnector.ACCEPTED_OFFSETS,
                             CatalogConnector.DROPPED_SOURCE_ID,
                             CatalogConnector.DROPPED_SOURCE_NAME,
                             CatalogConnector.RETENTION_REVISION),
@@ -86,8 +92,16 @@ final class ConnectorOptions {
         given.putAll(changes);
         Map<String, String> values = bindOptions(
                 connector.direction(), connector.system(), given, Maps.filterKeys(kept, INTERNAL_NAMES::contains));
-        checkCertificateIsUsed(resetNames.contains("security_protocol") ? values : changes, values);
+        checkCertificateIsUsed(changes, values);
         return values;
+    }
+
+    /** Returns offsets, the argument of ACCEPT GAP AT, or throws if it is malformed. */
+    static String checkAcceptedOffsets(String offsets) {
+        if (!offsets.matches(OFFSET_LIST)) {
+            throw new LockstepException(ErrorCode.SYNTAX_ERROR, "ACCEPT GAP AT needs a list of partition:offset");
+        }
+        return offsets;
     }
 
     /** Throws if given names a certificate that the Kafka protocol in values would ignore. */
@@ -129,11 +143,11 @@ final class ConnectorOptions {
                 "%1$s:\\d{1,5}(,\\s*+%1$s:\\d{1,5})*+".formatted(HOST),
                 "a list of host:port");
         takeMatching("topic", null, "[\\w.-]{1,249}", "a Kafka topic name");
-        takeMatching("start_offsets", "", "(%1$s(,%1$s)*+)?".formatted(OFFSET), "a list of partition:offset");
+        takeMatching("start_offsets", "", OFFSET_LIST, "a list of partition:offset");
         takeChoice("on_error", "stop", "reject");
         takeChoice("allow_compaction", "false", "true");
         takeText("sslrootcert", "");
-        if (takeChoice("security_protocol", "plaintext", "ssl", "sasl_plaintext", "sasl_ssl")
+        if (takeChoice("security_protocol", "auto", "plaintext", "ssl", "sasl_plaintext", "sasl_ssl")
                 .startsWith("sasl")) {
             takeChoice("sasl_mechanism", "scram-sha-256", "scram-sha-512", "plain");
             takeText("user", null);

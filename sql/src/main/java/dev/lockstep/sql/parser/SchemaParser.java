@@ -87,10 +87,14 @@ final class SchemaParser {
         }
         for (CatalogConnector.Request request : CatalogConnector.Request.values()) {
             if (tokens.accept(Ascii.toLowerCase(request.name()).split("_"))) {
-                return new AlterConnector(new AlterOptions(kind, name, Map.of(), List.of()), request);
+                boolean hasOffsets = request == CatalogConnector.Request.ACCEPT_GAP && tokens.accept("at");
+                return new AlterConnector(
+                        new AlterOptions(kind, name, Map.of(), List.of()),
+                        request,
+                        hasOffsets ? tokens.expectString() : "");
             }
         }
-        return new AlterConnector(parseAlterOptions(kind, name), CatalogConnector.Request.RETRY);
+        return new AlterConnector(parseAlterOptions(kind, name), CatalogConnector.Request.RETRY, "");
     }
 
     private AlterOptions parseAlterOptions(ObjectKind kind, String name) {

@@ -119,8 +119,9 @@ public sealed interface StatementSyntax {
         public static final String COMMAND_TAG = "REFRESH MATERIALIZED VIEW";
     }
 
-    /** ALTER SOURCE or ALTER SINK. */
-    record AlterConnector(AlterOptions change, CatalogConnector.Request request) implements SchemaChange {}
+    /** ALTER SOURCE or ALTER SINK. {@code acceptedOffsets} is the argument of ACCEPT GAP AT, or empty. */
+    record AlterConnector(AlterOptions change, CatalogConnector.Request request, String acceptedOffsets)
+            implements SchemaChange {}
 
     record DropObjects(ObjectKind kind, List<String> names, boolean ifExists, boolean cascade)
             implements SchemaChange {}

@@ -48,6 +48,10 @@ final class ChangeBuffer {
         return memoryBytes;
     }
 
+    boolean hasSpilled() {
+        return !runOffsets.isEmpty();
+    }
+
     boolean isEmpty() {
         return weightsByRow.isEmpty() && runOffsets.isEmpty();
     }

@@ -25,7 +25,7 @@ import java.util.Set;
  * while the previous one ran, so a slow database gets fewer, consolidated changes.
  */
 public final class PostgresSink implements Connector {
-    static final Duration IDLE_COMMIT_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration IDLE_COMMIT_INTERVAL = Duration.ofSeconds(1);
     private static final Duration HOLD_INTERVAL = Duration.ofSeconds(5);
 
     /** The failures after which a feed cannot resume from its cursor. */
@@ -44,7 +44,7 @@ public final class PostgresSink implements Connector {
     @Override
     public void runAttempt() throws IOException, SQLException, InterruptedException {
         List<CatalogView> views = context.getRelations(CatalogView.class);
-        try (Connection connection = database.connectInEpoch();
+        try (Connection connection = database.connect();
                 SinkWriter writer = new SinkWriter(database, connection, views)) {
             // The database may have been replaced or restored since the last report.
             context.reportCurrentAsOf(writer.getCursor());
@@ -67,23 +67,10 @@ public final class PostgresSink implements Connector {
                 if (writer.getCursor() == CursorTable.NO_CURSOR || !SNAPSHOT_CAUSES.contains(failure.getCode())) {
                     throw failure;
                 }
-                throw resetCursor(connection, writer, String.valueOf(failure.getMessage()));
+                writer.resetCursor();
+                throw ConnectorException.createTransient("%s; the sink takes a new snapshot", failure.getMessage());
             }
         }
-    }
-
-    @Override
-    public void releaseResources(boolean isRetry) {
-        cluster.releaseHistory(context.getDefinition().id());
-    }
-
-    /** Returns the attempt's failure. If the cursor is that of a running copy of this cluster, it advances and the reset fails. */
-    private static ConnectorException resetCursor(Connection connection, SinkWriter writer, String cause)
-            throws SQLException, InterruptedException {
-        connection.rollback();
-        Thread.sleep(CursorTable.OWNER_TIMEOUT);
-        writer.resetCursor();
-        return ConnectorException.createTransient("%s; the sink takes a new snapshot", cause);
     }
 
     /** Commits only at the end of a timestamp at which no view is in error, since an error withholds changes. */
@@ -91,16 +78,8 @@ public final class PostgresSink implements Connector {
             throws IOException, SQLException, InterruptedException {
         IntervalTimer commitTimer = new IntervalTimer(IDLE_COMMIT_INTERVAL);
         IntervalTimer holdTimer = new IntervalTimer(HOLD_INTERVAL);
-        IntervalTimer heartbeatTimer = new IntervalTimer(IDLE_COMMIT_INTERVAL);
-        long heartbeatTimestamp = 0;
         while (true) {
             List<FeedEvent> events = feed.takeEvents(IDLE_COMMIT_INTERVAL);
-            // A gateway that is cut off from its cluster stays silent, so that its successor ends its session.
-            long publishedTimestamp = cluster.gateway().getPublishedTimestamp();
-            if (publishedTimestamp > heartbeatTimestamp && heartbeatTimer.restartIfElapsed()) {
-                heartbeatTimestamp = publishedTimestamp;
-                writer.sendHeartbeat();
-            }
             FeedEvent lastConsistent = events.stream()
                     .filter(event -> event.isComplete() && event.errors().isEmpty())
                     .reduce((_, later) -> later)
@@ -108,6 +87,8 @@ public final class PostgresSink implements Connector {
             for (FeedEvent event : events) {
                 addEvent(event, spool, writer);
                 if (event == lastConsistent && (writer.hasChanges() || commitTimer.restartIfElapsed())) {
+                    // The cursor is saved with its epoch, which the gateway may know only after a strict read.
+                    context.checkActive(cluster.fetchCatalog());
                     writer.commitChanges(event.timestamp());
                     context.reportPosition(Long.toString(event.timestamp()));
                     context.reportCurrentAsOf(event.timestamp());

@@ -4,6 +4,7 @@ import static dev.lockstep.connectors.postgres.PostgresDatabase.executeUpdate;
 import static dev.lockstep.connectors.postgres.PostgresDatabase.queryRows;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterators;
 import com.google.common.hash.Hashing;
 import dev.lockstep.connectors.postgres.sink.ChangeBuffer.Change;
@@ -25,8 +26,8 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyIn;
 
@@ -40,9 +41,13 @@ final class TargetTable {
     private static final int MAX_DELETE_ROW_COUNT = 100_000;
     private static final int COPY_BUFFER_BYTES = 1 << 16;
 
+    /** Larger changes use COPY, which is faster for each row, but takes round trips of its own. */
+    private static final int MAX_PIPELINED_BYTES = 256 << 10;
+
     private record Deletion(String hash, long rowCount) {}
 
     private final Connection connection;
+    private final StatementPipeline pipeline;
     private final String name;
     private final List<Column> columns;
     private final ColumnCodec codec = new ColumnCodec();
@@ -52,11 +57,9 @@ final class TargetTable {
     /** The sum of {@link #computeChecksum} over the written rows, modulo 2^64. Valid after a snapshot or {@link #loadChecksum}. */
     private long checksum;
 
-    /** The server's count of inserted rows before the last scan, plus those that this sink has inserted since. Negative before a scan. */
-    private long expectedInsertCount = Long.MIN_VALUE;
-
-    TargetTable(Connection connection, String qualifiedName, List<Column> columns) {
+    TargetTable(Connection connection, StatementPipeline pipeline, String qualifiedName, List<Column> columns) {
         this.connection = connection;
+        this.pipeline = pipeline;
         this.name = qualifiedName;
         this.columns = columns;
     }
@@ -98,20 +101,6 @@ final class TargetTable {
                 .getFirst();
     }
 
-    /** Calls {@link #loadChecksum} unless the server's statistics show only this sink's insertions since the last call. */
-    void loadChecksumAfterForeignInserts() throws SQLException {
-        // The second term counts the insertions that this session has not reported yet. -1 means that none are counted.
-        long insertCount =
-                queryRows(connection, """
-                SELECT CASE WHEN current_setting('track_counts')::boolean
-                    THEN pg_stat_get_tuples_inserted(target) + pg_stat_get_xact_tuples_inserted(target) ELSE -1 END
-                FROM to_regclass(?) AS target""", row -> row.getLong(1), name).getFirst();
-        if (insertCount < 0 || insertCount != expectedInsertCount) {
-            loadChecksum();
-            expectedInsertCount = insertCount;
-        }
-    }
-
     void addRows(byte[] encodedRows) {
         Batch rows = new Batch(columns.size());
         codec.decodeBatch(new ByteReader(encodedRows), rows, pool);
@@ -122,26 +111,27 @@ final class TargetTable {
     }
 
     /** Creates the table or deletes its rows. TRUNCATE would show an empty table to the readers of earlier snapshots. */
-    void prepareSnapshot() throws SQLException {
+    void prepareSnapshot(WriteGuard guard) throws SQLException {
         checksum = 0;
         if (checkExisting()) {
+            // Nobody can disable a trigger under this lock.
+            executeUpdate(connection, "LOCK TABLE %s IN ROW EXCLUSIVE MODE".formatted(name));
+            guard.protectTable(name);
             executeUpdate(connection, "DELETE FROM " + name);
             return;
         }
         executeUpdate(connection, "CREATE TABLE %s (%s)".formatted(name, String.join(", ", listColumnDefinitions())));
         // Without a replica identity, a publication of all tables would forbid deletes.
         executeUpdate(connection, "ALTER TABLE %s REPLICA IDENTITY FULL".formatted(name));
-        // No dump has an index of this name, so a restore into this table adds its own, which causes a snapshot.
-        executeUpdate(
-                connection,
-                "CREATE INDEX %1$s_%2$016x ON %3$s (%1$s)"
-                        .formatted(HASH_COLUMN, ThreadLocalRandom.current().nextLong(), name));
+        executeUpdate(connection, "CREATE INDEX ON %s (%s)".formatted(name, HASH_COLUMN));
+        guard.protectTable(name);
     }
 
     /** Deletes before it inserts, so that a unique index holds throughout if it holds afterward. */
     void writeChanges() throws IOException, SQLException {
         buffer.scanChanges(changes -> deleteRetractedRows(Iterators.filter(changes, change -> change.weight() < 0)));
-        buffer.scanChanges(changes -> copyInsertedRows(Iterators.filter(changes, change -> change.weight() > 0)));
+        ChangeBuffer.ChangeReader inserter = isPipelined() ? this::insertRows : this::copyInsertedRows;
+        buffer.scanChanges(changes -> inserter.readChanges(Iterators.filter(changes, change -> change.weight() > 0)));
         buffer.clearChanges();
     }
 
@@ -151,9 +141,7 @@ final class TargetTable {
                 columns.stream().map(Column::name).toArray(String[]::new));
         List<String> definitions = new ArrayList<>();
         for (int index = 0; index < columns.size(); index++) {
-            Column column = columns.get(index);
-            DataType type = column.type().kind() == DataType.UNKNOWN.kind() ? DataType.TEXT : column.type();
-            definitions.add(SqlText.quoteIdentifier(names.get(index)) + " " + type);
+            definitions.add(SqlText.quoteIdentifier(names.get(index)) + " " + getTargetType(index));
         }
         definitions.add(SqlText.quoteIdentifier(HASH_COLUMN) + " uuid");
         return definitions;
@@ -165,20 +153,26 @@ final class TargetTable {
                 MAX_DELETE_ROW_COUNT);
         while (batches.hasNext()) {
             deleteRows(batches.next());
+            if (!isPipelined()) {
+                pipeline.executeStatements();
+            }
         }
     }
 
     private void deleteRows(List<Deletion> deletions) throws SQLException {
         long expectedCount = deletions.stream().mapToLong(Deletion::rowCount).sum();
         deletions.forEach(deletion -> checksum -= deletion.rowCount * computeChecksum(deletion.hash));
-        long deletedCount = executeUpdate(
-                connection,
+        pipeline.addStatement(
                 """
                 DELETE FROM %1$s WHERE ctid = ANY (ARRAY(
                     SELECT copies.ctid FROM unnest(?::uuid[], ?::bigint[]) AS retracted (hash, row_count), LATERAL (
                         SELECT ctid FROM %1$s target WHERE target.%2$s = retracted.hash LIMIT retracted.row_count) copies))""".formatted(name, HASH_COLUMN),
+                deletedCount -> checkDeletedCount(deletedCount, expectedCount),
                 deletions.stream().map(Deletion::hash).toArray(String[]::new),
                 deletions.stream().mapToLong(Deletion::rowCount).toArray());
+    }
+
+    private void checkDeletedCount(long deletedCount, long expectedCount) {
         if (deletedCount != expectedCount) {
             throw ConnectorException.createPermanent(
                     "table %s has %d of the %d rows to delete, so something else has changed it;"
@@ -187,22 +181,69 @@ final class TargetTable {
         }
     }
 
+    private DataType getTargetType(int columnIndex) {
+        DataType type = columns.get(columnIndex).type();
+        return type.kind() == DataType.UNKNOWN.kind() ? DataType.TEXT : type;
+    }
+
+    private boolean isPipelined() {
+        return !buffer.hasSpilled() && buffer.getMemoryBytes() <= MAX_PIPELINED_BYTES;
+    }
+
+    private String formatColumnList() {
+        return columns.stream()
+                .map(column -> SqlText.quoteIdentifier(column.name()) + ", ")
+                .collect(Collectors.joining("", "", HASH_COLUMN));
+    }
+
+    /** Adds one INSERT with an array for each column. */
+    private void insertRows(Iterator<Change> insertions) throws SQLException {
+        List<Change> changes = ImmutableList.copyOf(insertions);
+        if (changes.isEmpty()) {
+            return;
+        }
+        List<String[]> rows =
+                changes.stream().map(change -> change.row().split("\t", -1)).toList();
+        List<Object> arrays = new ArrayList<>();
+        StringBuilder values = new StringBuilder();
+        StringBuilder aliases = new StringBuilder();
+        for (int index = 0; index < columns.size(); index++) {
+            int columnIndex = index;
+            arrays.add(rows.stream().map(row -> parseField(row[columnIndex])).toArray(String[]::new));
+            values.append("c%d::%s, ".formatted(index, getTargetType(index)));
+            aliases.append("c%d, ".formatted(index));
+        }
+        String[] hashes = changes.stream().map(change -> hashRow(change.row())).toArray(String[]::new);
+        for (int index = 0; index < hashes.length; index++) {
+            checksum += changes.get(index).weight() * computeChecksum(hashes[index]);
+        }
+        arrays.add(hashes);
+        arrays.add(changes.stream().mapToLong(Change::weight).toArray());
+        pipeline.addStatement(
+                """
+                INSERT INTO %s (%s) SELECT %s hash
+                FROM unnest(%s ?::uuid[], ?::bigint[]) AS inserted (%s hash, weight), generate_series(1, weight)""".formatted(name, formatColumnList(), values, "?::text[], ".repeat(columns.size()), aliases),
+                _ -> {},
+                arrays.toArray());
+    }
+
+    private static @Nullable String parseField(String copyText) {
+        return copyText.equals("\\N") ? null : copyText.translateEscapes();
+    }
+
     private void copyInsertedRows(Iterator<Change> insertions) throws SQLException {
         if (!insertions.hasNext()) {
             return;
         }
-        String columnList = columns.stream()
-                .map(column -> SqlText.quoteIdentifier(column.name()) + ", ")
-                .collect(Collectors.joining());
+        pipeline.executeStatements();
         CopyIn copy = connection
                 .unwrap(PGConnection.class)
                 .getCopyAPI()
-                .copyIn("COPY %s (%s%s) FROM STDIN".formatted(name, columnList, HASH_COLUMN));
+                .copyIn("COPY %s (%s) FROM STDIN".formatted(name, formatColumnList()));
         ByteWriter lines = new ByteWriter();
         while (insertions.hasNext()) {
             Change change = insertions.next();
             String hash = hashRow(change.row());
-            expectedInsertCount += change.weight();
             checksum += change.weight() * computeChecksum(hash);
             byte[] line = (change.row() + hash + "\n").getBytes(UTF_8);
             for (long remainingCount = change.weight(); remainingCount > 0; remainingCount--) {

@@ -24,6 +24,9 @@ abstract class SinkFixture {
     static final String SINK_SESSIONS_QUERY =
             "SELECT pid FROM pg_stat_activity WHERE datname = current_database() AND application_name LIKE 'lockstep%'";
 
+    /** Lets a session write the tables like a sink. */
+    static final String BYPASS_GUARD = "SET lockstep.is_sink = on;";
+
     private String databaseName;
     Connection target;
 
@@ -48,6 +51,12 @@ abstract class SinkFixture {
         cluster.execute(expandName(
                 "CREATE SINK $v FROM %s INTO postgres WITH (host = '127.0.0.1', port = %d, database = %s, user = postgres)"
                         .formatted(viewNames, SERVER.getPort(), databaseName)));
+    }
+
+    void stopSink() {
+        CLUSTER.execute(expandName("ALTER SINK $v SET (user = absent)"));
+        waitForFailure(CLUSTER, "does not exist");
+        waitUntil(() -> assertThat(queryTarget(SINK_SESSIONS_QUERY)).isEmpty());
     }
 
     void waitForValue(String expectedValue) {

@@ -1,6 +1,5 @@
 package dev.lockstep.connectors.postgres.sink;
 
-import static dev.lockstep.connectors.ConnectorCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.connectors.ConnectorCluster;
@@ -43,7 +42,7 @@ final class SinkOwnershipTest extends SinkFixture {
     void repairsItsTableOnRequestAndSucceedsADroppedSink() throws SQLException {
         createViewAndSink(CLUSTER, "1");
         waitForValue("1");
-        PostgresDatabase.executeUpdate(target, expandName("UPDATE $v SET value = 7"));
+        PostgresDatabase.executeUpdate(target, expandName(BYPASS_GUARD + "UPDATE $v SET value = 7"));
         CLUSTER.execute(expandName("ALTER SINK $v RESNAPSHOT"));
         waitForValue("1");
 
@@ -74,26 +73,13 @@ final class SinkOwnershipTest extends SinkFixture {
                 UPDATE $v SET value = 7;
                 UPDATE lockstep_cursors SET cursor_timestamp = 1, instance_id = 'other/' || split_part(instance_id, '/', 2) || '/999999/0'""");
 
-        waitForValue("1");
-    }
-
-    @Test
-    void takesASnapshotIfACopyOfTheClusterHasWrittenItsCursor() throws SQLException {
-        createViewAndSink(CLUSTER, "1");
-        waitForValue("1");
-
-        changeWhileStopped("""
-                UPDATE $v SET value = 7;
-                UPDATE lockstep_cursors SET instance_id = regexp_replace(instance_id, '^(([^/]*/){3}[^/]*).*', '\\1/12345')""");
-
+        CLUSTER.execute(expandName("ALTER SINK $v RESUME"));
         waitForValue("1");
     }
 
     private void changeWhileStopped(String script) throws SQLException {
-        CLUSTER.execute(expandName("ALTER SINK $v SET (user = absent)"));
-        waitForFailure(CLUSTER, "does not exist");
-        waitUntil(() -> assertThat(queryTarget(SINK_SESSIONS_QUERY)).isEmpty());
-        executeInTarget(script);
+        stopSink();
+        executeInTarget(BYPASS_GUARD + script);
         CLUSTER.execute(expandName("ALTER SINK $v SET (user = postgres)"));
     }
 }

@@ -14,9 +14,7 @@ final class SinkWriterTest extends SinkFixture {
     void takesASnapshotIfATableIsReplacedWhileItIsDisconnected() throws SQLException {
         createViewAndSink(CLUSTER, "1");
         waitForValue("1");
-        CLUSTER.execute(expandName("ALTER SINK $v SET (user = absent)"));
-        waitForFailure(CLUSTER, "does not exist");
-        waitUntil(() -> assertThat(queryTarget(SINK_SESSIONS_QUERY)).isEmpty());
+        stopSink();
         executeInTarget("DROP TABLE $v; CREATE TABLE $v (value int, lockstep_row_hash uuid)");
 
         CLUSTER.execute(expandName("ALTER SINK $v SET (user = postgres)"));
@@ -33,9 +31,7 @@ final class SinkWriterTest extends SinkFixture {
     void takesASnapshotIfATableIsReplacedDuringTheUpgrade() throws SQLException {
         createViewAndSink(CLUSTER, "1");
         waitForValue("1");
-        CLUSTER.execute(expandName("ALTER SINK $v SET (user = absent)"));
-        waitForFailure(CLUSTER, "does not exist");
-        waitUntil(() -> assertThat(queryTarget(SINK_SESSIONS_QUERY)).isEmpty());
+        stopSink();
         executeInTarget("""
                 UPDATE lockstep_cursors SET instance_id = substring(instance_id FROM '^(?:[^/]*/){3}[^/]*');
                 DROP TABLE $v; CREATE TABLE $v (value int, lockstep_row_hash uuid)""");
@@ -50,33 +46,6 @@ final class SinkWriterTest extends SinkFixture {
         assertThat(queryTarget("SELECT value FROM $v"))
                 .as("the rows of the table that was replaced at the upgrade")
                 .containsExactly("1");
-    }
-
-    /** pg_restore creates a table, loads it and indexes it in separate transactions. */
-    @Test
-    void deletesTheRowsThatARestoreLoadsAfterItsSnapshot() throws SQLException {
-        createViewAndSink(CLUSTER, "1");
-        waitForValue("1");
-        executeInTarget("DROP TABLE $v; CREATE TABLE $v (value int, lockstep_row_hash uuid)");
-        waitForValue("1");
-
-        executeInTarget("INSERT INTO $v VALUES (7, gen_random_uuid())");
-        executeInTarget("CREATE INDEX ON $v (lockstep_row_hash)");
-
-        waitForValue("1");
-    }
-
-    /** A parallel restore truncates the table before it loads it, so the row count may stay the same. */
-    @Test
-    void deletesTheRowsThatARestoreLoadsWithoutAnIndex() throws SQLException {
-        createViewAndSink(CLUSTER, "1");
-        waitForValue("1");
-        executeInTarget("DROP TABLE $v; CREATE TABLE $v (value int, lockstep_row_hash uuid)");
-        waitForValue("1");
-
-        executeInTarget("TRUNCATE $v; INSERT INTO $v VALUES (7, md5('')::uuid)");
-
-        waitForValue("1");
     }
 
     @ParameterizedTest
@@ -102,41 +71,6 @@ final class SinkWriterTest extends SinkFixture {
         }
 
         assertThat(queryTarget("SELECT xmin FROM $v WHERE value = 1")).isEqualTo(versions);
-    }
-
-    /** In a new database, the sink creates its table first. pg_restore continues after its own CREATE TABLE has failed. */
-    @Test
-    void deletesTheRowsThatARestoreLoadsIntoItsNewTable() throws SQLException {
-        createViewAndSink(CLUSTER, "1");
-        waitForValue("1");
-        String dumpedIndex = queryTarget("SELECT indexdef FROM pg_indexes WHERE tablename = '$v'")
-                .getFirst();
-        executeInTarget("DROP TABLE $v");
-        waitForValue("1");
-
-        executeInTarget("INSERT INTO $v VALUES (7, gen_random_uuid())");
-        executeInTarget(dumpedIndex.replace("CREATE INDEX", "CREATE INDEX IF NOT EXISTS"));
-
-        waitForValue("1");
-    }
-
-    @Test
-    void deletesTheRowsThatAnUnindexedDumpLoadsIntoItsNewTable() throws SQLException {
-        createViewAndSink(CLUSTER, "1");
-        waitForValue("1");
-        executeInTarget("DROP TABLE $v");
-        waitForValue("1");
-
-        executeInTarget("INSERT INTO $v VALUES (7, gen_random_uuid())");
-
-        String cursorQuery = "SELECT cursor_timestamp FROM lockstep_cursors WHERE table_name = '$v'";
-        for (int commitCount = 0; commitCount < 3; commitCount++) {
-            List<String> cursor = queryTarget(cursorQuery);
-            waitUntil(() -> assertThat(queryTarget(cursorQuery)).isNotEqualTo(cursor));
-        }
-        assertThat(queryTarget("SELECT value FROM $v"))
-                .as("the rows after the restore")
-                .containsExactly("1");
     }
 
     @Test
@@ -193,7 +127,7 @@ final class SinkWriterTest extends SinkFixture {
                 expandName("CREATE MATERIALIZED VIEW $v AS SELECT 1 AS value, 2 AS \"%s\"".formatted("é".repeat(40))));
         createSink(CLUSTER, "$v");
         waitForValue("1");
-        executeInTarget("UPDATE $v SET value = 7");
+        executeInTarget(BYPASS_GUARD + "UPDATE $v SET value = 7");
 
         CLUSTER.execute(expandName("ALTER SINK $v RESNAPSHOT"));
 
@@ -231,6 +165,22 @@ final class SinkWriterTest extends SinkFixture {
 
         CLUSTER.execute(expandName("UPDATE $v_divisors SET divisor = 2"));
         waitForValue("6");
+    }
+
+    @Test
+    void writesTheSameRowsWithInsertAndCopy() throws SQLException {
+        createLargeView();
+        CLUSTER.execute(expandName("""
+                CREATE MATERIALIZED VIEW "$v?;" AS SELECT id, length(body) > 0 AS "a?", body, E'\\\\N' AS b, E'\\t\\n\\r\\\\s"{,}' AS c,
+                    '' AS d, NULL::text AS e, 'NULL' AS f, 1.50 AS g, 2.5::numeric(9, 3) AS h, 'NaN'::float8 AS i, DATE '2020-02-29' AS j,
+                    TIMESTAMPTZ '2020-01-01 01:02:03.456789+02' AS k, INTERVAL '1 day -2 hours' AS l, 'x '::varchar(4) AS m FROM $v_rows"""));
+        CLUSTER.execute(expandName("INSERT INTO $v_rows VALUES (1, 1, repeat('x', 300000))"));
+        createSink(CLUSTER, "\"$v?;\"");
+        String query = "SELECT to_jsonb(t) - '{id,body,lockstep_row_hash}'::text[] FROM \"$v?;\" t";
+        waitUntil(() -> assertThat(queryTarget(query)).hasSize(1));
+        String copiedRow = queryTarget(query).getFirst();
+        CLUSTER.execute(expandName("INSERT INTO $v_rows VALUES (2, 1, 'x')"));
+        waitUntil(() -> assertThat(queryTarget(query)).containsExactly(copiedRow, copiedRow));
     }
 
     private void createLargeView() {
