@@ -6,11 +6,11 @@
 
 **Cause.** On full disks, `WorkerCoordinator.releaseGarbage` drops the older checkpoints once no `AS OF` read needs them. It left the replay floor at the oldest, and only a new checkpoint raised that.
 
-**Fix.** It raises the floor to 65 s before the newest checkpoint, the highest value that a new checkpoint gives it. Nothing stored changes.
+**First fix.** It raised the floor to 65 s before the newest checkpoint. The input of those 65 s had to stay, because one fence decided on input and on uncommitted feed history.
+So did the file that the fence lay in, since compaction expected the fence to pass it soon.
 
-**Not fixed.** The input of those 65 s stays. The garbage fence follows the floor, and a blob's id has the uptime that its writer last heard of, so without a margin the fence could pass feed history from after the checkpoint.
-So does the one file that the fence lies in: `Segment.hasReclaimableGarbage` expects the fence to pass it soon. Compacting it once the fence has stopped was not attempted.
+**Fix.** [Write leases](../storage-leases.md) retain that history, so the floor rises to the checkpoint itself. A full disk compacts the file that the fence lies in once the fence has stopped.
 
-**Tests.** `FullLogDisksTest.deletesCoveredInputThatLeavesNoRoomForACheckpoint`, and the expected failure `deletesCoveredInputThatSharesAFileWithLaterInput`.
+**Tests.** `FullLogDisksTest.deletesCoveredInputThatLeavesNoRoomForACheckpoint` and `deletesCoveredInputThatSharesAFileWithLaterInput`.
 
-**Check.** An independent model-run reading found no fault, and a real cluster with abandoned checkpoints lost no row when all nodes were killed; that run ended before any input expired.
+**Check of the first fix.** An independent model-run reading found no fault, and a real cluster with abandoned checkpoints lost no row when all nodes were killed; that run ended before any input expired.
