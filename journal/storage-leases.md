@@ -48,6 +48,19 @@ That gain is the lease table's alone. The tree's own gain, with 16 bytes of payl
 
 The last column is why a log node sweeps in slices: it shares its event loop with the writes of input.
 
+## Checks
+
+`InputLogSimulationTest` passed 460 seeds. Three planted bugs show that its invariants can fail:
+
+| Planted bug | Failed seeds | Invariant |
+|---|---|---|
+| Blobs that are newer than the leases are not kept | 8 of 8 | `REACHABLE_IS_RETAINED` |
+| An update of the leases has no precondition | 2 of 20 | `REACHABLE_IS_RETAINED` |
+| Old roots are never released | 3 of 3 | `BOUNDED_STORAGE` |
+
+One real cluster of build 2bbc5462 was killed, upgraded, and killed again after 5 s. After a `DROP TABLE`, its checkpoint and history files shrank from 303 to 69 MB within two minutes.
+It then restarted with empty caches and gave the same answers.
+
 ## Wrong guesses and traps
 
 - The plan was to give history a manifest root. Working through the full-disk tests showed that ranges were needed for the deleted part anyway, and they then made the root unnecessary.
