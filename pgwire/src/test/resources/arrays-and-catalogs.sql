@@ -23,6 +23,9 @@ SELECT '{1,x}'::int[];
 
 SELECT 't'::regclass, 'public.t'::regclass::text, 'int8'::regtype, 1043::regtype, to_regclass('absent'), 'x' || 't'::regclass;
 SELECT 'absent'::regclass;
+SELECT to_regclass('pg_catalog.t'), to_regclass('PUBLIC."t"'), to_regtype('int'), 'varchar(3)'::regtype, 'int8[]'::regtype;
+SELECT unnest('{3,1,NULL}'::int[]);
+SELECT id, generate_series(3, id::int) FROM t WHERE id < 5 ORDER BY 1, 2;
 SELECT attname, attnum, format_type(atttypid, atttypmod), attnotnull, atttypid::regtype FROM pg_attribute
 WHERE attrelid IN ('t'::regclass, 't_pkey'::regclass) AND attnum > 0 ORDER BY attrelid, attnum;
 SELECT indexrelid::regclass, indkey, indkey[0], array_upper(indkey, 1), conkey, pg_get_constraintdef(c.oid), pg_get_indexdef(indexrelid, 1, true)

@@ -13,7 +13,7 @@ final class MissingFunctions {
             | regexp_(match|matches|count|instr|substr) | to_(number|ascii|jsonb?|tsvector|tsquery) | normalize | unistr
             | make_(time|interval) | (clock|statement)_timestamp | timeofday | current_time | localtime | num_(non)?nulls
             | corr | mode | unnest | cardinality | generate_series | row_to_json | nextval | currval
-            | current_setting | set_config | current_timestamp | localtimestamp""", Pattern.COMMENTS);
+            | has_\\w+_privilege | aclexplode | txid_\\w+ | inet_\\w+ | current_setting | set_config | current_timestamp | localtimestamp""", Pattern.COMMENTS);
     private static final Pattern SIGNATURES = Pattern.compile("""
             to_char\\[(REAL|DOUBLE|INTERVAL),\\ (TEXT|VARCHAR|UNKNOWN)] | age\\[(DATE|TIMESTAMP(TZ)?)]
             | make_timestamptz\\[(\\w+,\\ ){6}\\w+] | regexp_replace\\[(\\w+,\\ ){3}(SMALLINT|INTEGER).*""", Pattern.COMMENTS);

@@ -26,7 +26,8 @@ public final class ArrayText {
             Pattern.DOTALL);
     private static final Pattern ESCAPE = Pattern.compile("\\\\(.)", Pattern.DOTALL);
     private static final Pattern UNQUOTED = Pattern.compile("[^\\s\"\\\\{},]+");
-    private static final Pattern EMPTY_ARRAY = Pattern.compile("\\{\\s*}");
+    private static final Pattern UNSUPPORTED_FORM = Pattern.compile("\\{\\s*+\\{|\\[-?\\d++:|\\{[^\"\\\\]*+\\\\");
+private static final Pattern EMPTY_ARRAY = Pattern.compile("\\{\\s*}");
 
     /** The characters of {@code \s}. Other control characters are not quoted, so they belong to their element. */
     private static final CharMatcher WHITESPACE = CharMatcher.anyOf(" \t\n\013\f\r");
@@ -53,9 +54,10 @@ public final class ArrayText {
                 return elements;
             }
         }
-        throw LockstepException.format(
-                ErrorCode.INVALID_TEXT_REPRESENTATION,
-                "malformed or multidimensional array literal: %s",
+        if (UNSUPPORTED_FORM.matcher(text).lookingAt()) {
+throw new LockstepException(ErrorCode.FEATURE_NOT_SUPPORTED, "an array literal with several dimensions, bounds or a backslash outside quotes is not supported");
+}
+throw LockstepException.format(ErrorCode.INVALID_TEXT_REPRESENTATION, "malformed array literal: %s",
                 TextInput.quoteValue(text));
     }
 

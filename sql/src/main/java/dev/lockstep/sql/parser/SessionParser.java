@@ -41,7 +41,7 @@ final class SessionParser {
                 yield new Statement.NoOperation("UNLISTEN");
             }
             case "set" -> parseSet();
-            case "reset" -> new Statement.SetVariable(parseVariableName(), null, false);
+            case "reset" -> tokens.accept("role") ? new Statement.NoOperation("RESET") : new Statement.SetVariable(parseVariableName(), null, false);
             case "show" -> new Statement.ShowVariable(parseVariableName());
             case "fetch" -> parseFetch();
             case "close" -> new Statement.CloseCursor(parseNameOrAll());
@@ -112,7 +112,10 @@ final class SessionParser {
             return new Statement.SetTransactionModes(parseTransactionModes(true));
         }
         boolean isLocal = !tokens.accept("session") && tokens.accept("local");
-        tokens.refuse("SET ROLE", "role");
+        if (tokens.accept("role")) {
+tokens.acceptAny("to", "=");
+return new Statement.SetRole(tokens.accept("none") ? null : OptionParser.parseValue(tokens));
+}
         tokens.refuse("SET SESSION AUTHORIZATION", "authorization");
         boolean isTimeZone = tokens.isAt("time", "zone");
         String name = parseVariableName();

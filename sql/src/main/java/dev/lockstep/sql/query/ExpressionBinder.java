@@ -190,7 +190,9 @@ final class ExpressionBinder {
         List<ExpressionSyntax> operands = call.operands();
         if (operands.getFirst() instanceof RowConstructor && operands.getLast() instanceof ScalarSubquery) {
             throw SqlErrors.createUnsupported("a comparison of a row with a subquery other than by IN, ANY or ALL");
-        } else if (call.symbol().equals("||") && operands.size() == 2) {
+        } else if (Set.of("@>", "<@", "&&").contains(call.symbol())) {
+throw SqlErrors.createUnsupported("the operator " + call.symbol());
+} else if (call.symbol().equals("||") && operands.size() == 2) {
             return bindScalarFunction(call.symbol(), scope.bindAll(operands));
         } else if (operands.size() != 2) {
             return Calls.bindOperator(call.symbol(), scope.bindAll(operands));

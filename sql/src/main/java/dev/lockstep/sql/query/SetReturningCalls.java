@@ -1,5 +1,10 @@
 package dev.lockstep.sql.query;
 
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import org.jspecify.annotations.Nullable;
+import dev.lockstep.sql.syntax.ExpressionSyntax.ArrayConstructor;
+import dev.lockstep.sql.syntax.ExpressionSyntax.NullConstant;
 import dev.lockstep.core.DataType;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.Literal;
@@ -47,7 +52,12 @@ final class SetReturningCalls {
     }
 
     static BoundQuery bindSelect(SelectSyntax select, List<SortItem> ordering, Scope scope) {
-        SetReturningCalls calls = new SetReturningCalls();
+        if (select.items().size() == 1 && select.items().getFirst().expression() instanceof FunctionCall call && call.name().equals("unnest")
+&& select.from().isEmpty() && !select.distinct() && select.where() == null && select.grouping() == null && select.having() == null && ordering.isEmpty()
+&& findConstantArray(call.arguments(), scope) instanceof Literal array) {
+return unnestConstant(array, SelectList.getName(select.items().getFirst()));
+}
+SetReturningCalls calls = new SetReturningCalls();
         List<SelectItem> items = select.items().stream().map(calls::rewriteItem).toList();
         if (calls.rowCounts.isEmpty()) {
             return SelectBinder.bindSelect(select, ordering, scope);
@@ -69,16 +79,17 @@ final class SetReturningCalls {
                         select.having(),
                         select.windows()),
                 scope);
-        BoundQuery query = binder.bind(
-                select.distinct()
-                        ? ordering
-                        : Plans.concatenate(ordering, List.of(new SortItem(POSITION, false, false))));
-        if (binder.combinesRows()
-                || items.stream().anyMatch(item -> item.expression().equals(new AllColumns(null)))) {
-            throw SqlErrors.createUnsupported("a set-returning function beside *, an aggregate or a window function");
-        }
-        return query;
-    }
+        if (select.distinctKeys().isEmpty() && items.stream().noneMatch(item -> item.expression().equals(new AllColumns(null)))) {
+try {
+BoundQuery query = binder.bind(select.distinct() ? ordering : Plans.concatenate(ordering, List.of(new SortItem(POSITION, false, false))));
+if (!binder.combinesRows()) { return query; }
+} catch (LockstepException failure) {
+// The position is not a group key.
+if (failure.getCode() != ErrorCode.GROUPING_ERROR) { throw failure; }
+}
+}
+throw SqlErrors.createUnsupported("a set-returning function beside *, DISTINCT ON, an aggregate or a window function");
+}
 
     /** Binds any function as an item of FROM. One with several columns is the subquery of {@code lockstep.f_rows}. */
     static BoundQuery bindTable(TableFunction function, Scope scope) {
@@ -91,24 +102,25 @@ final class SetReturningCalls {
         } else if (name.equals("generate_series")
                 || (!isSetReturning(name, arguments.size()) && !SCALAR_TABLE_FUNCTIONS.contains(name))) {
             return BoundQuery.of(SeriesBinder.bindSeries(function, scope), List.of(name));
-        } else if (name.equals("unnest")
-                && isConstant(arguments.getFirst())
-                && scope.bind(arguments.getFirst()) instanceof Literal array
-                && array.type().isArray()
-                && array.value() != null) {
-            return unnestConstant(array);
         }
         return bindSelect(SelectSyntax.of(FunctionCall.of(name, arguments), List.of()), List.of(), scope);
     }
 
-    private static boolean isConstant(ExpressionSyntax syntax) {
-        return syntax instanceof TypeCast cast
-                ? isConstant(cast.operand())
-                : syntax instanceof StringConstant || syntax instanceof ParameterMarker;
+    private static @Nullable Literal findConstantArray(List<ExpressionSyntax> arguments, Scope scope) {
+return arguments.size() == 1 && isConstant(arguments.getFirst()) && scope.bind(arguments.getFirst()) instanceof Literal array && array.type().isArray() && array.value() != null ? array : null;
+}
+
+private static boolean isConstant(ExpressionSyntax syntax) {
+        return switch (syntax) {
+case TypeCast cast -> isConstant(cast.operand());
+case ArrayConstructor array -> array.elements().stream().allMatch(SetReturningCalls::isConstant);
+case StringConstant _, NumberConstant _, NullConstant _, ParameterMarker _ -> true;
+default -> false;
+};
     }
 
     /** Parses {@code array} once, whereas a subscript would parse it for each element. */
-    private static BoundQuery unnestConstant(Literal array) {
+    private static BoundQuery unnestConstant(Literal array, String columnName) {
         List<List<Expression>> rows = new ArrayList<>();
         for (Expression element : ArrayExpressions.listElements(array)) {
             rows.add(List.of(element, Plans.createBigint(rows.size())));
@@ -117,7 +129,7 @@ final class SetReturningCalls {
                 new LogicalPlan.ConstantRows(rows, List.of(array.type().getElementType(), DataType.BIGINT));
         List<Expression> columns = Plans.getColumns(plan);
         return new BoundQuery(
-                plan, List.of("unnest"), columns.subList(0, 1), List.of(new SortKey(columns.getLast(), false, false)));
+                plan, List.of(columnName), columns.subList(0, 1), List.of(new SortKey(columns.getLast(), false, false)));
     }
 
     private SelectItem rewriteItem(SelectItem item) {

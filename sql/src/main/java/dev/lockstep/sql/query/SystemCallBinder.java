@@ -95,7 +95,9 @@ final class SystemCallBinder {
 
     /** Binds an explicit cast. Between text and a type such as {@code regclass}, that is a lookup. */
     Expression bindCast(Expression operand, DataType target) {
-        if (CatalogTypes.isOidAlias(target) && operand.type().isText()) {
+        if (CatalogTypes.isOidAlias(target) && operand instanceof Literal(String text, DataType _) && text.matches("\\d{1,9}")) {
+return new Literal(Long.valueOf(text), target);
+} else if (CatalogTypes.isOidAlias(target) && operand.type().isText()) {
             Expression name = Coercions.resolveUnknown(operand);
             ErrorCode code =
                     target.toString().equals("regclass") ? ErrorCode.UNDEFINED_TABLE : ErrorCode.UNDEFINED_OBJECT;

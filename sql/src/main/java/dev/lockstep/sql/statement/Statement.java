@@ -185,7 +185,10 @@ public sealed interface Statement {
 
     record DiscardAll() implements Statement {}
 
-    record CreateSavepoint(String name) implements Statement {}
+    /** SET ROLE; {@code name} is null for NONE. */
+record SetRole(@Nullable String name) implements Statement {}
+
+record CreateSavepoint(String name) implements Statement {}
 
     record ReleaseSavepoint(String name) implements Statement {}
 

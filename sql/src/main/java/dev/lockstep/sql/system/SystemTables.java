@@ -1,5 +1,9 @@
 package dev.lockstep.sql.system;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import com.google.common.base.Strings;
 import com.google.common.collect.MapMaker;
 import dev.lockstep.core.Column;
@@ -39,7 +43,12 @@ final class SystemTables {
     private static final Map<String, String> QUALIFIED_DEFINITIONS =
             new MapMaker().weakKeys().makeMap();
 
-    private record Field<T>(String name, DataType type, Function<T, @Nullable Object> getter) {}
+    /** The large tables that do not depend on the session. One query may refer to them dozens of times. */
+private static final Set<String> CACHED_TABLE_NAMES = Set.of("lockstep.relations", "lockstep.columns");
+
+private static final Cache<Catalog, Map<String, BoundQuery>> CACHED_TABLES = CacheBuilder.newBuilder().weakKeys().softValues().maximumSize(1).build();
+
+private record Field<T>(String name, DataType type, Function<T, @Nullable Object> getter) {}
 
     private record Attribute(CatalogRelation relation, int index) {
         Column getColumn() {
@@ -147,6 +156,10 @@ final class SystemTables {
     }
 
     static @Nullable BoundQuery findTable(String name, Catalog catalog) {
+return CACHED_TABLE_NAMES.contains(name) ? CACHED_TABLES.asMap().computeIfAbsent(catalog, _ -> new ConcurrentHashMap<>()).computeIfAbsent(name, _ -> buildTable(name, catalog)) : buildTable(name, catalog);
+}
+
+private static @Nullable BoundQuery buildTable(String name, Catalog catalog) {
         return switch (name) {
             case "lockstep.relations" -> createTable(listRelationFields(catalog), catalog.getRelations().stream());
             case "lockstep.columns" ->

@@ -53,14 +53,17 @@ CREATE FUNCTION lockstep.fold_identifier(written text) RETURN CASE
 
 CREATE FUNCTION lockstep.find_oid(alias_name text, written text) RETURN (
     SELECT min(oid) FROM lockstep.object_names
-    WHERE alias = alias_name AND lockstep.fold_identifier(name)
-        = lockstep.fold_identifier(regexp_replace(written, '^"?(public|pg_catalog)"?\.', '')));
+    WHERE alias = alias_name
+        AND name = lockstep.fold_identifier(regexp_replace(written, '^"?(public|pg_catalog)"?\.|\([\d, ]+\)$', '', 'gi'))
+        AND schema_name = coalesce(substring(lower(written) FROM '^"?(public|pg_catalog)"?\.'), schema_name));
 
 CREATE FUNCTION lockstep.parse_oid(alias_name text, written text)
 RETURN CASE WHEN written ~ '^\d+$' THEN written::int4 ELSE lockstep.find_oid(alias_name, written) END;
 
 CREATE FUNCTION lockstep.format_oid(alias_name text, object_oid oid) RETURN coalesce(
-    (SELECT min(prefix || name) FROM lockstep.object_names WHERE alias = alias_name AND oid = object_oid AND is_canonical),
+    (SELECT CASE WHEN min(schema_name) = 'public' AND NOT lockstep.is_public_visible() THEN 'public.' ELSE '' END
+        || CASE alias_name WHEN 'regtype' THEN min(name) ELSE quote_ident(min(name)) END
+     FROM lockstep.object_names WHERE alias = alias_name AND oid = object_oid AND is_canonical),
     CASE object_oid WHEN 0 THEN '-' ELSE object_oid::text END);
 
 CREATE FUNCTION to_regclass(written text) RETURN lockstep.find_oid('regclass', written)::regclass;
@@ -142,8 +145,8 @@ CREATE FUNCTION pg_get_indexdef(key_oid oid, column_number int4, is_pretty bool)
     WHEN 0 THEN pg_get_indexdef(key_oid)
     ELSE (SELECT min(quote_ident(attname)) FROM pg_catalog.pg_attribute WHERE attrelid = key_oid AND attnum = column_number) END;
 
-CREATE FUNCTION obj_description(object_oid oid, catalog_name text) RETURN
-CASE WHEN object_oid = 2200 AND catalog_name = 'pg_namespace' THEN 'standard public schema' END;
+CREATE FUNCTION obj_description(object_oid oid, catalog_name text)
+RETURN CASE WHEN object_oid = 2200 AND catalog_name = 'pg_namespace' THEN 'standard public schema' END;
 
 -- Lockstep has no other comments, sizes of single relations, advisory locks, functions, rules, sequences or statistics objects.
 

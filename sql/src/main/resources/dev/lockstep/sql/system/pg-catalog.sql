@@ -130,15 +130,17 @@ FROM lockstep.primary_keys;
 
 -- The names of regclass and the other aliases of oid. Only a canonical name is printed.
 CREATE VIEW lockstep.object_names AS
-SELECT 'regclass' AS alias, oid, CASE WHEN lockstep.is_public_visible() THEN '' ELSE 'public.' END AS prefix,
-    quote_ident(relname) AS name, true AS is_canonical
-FROM pg_catalog.pg_class
-UNION ALL SELECT 'regclass', oid, '', name, true FROM lockstep.catalog_tables
-UNION ALL SELECT 'regtype', oid, '', sql_name, true FROM lockstep.types
-UNION ALL SELECT 'regtype', oid, '', name, false FROM lockstep.types WHERE name <> sql_name
+SELECT 'regclass' AS alias, oid, 'public' AS schema_name, relname AS name, true AS is_canonical FROM pg_catalog.pg_class
+UNION ALL SELECT 'regclass', oid, 'pg_catalog', name, true FROM lockstep.catalog_tables
+UNION ALL SELECT 'regtype', oid, 'pg_catalog', sql_name, true FROM lockstep.types
+UNION ALL SELECT 'regtype', oid, 'pg_catalog', name, false FROM lockstep.types WHERE name <> sql_name
+UNION ALL SELECT 'regtype', array_oid, 'pg_catalog', name || '[]', false FROM lockstep.types WHERE array_oid <> 0
+UNION ALL SELECT 'regtype', oid, 'pg_catalog', name, false FROM (VALUES
+    (23, 'int'), (1007, 'int[]'), (1700, 'decimal'), (1231, 'decimal[]'), (701, 'float'), (1022, 'float[]'), (1042, 'char'))
+    AS t (oid, name)
 UNION ALL SELECT 'regnamespace', oid, '', nspname, true FROM pg_catalog.pg_namespace
-UNION ALL SELECT 'regrole', oid, '', quote_ident(rolname), true FROM pg_catalog.pg_roles
-UNION ALL SELECT 'regproc', 750, '', 'array_in', true;
+UNION ALL SELECT 'regrole', oid, '', rolname, true FROM pg_catalog.pg_roles
+UNION ALL SELECT 'regproc', 750, 'pg_catalog', 'array_in', true;
 
 CREATE VIEW pg_catalog.pg_rewrite AS
 SELECT (oid + 500000000)::oid AS oid, '_RETURN' AS rulename, oid::oid AS ev_class, '1' AS ev_type, 'O' AS ev_enabled, true AS is_instead,
