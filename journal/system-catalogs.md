@@ -29,6 +29,8 @@ series of positions. That parses the array once for each element, so a constant 
   savepoint after writes works if none followed it. Undoing only some writes needs a marker in the uploaded chunks, and is refused.
 - A comparison of 45 further statements with PostgreSQL found wrong answers: `DISTINCT ON` beside `unnest` lost rows (now refused),
   and `to_regclass('pg_catalog.t')` found a user's table. The type names `int` and `varchar(3)` were not found.
+- An independent test found more: an outer filter hid the failure of an unrolled recursion, `WITH TIES` beside `unnest` lost rows,
+  `array_agg(DISTINCT)` kept 1.0 and 1.00, and an unordered `array_agg` sorted as text.
 
 ## pg_dump
 

@@ -23,6 +23,7 @@ SELECT '{1,x}'::int[];
 
 SELECT 't'::regclass, 'public.t'::regclass::text, 'int8'::regtype, 1043::regtype, to_regclass('absent'), 'x' || 't'::regclass;
 SELECT 'absent'::regclass;
+SELECT ARRAY(SELECT * FROM generate_series(1, 12)), concat(ARRAY[1], 'x'), array_position('{1}'::int2[], 100000);
 SELECT to_regclass('pg_catalog.t'), to_regclass('PUBLIC."t"'), to_regtype('int'), 'varchar(3)'::regtype, 'int8[]'::regtype;
 SELECT unnest('{3,1,NULL}'::int[]);
 SELECT id, generate_series(3, id::int) FROM t WHERE id < 5 ORDER BY 1, 2;

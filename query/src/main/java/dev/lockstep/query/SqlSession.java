@@ -481,10 +481,12 @@ public final class SqlSession {
             }
             case Statement.RollbackToSavepoint(String name) -> rollBackToSavepoint(name);
             case Statement.SetRole(String name) -> {
-if (name != null && !name.equals(login.userName())) { throw SqlErrors.createUnsupported("SET ROLE to another user"); }
-yield new Command("SET");
-}
-case Statement.NoOperation(String tag) -> new Command(tag);
+                if (name != null && !name.equals(login.userName())) {
+                    throw SqlErrors.createUnsupported("SET ROLE to another user");
+                }
+                yield new Command("SET");
+            }
+            case Statement.NoOperation(String tag) -> new Command(tag);
             case Statement.SetConfig(Statement.SetVariable set, String columnName) -> {
                 settings.setValue(set.name(), set.value(), set.isLocal());
                 yield TextRows.create("SELECT", columnName, List.of(settings.getValue(set.name())));

@@ -27,7 +27,7 @@ public final class ArrayText {
     private static final Pattern ESCAPE = Pattern.compile("\\\\(.)", Pattern.DOTALL);
     private static final Pattern UNQUOTED = Pattern.compile("[^\\s\"\\\\{},]+");
     private static final Pattern UNSUPPORTED_FORM = Pattern.compile("\\{\\s*+\\{|\\[-?\\d++:|\\{[^\"\\\\]*+\\\\");
-private static final Pattern EMPTY_ARRAY = Pattern.compile("\\{\\s*}");
+    private static final Pattern EMPTY_ARRAY = Pattern.compile("\\{\\s*}");
 
     /** The characters of {@code \s}. Other control characters are not quoted, so they belong to their element. */
     private static final CharMatcher WHITESPACE = CharMatcher.anyOf(" \t\n\013\f\r");
@@ -55,10 +55,12 @@ private static final Pattern EMPTY_ARRAY = Pattern.compile("\\{\\s*}");
             }
         }
         if (UNSUPPORTED_FORM.matcher(text).lookingAt()) {
-throw new LockstepException(ErrorCode.FEATURE_NOT_SUPPORTED, "an array literal with several dimensions, bounds or a backslash outside quotes is not supported");
-}
-throw LockstepException.format(ErrorCode.INVALID_TEXT_REPRESENTATION, "malformed array literal: %s",
-                TextInput.quoteValue(text));
+            throw new LockstepException(
+                    ErrorCode.FEATURE_NOT_SUPPORTED,
+                    "an array literal with several dimensions, bounds or a backslash outside quotes is not supported");
+        }
+        throw LockstepException.format(
+                ErrorCode.INVALID_TEXT_REPRESENTATION, "malformed array literal: %s", TextInput.quoteValue(text));
     }
 
     /** Returns the text that PostgreSQL prints for the array, so that equal arrays have equal texts. */

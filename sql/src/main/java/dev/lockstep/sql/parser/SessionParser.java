@@ -41,7 +41,10 @@ final class SessionParser {
                 yield new Statement.NoOperation("UNLISTEN");
             }
             case "set" -> parseSet();
-            case "reset" -> tokens.accept("role") ? new Statement.NoOperation("RESET") : new Statement.SetVariable(parseVariableName(), null, false);
+            case "reset" ->
+                tokens.accept("role")
+                        ? new Statement.NoOperation("RESET")
+                        : new Statement.SetVariable(parseVariableName(), null, false);
             case "show" -> new Statement.ShowVariable(parseVariableName());
             case "fetch" -> parseFetch();
             case "close" -> new Statement.CloseCursor(parseNameOrAll());
@@ -113,9 +116,9 @@ final class SessionParser {
         }
         boolean isLocal = !tokens.accept("session") && tokens.accept("local");
         if (tokens.accept("role")) {
-tokens.acceptAny("to", "=");
-return new Statement.SetRole(tokens.accept("none") ? null : OptionParser.parseValue(tokens));
-}
+            tokens.acceptAny("to", "=");
+            return new Statement.SetRole(tokens.accept("none") ? null : OptionParser.parseValue(tokens));
+        }
         tokens.refuse("SET SESSION AUTHORIZATION", "authorization");
         boolean isTimeZone = tokens.isAt("time", "zone");
         String name = parseVariableName();

@@ -7,6 +7,7 @@ import dev.lockstep.core.LockstepException;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.ColumnReference;
 import dev.lockstep.expression.binding.Coercions;
+import dev.lockstep.expression.value.WordComparator;
 import dev.lockstep.plan.logical.AggregateCall;
 import dev.lockstep.plan.logical.AggregateFunction;
 import dev.lockstep.plan.logical.SortKey;
@@ -45,6 +46,12 @@ final class AggregateBinder {
                     ErrorCode.INVALID_COLUMN_REFERENCE,
                     "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list");
         }
+        if (call.distinct()
+                && call.name().equals("array_agg")
+                && arguments.stream()
+                        .anyMatch(value -> !WordComparator.forType(value.type()).isEqualityIdentity())) {
+            throw SqlErrors.createUnsupported("array_agg(DISTINCT) of a type whose equal values can differ");
+        }
         QueryLevel owner = findOwner(
                 Plans.concatenate(
                         arguments,
@@ -54,9 +61,9 @@ final class AggregateBinder {
                         .subList(
                                 firstColumnIndex,
                                 scope.context().getResolvedColumns().size()));
-        List<SortKey> concatenationOrdering = (ordering.isEmpty() && !call.distinct()
-                        ? owner.getInputOrdering()
-                        : ordering.isEmpty() ? getDistinctOrdering(call, arguments) : ordering)
+        List<SortKey> concatenationOrdering = (ordering.isEmpty()
+                        ? getImplicitOrdering(call, arguments, owner)
+                        : ordering)
                 .stream()
                         .map(key -> key.mapExpression(value -> Aggregates.guardOperand(value, filter)))
                         .toList();
@@ -73,11 +80,12 @@ final class AggregateBinder {
                 .expand();
     }
 
-    /** PostgreSQL finds distinct values by sorting them. Without an ordering, they would sort as text. */
-    private static List<SortKey> getDistinctOrdering(FunctionCall call, List<Expression> arguments) {
-        return call.name().equals("array_agg")
+    /** PostgreSQL finds distinct values by sorting them. Without any ordering, an array's elements would sort as text. */
+    private static List<SortKey> getImplicitOrdering(FunctionCall call, List<Expression> arguments, QueryLevel owner) {
+        List<SortKey> inputOrdering = call.distinct() ? List.of() : owner.getInputOrdering();
+        return inputOrdering.isEmpty() && call.name().equals("array_agg")
                 ? Lists.transform(arguments, value -> new SortKey(Coercions.resolveUnknown(value), false, false))
-                : List.of();
+                : inputOrdering;
     }
 
     Expression bindGrouping(List<Expression> arguments) {

@@ -123,7 +123,10 @@ final class ArrayExpressions {
         if (isVector(array) || !(elementType.isInteger() || elementType.isText())) {
             throw SqlErrors.createUnsupported("searching a value of type " + array.type());
         }
-        Expression element = Coercions.coerce(arguments.getLast(), elementType, CoercionContext.ASSIGNMENT);
+        Expression element = Coercions.coerce(
+                arguments.getLast(),
+                elementType.isInteger() ? DataType.BIGINT : elementType,
+                CoercionContext.ASSIGNMENT);
         if (!arguments.getLast().type().equals(DataType.UNKNOWN)
                 && (elementType.isInteger()
                         ? !arguments.getLast().type().isInteger()

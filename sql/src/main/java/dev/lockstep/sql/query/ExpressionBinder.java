@@ -191,8 +191,8 @@ final class ExpressionBinder {
         if (operands.getFirst() instanceof RowConstructor && operands.getLast() instanceof ScalarSubquery) {
             throw SqlErrors.createUnsupported("a comparison of a row with a subquery other than by IN, ANY or ALL");
         } else if (Set.of("@>", "<@", "&&").contains(call.symbol())) {
-throw SqlErrors.createUnsupported("the operator " + call.symbol());
-} else if (call.symbol().equals("||") && operands.size() == 2) {
+            throw SqlErrors.createUnsupported("the operator " + call.symbol());
+        } else if (call.symbol().equals("||") && operands.size() == 2) {
             return bindScalarFunction(call.symbol(), scope.bindAll(operands));
         } else if (operands.size() != 2) {
             return Calls.bindOperator(call.symbol(), scope.bindAll(operands));
@@ -366,7 +366,7 @@ throw SqlErrors.createUnsupported("the operator " + call.symbol());
                         name,
                         CONCATENATIONS.contains(name)
                                 ? arguments.stream()
-                                        .map(new SystemCallBinder(scope)::formatOidAlias)
+                                        .map(new SystemCallBinder(scope)::formatDerivedValue)
                                         .toList()
                                 : StringTypes.alignArguments(name, arguments, scope.context()))
                 : Coercions.coerce(new Now(), clockType, CoercionContext.EXPLICIT);

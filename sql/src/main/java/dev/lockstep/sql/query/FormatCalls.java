@@ -43,7 +43,7 @@ final class FormatCalls {
         if (!values.hasNext()) {
             throw new LockstepException(ErrorCode.INVALID_PARAMETER_VALUE, "too few arguments for format()");
         }
-        Expression text = ArrayExpressions.formatValue(calls.formatOidAlias(values.next()));
+        Expression text = ArrayExpressions.formatValue(calls.formatDerivedValue(values.next()));
         return switch (specifier) {
             case "%s" -> text;
             case "%I" ->

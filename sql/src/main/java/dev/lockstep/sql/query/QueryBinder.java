@@ -146,6 +146,10 @@ public final class QueryBinder {
         if (offset == 0 && limit == TopK.UNLIMITED) {
             return query;
         }
+        // A set-returning function appends its position to the ordering, which would break the ties.
+        if (syntax.withTies() && query.ordering().size() > syntax.ordering().size()) {
+            throw SqlErrors.createUnsupported("WITH TIES beside a set-returning function");
+        }
         LogicalPlan plan = syntax.withTies() && limit > 0
                 ? limitWithTies(query, offset, limit)
                 : new TopK(query.plan(), List.of(), query.ordering(), offset, limit);

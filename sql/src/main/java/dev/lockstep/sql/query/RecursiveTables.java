@@ -80,7 +80,11 @@ record RecursiveTables(String name, SetOperation union, Scope scope) {
         }
         LogicalPlan failure = new Filter(
                 bindIteration(iteration).plan(), new Failure(ErrorCode.FEATURE_NOT_SUPPORTED, DataType.BOOLEAN));
-        return combineRows(union, result, BoundQuery.of(failure, result.names()));
+        // Below a limit, no condition of a reader can drop a row before it fails.
+        return combineRows(
+                union,
+                result,
+                BoundQuery.of(new LogicalPlan.TopK(failure, List.of(), List.of(), 0, 1), result.names()));
     }
 
     private BoundQuery combineRows(SetOperation operation, BoundQuery left, BoundQuery right) {

@@ -1,11 +1,8 @@
 package dev.lockstep.sql.query;
 
+import dev.lockstep.core.DataType;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
-import org.jspecify.annotations.Nullable;
-import dev.lockstep.sql.syntax.ExpressionSyntax.ArrayConstructor;
-import dev.lockstep.sql.syntax.ExpressionSyntax.NullConstant;
-import dev.lockstep.core.DataType;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.Literal;
 import dev.lockstep.plan.logical.LogicalPlan;
@@ -14,8 +11,10 @@ import dev.lockstep.sql.SqlErrors;
 import dev.lockstep.sql.decorrelation.Plans;
 import dev.lockstep.sql.syntax.ExpressionSyntax;
 import dev.lockstep.sql.syntax.ExpressionSyntax.AllColumns;
+import dev.lockstep.sql.syntax.ExpressionSyntax.ArrayConstructor;
 import dev.lockstep.sql.syntax.ExpressionSyntax.ColumnName;
 import dev.lockstep.sql.syntax.ExpressionSyntax.FunctionCall;
+import dev.lockstep.sql.syntax.ExpressionSyntax.NullConstant;
 import dev.lockstep.sql.syntax.ExpressionSyntax.NumberConstant;
 import dev.lockstep.sql.syntax.ExpressionSyntax.ParameterMarker;
 import dev.lockstep.sql.syntax.ExpressionSyntax.ScalarSubquery;
@@ -32,6 +31,7 @@ import dev.lockstep.sql.system.SystemDefinitions.SystemFunction;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Rewrites a SELECT with functions such as {@code unnest} in its select list to a join with the positions of their rows.
@@ -52,12 +52,19 @@ final class SetReturningCalls {
     }
 
     static BoundQuery bindSelect(SelectSyntax select, List<SortItem> ordering, Scope scope) {
-        if (select.items().size() == 1 && select.items().getFirst().expression() instanceof FunctionCall call && call.name().equals("unnest")
-&& select.from().isEmpty() && !select.distinct() && select.where() == null && select.grouping() == null && select.having() == null && ordering.isEmpty()
-&& findConstantArray(call.arguments(), scope) instanceof Literal array) {
-return unnestConstant(array, SelectList.getName(select.items().getFirst()));
-}
-SetReturningCalls calls = new SetReturningCalls();
+        if (select.items().size() == 1
+                && select.items().getFirst().expression() instanceof FunctionCall call
+                && call.name().equals("unnest")
+                && select.from().isEmpty()
+                && !select.distinct()
+                && select.where() == null
+                && select.grouping() == null
+                && select.having() == null
+                && ordering.isEmpty()
+                && findConstantArray(call.arguments(), scope) instanceof Literal array) {
+            return unnestConstant(array, SelectList.getName(select.items().getFirst()));
+        }
+        SetReturningCalls calls = new SetReturningCalls();
         List<SelectItem> items = select.items().stream().map(calls::rewriteItem).toList();
         if (calls.rowCounts.isEmpty()) {
             return SelectBinder.bindSelect(select, ordering, scope);
@@ -79,17 +86,26 @@ SetReturningCalls calls = new SetReturningCalls();
                         select.having(),
                         select.windows()),
                 scope);
-        if (select.distinctKeys().isEmpty() && items.stream().noneMatch(item -> item.expression().equals(new AllColumns(null)))) {
-try {
-BoundQuery query = binder.bind(select.distinct() ? ordering : Plans.concatenate(ordering, List.of(new SortItem(POSITION, false, false))));
-if (!binder.combinesRows()) { return query; }
-} catch (LockstepException failure) {
-// The position is not a group key.
-if (failure.getCode() != ErrorCode.GROUPING_ERROR) { throw failure; }
-}
-}
-throw SqlErrors.createUnsupported("a set-returning function beside *, DISTINCT ON, an aggregate or a window function");
-}
+        if (select.distinctKeys().isEmpty()
+                && items.stream().noneMatch(item -> item.expression().equals(new AllColumns(null)))) {
+            try {
+                BoundQuery query = binder.bind(
+                        select.distinct()
+                                ? ordering
+                                : Plans.concatenate(ordering, List.of(new SortItem(POSITION, false, false))));
+                if (!binder.combinesRows()) {
+                    return query;
+                }
+            } catch (LockstepException failure) {
+                // The position is not a group key.
+                if (failure.getCode() != ErrorCode.GROUPING_ERROR) {
+                    throw failure;
+                }
+            }
+        }
+        throw SqlErrors.createUnsupported(
+                "a set-returning function beside *, DISTINCT ON, an aggregate or a window function");
+    }
 
     /** Binds any function as an item of FROM. One with several columns is the subquery of {@code lockstep.f_rows}. */
     static BoundQuery bindTable(TableFunction function, Scope scope) {
@@ -107,16 +123,22 @@ throw SqlErrors.createUnsupported("a set-returning function beside *, DISTINCT O
     }
 
     private static @Nullable Literal findConstantArray(List<ExpressionSyntax> arguments, Scope scope) {
-return arguments.size() == 1 && isConstant(arguments.getFirst()) && scope.bind(arguments.getFirst()) instanceof Literal array && array.type().isArray() && array.value() != null ? array : null;
-}
+        return arguments.size() == 1
+                        && isConstant(arguments.getFirst())
+                        && scope.bind(arguments.getFirst()) instanceof Literal array
+                        && array.type().isArray()
+                        && array.value() != null
+                ? array
+                : null;
+    }
 
-private static boolean isConstant(ExpressionSyntax syntax) {
+    private static boolean isConstant(ExpressionSyntax syntax) {
         return switch (syntax) {
-case TypeCast cast -> isConstant(cast.operand());
-case ArrayConstructor array -> array.elements().stream().allMatch(SetReturningCalls::isConstant);
-case StringConstant _, NumberConstant _, NullConstant _, ParameterMarker _ -> true;
-default -> false;
-};
+            case TypeCast cast -> isConstant(cast.operand());
+            case ArrayConstructor array -> array.elements().stream().allMatch(SetReturningCalls::isConstant);
+            case StringConstant _, NumberConstant _, NullConstant _, ParameterMarker _ -> true;
+            default -> false;
+        };
     }
 
     /** Parses {@code array} once, whereas a subscript would parse it for each element. */
@@ -129,7 +151,10 @@ default -> false;
                 new LogicalPlan.ConstantRows(rows, List.of(array.type().getElementType(), DataType.BIGINT));
         List<Expression> columns = Plans.getColumns(plan);
         return new BoundQuery(
-                plan, List.of(columnName), columns.subList(0, 1), List.of(new SortKey(columns.getLast(), false, false)));
+                plan,
+                List.of(columnName),
+                columns.subList(0, 1),
+                List.of(new SortKey(columns.getLast(), false, false)));
     }
 
     private SelectItem rewriteItem(SelectItem item) {

@@ -95,9 +95,11 @@ final class SystemCallBinder {
 
     /** Binds an explicit cast. Between text and a type such as {@code regclass}, that is a lookup. */
     Expression bindCast(Expression operand, DataType target) {
-        if (CatalogTypes.isOidAlias(target) && operand instanceof Literal(String text, DataType _) && text.matches("\\d{1,9}")) {
-return new Literal(Long.valueOf(text), target);
-} else if (CatalogTypes.isOidAlias(target) && operand.type().isText()) {
+        if (CatalogTypes.isOidAlias(target)
+                && operand instanceof Literal(String text, DataType _)
+                && text.matches("\\d{1,9}")) {
+            return new Literal(Long.valueOf(text), target);
+        } else if (CatalogTypes.isOidAlias(target) && operand.type().isText()) {
             Expression name = Coercions.resolveUnknown(operand);
             ErrorCode code =
                     target.toString().equals("regclass") ? ErrorCode.UNDEFINED_TABLE : ErrorCode.UNDEFINED_OBJECT;
@@ -113,15 +115,21 @@ return new Literal(Long.valueOf(text), target);
                             text, DataType.TIMESTAMPTZ, scope.context().getZone()),
                     target);
         }
-        return Coercions.coerce(target.isText() ? formatOidAlias(operand) : operand, target, CoercionContext.EXPLICIT);
+        return Coercions.coerce(
+                target.isText() && !target.isArray() ? formatDerivedValue(operand) : operand,
+                target,
+                CoercionContext.EXPLICIT);
     }
 
-    /** Returns the name that a value of a type such as {@code regclass} prints as, and any other value unchanged. */
-    Expression formatOidAlias(Expression value) {
+    /** Returns the text of an array or of a type such as {@code regclass}, and any other value unchanged. */
+    Expression formatDerivedValue(Expression value) {
+        if (value.type().isArray()) {
+            return Coercions.relabel(value, DataType.TEXT);
+        }
         return CatalogTypes.isOidAlias(value.type()) ? callLookup("lockstep.format_oid", value.type(), value) : value;
     }
 
-    /** Applies {@link #formatOidAlias} to the outputs of a statement's query. */
+    /** Replaces the outputs of a statement's query that have a type such as {@code regclass} by their names. */
     BoundQuery formatOidAliases(BoundQuery query) {
         if (query.getColumns().stream().noneMatch(column -> CatalogTypes.isOidAlias(column.type()))) {
             return query;

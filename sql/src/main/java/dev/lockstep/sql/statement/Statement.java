@@ -186,9 +186,9 @@ public sealed interface Statement {
     record DiscardAll() implements Statement {}
 
     /** SET ROLE; {@code name} is null for NONE. */
-record SetRole(@Nullable String name) implements Statement {}
+    record SetRole(@Nullable String name) implements Statement {}
 
-record CreateSavepoint(String name) implements Statement {}
+    record CreateSavepoint(String name) implements Statement {}
 
     record ReleaseSavepoint(String name) implements Statement {}
 

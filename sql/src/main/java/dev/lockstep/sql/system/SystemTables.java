@@ -1,10 +1,8 @@
 package dev.lockstep.sql.system;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Set;
+import com.google.common.base.Strings;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import com.google.common.base.Strings;
 import com.google.common.collect.MapMaker;
 import dev.lockstep.core.Column;
 import dev.lockstep.core.DataType;
@@ -27,6 +25,8 @@ import dev.lockstep.sql.query.ViewText;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -44,11 +44,12 @@ final class SystemTables {
             new MapMaker().weakKeys().makeMap();
 
     /** The large tables that do not depend on the session. One query may refer to them dozens of times. */
-private static final Set<String> CACHED_TABLE_NAMES = Set.of("lockstep.relations", "lockstep.columns");
+    private static final Set<String> CACHED_TABLE_NAMES = Set.of("lockstep.relations", "lockstep.columns");
 
-private static final Cache<Catalog, Map<String, BoundQuery>> CACHED_TABLES = CacheBuilder.newBuilder().weakKeys().softValues().maximumSize(1).build();
+    private static final Cache<Catalog, Map<String, BoundQuery>> CACHED_TABLES =
+            CacheBuilder.newBuilder().weakKeys().softValues().maximumSize(1).build();
 
-private record Field<T>(String name, DataType type, Function<T, @Nullable Object> getter) {}
+    private record Field<T>(String name, DataType type, Function<T, @Nullable Object> getter) {}
 
     private record Attribute(CatalogRelation relation, int index) {
         Column getColumn() {
@@ -156,10 +157,15 @@ private record Field<T>(String name, DataType type, Function<T, @Nullable Object
     }
 
     static @Nullable BoundQuery findTable(String name, Catalog catalog) {
-return CACHED_TABLE_NAMES.contains(name) ? CACHED_TABLES.asMap().computeIfAbsent(catalog, _ -> new ConcurrentHashMap<>()).computeIfAbsent(name, _ -> buildTable(name, catalog)) : buildTable(name, catalog);
-}
+        return CACHED_TABLE_NAMES.contains(name)
+                ? CACHED_TABLES
+                        .asMap()
+                        .computeIfAbsent(catalog, _ -> new ConcurrentHashMap<>())
+                        .computeIfAbsent(name, _ -> buildTable(name, catalog))
+                : buildTable(name, catalog);
+    }
 
-private static @Nullable BoundQuery buildTable(String name, Catalog catalog) {
+    private static @Nullable BoundQuery buildTable(String name, Catalog catalog) {
         return switch (name) {
             case "lockstep.relations" -> createTable(listRelationFields(catalog), catalog.getRelations().stream());
             case "lockstep.columns" ->

@@ -58,7 +58,8 @@ class BinderTest {
             UPDATE accounts SET id = id + 1 => FEATURE_NOT_SUPPORTED
             DELETE FROM accounts WHERE id IN (SELECT 1) => FEATURE_NOT_SUPPORTED
             DELETE FROM totals => WRONG_OBJECT_TYPE
-            DELETE FROM accounts WHERE id = ANY ('{{1},{2}}') => INVALID_TEXT_REPRESENTATION
+            DELETE FROM accounts WHERE id = ANY ('{{1},{2}}') => FEATURE_NOT_SUPPORTED
+            DELETE FROM accounts WHERE id = ANY ('{1,') => INVALID_TEXT_REPRESENTATION
             DELETE FROM lockstep.missed_updates => WRONG_OBJECT_TYPE
             SUBSCRIBE accounts => WRONG_OBJECT_TYPE
             SUBSCRIBE totals WITH (filter.other = 'true') => FEATURE_NOT_SUPPORTED
