@@ -31,6 +31,8 @@ class SqlFuzzTest {
             CREATE MATERIALIZED VIEW m ( x ) WITH ( history_retention = '1 hour' ) AS SELECT a FROM t ; DROP TABLE IF EXISTS t , n CASCADE
             COPY ( SUBSCRIBE v WITH ( filter.v = 'a > 1' , min_interval_ms = 5 ) AFTER '3-1' ) TO STDOUT WITH ( FORMAT csv , HEADER ) ; COPY t ( a ) FROM STDIN CSV DELIMITER ';'
             BEGIN READ ONLY ; SET LOCAL max_staleness = '1s' ; DECLARE k CURSOR FOR SELECT 1 ; FETCH 10 FROM k ; CLOSE ALL ; EXPLAIN v ; COMMIT
+            SELECT ( ARRAY [ a , 1 ] || 2 ) [ 1 ] , unnest ( '{1,2}' :: int [ ] ) , a = ANY ( ARRAY ( SELECT a FROM v ) ) , format ( '%s%I' , b , c ) , array_remove ( ARRAY [ c ] , 'x' ) FROM t
+            CREATE INDEX i ON t USING btree ( a DESC , lower ( c ) ) INCLUDE ( b ) WHERE a > 1 ; LOCK t IN ACCESS SHARE MODE ; SAVEPOINT s ; ROLLBACK TO s ; SELECT set_config ( 'a' , 'b' , true )
             GRANT READ , WRITE ON t TO u ; ALTER USER u NOSUPERUSER ; CREATE SINK s FROM v INTO postgres WITH ( host = 'h' , database = 'd' , user = 'u' , port = 1 ) ; ALTER TABLE t RESET ( retention )
             """;
 

@@ -60,9 +60,11 @@ final class SetReturningCalls {
                 && select.where() == null
                 && select.grouping() == null
                 && select.having() == null
-                && ordering.isEmpty()
-                && findConstantArray(call.arguments(), scope) instanceof Literal array) {
-            return unnestConstant(array, SelectList.getName(select.items().getFirst()));
+                && ordering.isEmpty()) {
+            Literal array = findConstantArray(call.arguments(), scope);
+            if (array != null) {
+                return unnestConstant(array, SelectList.getName(select.items().getFirst()));
+            }
         }
         SetReturningCalls calls = new SetReturningCalls();
         List<SelectItem> items = select.items().stream().map(calls::rewriteItem).toList();
