@@ -187,6 +187,12 @@ public final class SequencerNode {
         }
     }
 
+    /** Returns whether this node leads, and the workers are down or have yet to compute the input of their outage. */
+    public boolean isBufferingInput() {
+        Leadership leader = getLeadership();
+        return leader != null && leader.getIssuer().isBufferingInput();
+    }
+
     /** Spaces timestamps so that a worker which replays a step in at most {@code millis} catches up; 0 ends that. */
     public void setReplayStepMillis(int millis) {
         Leadership leader = getLeadership();

@@ -33,13 +33,13 @@ public final class WriteAdmission {
         this.environment = environment;
     }
 
-    /** Polls {@code source} from now on. While no worker reports, the last known capacity applies. */
+    /** Polls {@code source} from now on. While no worker reports or the log buffers input, the last known capacity applies. */
     public void pollCapacity(Supplier<CompletableFuture<WriteCapacity>> source) {
         Runnable scheduleNext = () -> environment.getScheduler().schedule(POLL_INTERVAL, () -> pollCapacity(source));
         environment.whenComplete(
                 source.get(),
                 reported -> {
-                    if (reported.worker() != null) {
+                    if (reported.worker() != null && (!reported.hasBufferedInput() || capacity.worker() == null)) {
                         capacity = reported;
                         bytesBeforeLastPoll = bytesSinceLastPoll;
                         bytesSinceLastPoll = 0;

@@ -142,6 +142,10 @@ final class Pacer {
                 TIMESTAMP_BYTES_PER_NODE * nodeCount.getAsInt(), MIN_TIMESTAMP_LIMIT_BYTES, MAX_TIMESTAMP_LIMIT_BYTES);
     }
 
+    boolean isBufferingInput() {
+        return backlog.isBuffering();
+    }
+
     boolean isBacklogFull() {
         return backlog.isFull();
     }

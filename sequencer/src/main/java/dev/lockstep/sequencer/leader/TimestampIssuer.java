@@ -130,6 +130,10 @@ public final class TimestampIssuer {
         issueWhenDue();
     }
 
+    public boolean isBufferingInput() {
+        return pacer.isBufferingInput();
+    }
+
     /** Commits the next timestamp if it is due, and otherwise sets the timer. */
     public void issueWhenDue() {
         pacer.recordProgress(followers.getReadyTimestamp());

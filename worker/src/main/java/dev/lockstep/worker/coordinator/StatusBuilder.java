@@ -46,7 +46,7 @@ final class StatusBuilder {
                 pending == null ? rescalingMissingLogBytes : 0);
     }
 
-    WriteCapacity buildWriteCapacity() {
+    WriteCapacity buildWriteCapacity(boolean hasBufferedInput) {
         var workers = serving.getWorkers().stream()
                 .map(health::findWorker)
                 .filter(Objects::nonNull)
@@ -61,7 +61,7 @@ final class StatusBuilder {
                         worker.address(),
                         worker.memory(),
                         serving.getGroupCount(),
-                        minHeapBytes / serving.shardsPerGroup()))
+                        minHeapBytes / serving.shardsPerGroup(), hasBufferedInput))
                 .min(Comparator.comparingLong(WriteCapacity::getHeadroomBytes))
                 .orElse(WriteCapacity.UNKNOWN);
     }
