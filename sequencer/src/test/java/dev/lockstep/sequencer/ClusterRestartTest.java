@@ -1,5 +1,9 @@
 package dev.lockstep.sequencer;
 
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
@@ -58,6 +62,38 @@ class ClusterRestartTest {
         long timestamp = commitSequence(2);
 
         assertThat(timestamp).as("the timestamp of a commit after the outage").isGreaterThan(restartMillis - 1_000);
+    }
+
+    /** The delays cover one interval between snapshots, so that in some runs a snapshot directly follows the restart. */
+    @ParameterizedTest
+    @MethodSource("listRestartDelays")
+    void catchesUpASlightlyLaggingMemberAfterARestart(Duration delay) {
+        cluster.simulation.runFor(delay);
+        SimulatedNode lagging = cluster.sequencerMachines.getFirst();
+        lagging.kill();
+        // The first commits of a term are stored at once, so the second start folds entries that the lagging member lacks.
+        for (int restart = 0; restart < 2; restart++) {
+        int recordCount = cluster.records.size();
+        cluster.waitUntil(() -> cluster.records.size() >= recordCount + 1);
+        cluster.sequencerMachines.forEach(SimulatedNode::kill);
+        cluster.sequencerMachines.forEach(SimulatedNode::start);
+        cluster.waitUntil(() -> cluster.sequencerMachines.stream().skip(1).allMatch(this::isCaughtUp));
+        lagging.pause();
+        }
+        cluster.simulation.runFor(Duration.ofSeconds(3));
+        lagging.resume();
+
+        cluster.simulation.runFor(Duration.ofSeconds(2));
+        assertThat(cluster.sequencerMachines).allMatch(this::isCaughtUp);
+        commitSequence(2);
+    }
+
+    static Stream<Duration> listRestartDelays() {
+        return LongStream.range(0, 34).mapToObj(index -> Duration.ofMillis(300 * index));
+    }
+
+    private boolean isCaughtUp(SimulatedNode machine) {
+        return cluster.sequencers.get(machine.getAddress()).isCaughtUp();
     }
 
     private void restartOnDisks(Map<SimulatedNode, SimulatedDisk.Snapshot> disks) {

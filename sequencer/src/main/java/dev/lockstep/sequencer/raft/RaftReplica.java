@@ -81,7 +81,7 @@ public final class RaftReplica {
                 this::resignLeadership);
         this.transfer = new LeadershipTransfer(environment.getClock(), owner::countReachableNodes);
         identity.checkStoredRoster();
-        this.machine.compactStoredLog();
+        this.machine.compactStoredLog(configuration.snapshotEntryCount());
         this.gate = new RestartGate(messenger, configuration, storage, identity, this::mergeRoster, this::startNode);
         messenger.register(RaftProtocol.PROBE, this::answerProbe);
         messenger.register(RaftProtocol.REJECTION, this::mergeGroup);

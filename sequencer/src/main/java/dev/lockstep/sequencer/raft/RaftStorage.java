@@ -1,5 +1,6 @@
 package dev.lockstep.sequencer.raft;
 
+import java.util.function.LongUnaryOperator;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -115,16 +116,19 @@ final class RaftStorage {
      * Passes each entry after the snapshot that the file marks as committed to {@code apply}, and replaces them by a snapshot of
      * {@code takeChunks}. Each is freed at once, and the log is rewritten only after that snapshot is durable, so large entries are
      * never in the heap twice.
+     *
+     * @param selectLastIndex returns the last index to fold, which is at most its argument, the committed index
      */
-    void foldCommittedEntries(Consumer<Entry> apply, Supplier<List<byte[]>> takeChunks) {
-        Entry last = entries.get(committedPosition.index());
-        if (last == null || last.term() != committedPosition.term()) {
+    void foldCommittedEntries(LongUnaryOperator selectLastIndex, Consumer<Entry> apply, Supplier<List<byte[]>> takeChunks) {
+        Entry committed = entries.get(committedPosition.index());
+        Entry last = entries.get(selectLastIndex.applyAsLong(committedPosition.index()));
+        if (committed == null || committed.term() != committedPosition.term() || last == null) {
             return;
         }
         while (entries.containsKey(last.index())) {
             apply.accept(entries.pollFirstEntry().getValue());
         }
-        saveSnapshot(new Snapshot(committedPosition, takeChunks.get()));
+        saveSnapshot(new Snapshot(new LogPosition(last.term(), last.index()), takeChunks.get()));
     }
 
     LogPosition getLastPosition() {

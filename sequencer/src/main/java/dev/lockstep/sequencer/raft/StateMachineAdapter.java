@@ -1,5 +1,6 @@
 package dev.lockstep.sequencer.raft;
 
+import io.microraft.impl.log.RaftLog;
 import dev.lockstep.sequencer.raft.RaftFileFormat.Snapshot;
 import dev.lockstep.transport.Environment;
 import io.microraft.statemachine.StateMachine;
@@ -36,13 +37,18 @@ final class StateMachineAdapter implements StateMachine {
     /**
      * Loads the stored state, and folds the entries that are known to be committed into a snapshot. Call it before Raft starts,
      * which would apply them only after an election, in one task that outlasts the new leader's timeout.
+     *
+     * <p>MicroRaft takes a snapshot at each multiple of {@code snapshotEntryCount}, and assumes that it still has a number of entries before
+     * that, for followers that lag. Those are not folded.
      */
-    void compactStoredLog() {
+    void compactStoredLog(int snapshotEntryCount) {
+        int maxOffset = snapshotEntryCount - RaftLog.getMaxLogEntryCountToKeepAfterSnapshot(snapshotEntryCount);
         Snapshot base = storage.getSnapshot();
         if (base != null) {
             machine.installSnapshot(base.chunks());
         }
         storage.foldCommittedEntries(
+                index -> Math.min(index, index - index % snapshotEntryCount + maxOffset),
                 entry -> {
                     if (entry.command().length > 0) {
                         machine.applyCommand(entry.command());
