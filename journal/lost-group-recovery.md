@@ -27,3 +27,14 @@ hold the effects of messages that the group may not have reproduced. A contradic
 `OutputCollector` held 64 incomplete timestamps of any size. Under a limit in bytes, evicting the oldest starves a range that lags by more than the limit, since its
 parts never meet the others. Evicting the newest lets a timestamp whose part was lost occupy the budget. So the oldest is evicted if a range that it lacks has sent a later one, and otherwise the newest.
 Removing only the deltas, as the gateway's queues do, would lower a relay's selection version, which must not decrease.
+
+## Measurements
+
+Six worker processes on 8 busy cores, treasury at scale 0.005 and 10,000 transactions/s; both replicas of one of three groups were killed and restarted. One run each.
+
+| | Workers that restored | Longest gap of a feed |
+|---|---|---|
+| Before | All 6, and the lost two twice | 16.8 s |
+| After | The lost two, once | 14.9 s |
+
+At this size the start of the two JVMs is most of the gap, so the difference is within the noise. The gain with large state was not measured.

@@ -1,9 +1,5 @@
 package dev.lockstep.sequencer;
 
-import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
@@ -12,8 +8,12 @@ import dev.lockstep.transport.simulation.SimulatedDisk;
 import dev.lockstep.transport.simulation.SimulatedNode;
 import java.time.Duration;
 import java.util.Map;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** The open cases in which a restarted cluster needs an operator, and the timestamp of its first commit. */
 class ClusterRestartTest {
@@ -71,14 +71,15 @@ class ClusterRestartTest {
         cluster.simulation.runFor(delay);
         SimulatedNode lagging = cluster.sequencerMachines.getFirst();
         lagging.kill();
-        // The first commits of a term are stored at once, so the second start folds entries that the lagging member lacks.
+        // The first commits of a term are stored at once, so the second start folds entries that the lagging member
+        // lacks.
         for (int restart = 0; restart < 2; restart++) {
-        int recordCount = cluster.records.size();
-        cluster.waitUntil(() -> cluster.records.size() >= recordCount + 1);
-        cluster.sequencerMachines.forEach(SimulatedNode::kill);
-        cluster.sequencerMachines.forEach(SimulatedNode::start);
-        cluster.waitUntil(() -> cluster.sequencerMachines.stream().skip(1).allMatch(this::isCaughtUp));
-        lagging.pause();
+            int recordCount = cluster.records.size();
+            cluster.waitUntil(() -> cluster.records.size() >= recordCount + 1);
+            cluster.sequencerMachines.forEach(SimulatedNode::kill);
+            cluster.sequencerMachines.forEach(SimulatedNode::start);
+            cluster.waitUntil(() -> cluster.sequencerMachines.stream().skip(1).allMatch(this::isCaughtUp));
+            lagging.pause();
         }
         cluster.simulation.runFor(Duration.ofSeconds(3));
         lagging.resume();

@@ -2,15 +2,15 @@ package dev.lockstep.gateway.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.lockstep.transport.simulation.Simulation;
-import dev.lockstep.transport.Address;
-import dev.lockstep.worker.coordinator.WriteCapacity;
-import dev.lockstep.worker.status.MemoryStatus;
 import dev.lockstep.change.ChangeSegmentBuilder;
 import dev.lockstep.change.ChangeShape;
-import dev.lockstep.core.TableDefinition;
 import dev.lockstep.core.Column;
 import dev.lockstep.core.DataType;
+import dev.lockstep.core.TableDefinition;
+import dev.lockstep.transport.Address;
+import dev.lockstep.transport.simulation.Simulation;
+import dev.lockstep.worker.coordinator.WriteCapacity;
+import dev.lockstep.worker.status.MemoryStatus;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -41,7 +41,8 @@ class WriteAdmissionTest {
     }
 
     private static byte[] createInsert() {
-        TableDefinition table = new TableDefinition(1, "events", List.of(new Column("id", DataType.BIGINT, false)), List.of());
+        TableDefinition table =
+                new TableDefinition(1, "events", List.of(new Column("id", DataType.BIGINT, false)), List.of());
         ChangeSegmentBuilder builder = new ChangeSegmentBuilder();
         builder.addChange(ChangeShape.forInsert(table), 1);
         builder.commitTransaction();

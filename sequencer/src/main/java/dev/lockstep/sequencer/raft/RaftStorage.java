@@ -1,6 +1,5 @@
 package dev.lockstep.sequencer.raft;
 
-import java.util.function.LongUnaryOperator;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -28,6 +27,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -119,7 +119,8 @@ final class RaftStorage {
      *
      * @param selectLastIndex returns the last index to fold, which is at most its argument, the committed index
      */
-    void foldCommittedEntries(LongUnaryOperator selectLastIndex, Consumer<Entry> apply, Supplier<List<byte[]>> takeChunks) {
+    void foldCommittedEntries(
+            LongUnaryOperator selectLastIndex, Consumer<Entry> apply, Supplier<List<byte[]>> takeChunks) {
         Entry committed = entries.get(committedPosition.index());
         Entry last = entries.get(selectLastIndex.applyAsLong(committedPosition.index()));
         if (committed == null || committed.term() != committedPosition.term() || last == null) {

@@ -1,8 +1,8 @@
 package dev.lockstep.sequencer.raft;
 
-import io.microraft.impl.log.RaftLog;
 import dev.lockstep.sequencer.raft.RaftFileFormat.Snapshot;
 import dev.lockstep.transport.Environment;
+import io.microraft.impl.log.RaftLog;
 import io.microraft.statemachine.StateMachine;
 import java.util.List;
 import java.util.function.BooleanSupplier;

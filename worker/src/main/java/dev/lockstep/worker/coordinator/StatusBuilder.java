@@ -61,7 +61,8 @@ final class StatusBuilder {
                         worker.address(),
                         worker.memory(),
                         serving.getGroupCount(),
-                        minHeapBytes / serving.shardsPerGroup(), hasBufferedInput))
+                        minHeapBytes / serving.shardsPerGroup(),
+                        hasBufferedInput))
                 .min(Comparator.comparingLong(WriteCapacity::getHeadroomBytes))
                 .orElse(WriteCapacity.UNKNOWN);
     }

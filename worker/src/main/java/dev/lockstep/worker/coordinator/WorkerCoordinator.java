@@ -126,7 +126,8 @@ public final class WorkerCoordinator {
             return TopologyUpdate.forReceiver(topology, request.knownVersion());
         });
         registerQuery(
-                CoordinatorClient.GET_WRITE_CAPACITY, _ -> new StatusBuilder(topology, health).buildWriteCapacity(sequencer.isBufferingInput()));
+                CoordinatorClient.GET_WRITE_CAPACITY,
+                _ -> new StatusBuilder(topology, health).buildWriteCapacity(sequencer.isBufferingInput()));
         registerQuery(
                 CoordinatorClient.GET_STATUS,
                 _ -> new StatusBuilder(topology, health).buildStatus(rescaler.getMissingLogBytes()));
