@@ -32,14 +32,26 @@ fingerprints are now checked by a history read, so a gateway no longer keeps a c
 - **An event that is not resumable** keeps its leading zero, now on all interfaces. That removed the replicated record of withheld snapshots with its two messages, a quorum write
   before each snapshot of a view in error, and the options `resumable`, `fingerprints`, `after_fingerprint` and `cluster_id`. The verifier and the simulation no longer excuse any refusal of a resumable cursor within an error.
 
+## The last timestamp of a copy
+
+A copy of a running sequencer can hold an uncommitted entry. If the original's leader fails at that instant, its successor can issue the same number with other transactions,
+and both histories then had equal cursors there. That was first thought to need a clock that is behind. It does not: a step is at most 2 s, so a leader that resumes after a pause and its successor
+both choose the last timestamp plus 2,000. It was not reproduced on real processes.
+
+| Option | Verdict |
+|---|---|
+| An epoch for each Raft term | A commit in each failover, and a list that grows with elections. |
+| Timestamps of alternating parity in successive terms | Two leaders that fail in a row collide again. |
+| The new epoch names every unsealed last timestamp | An ordinary outage would then refuse the cursor of a DDL statement whose timestamp was not yet published. |
+| **The same, only at a new [incarnation](incarnations.md)** | Chosen. A leader commits one timestamp at a time, so only the last is in doubt, and a seal proves its commit. |
+
+The price is that a copy refuses the original's cursor of that one timestamp, also where both have the same entry.
+
 ## What remains
 
-- A copy of a running sequencer can hold an uncommitted entry. If the original's leader fails at that instant, and its successor's clock is behind by more than the
-  election took, the successor can issue the same number with other transactions. That one timestamp then has equal cursors in both histories. An epoch for each Raft term would close this,
-  at the price of a commit in each failover and of a list that grows with elections. Not reproduced, and not built.
 - A differing replay is now detected by the [seal](../docs/finality.md#the-output-checksum) alone, which precedes publication.
 
 ## Tests
 
 `RestoredHistoryTest` and `ConcurrentClustersTest` were expected failures that demanded disjoint timestamps, which is impossible. They now require shared
-timestamps and refused cursors. `ForeignCursorsTest` and `SubscribeTest` cover the three interfaces, `EpochChangeTest` a gateway that outlives the sequencers, and `ReleasedDataIT` a released fingerprint and the conversion of a bare timestamp.
+timestamps and refused cursors. `ForeignCursorsTest` and `SubscribeTest` cover the three interfaces, `IncarnationTest` a copy's last timestamp, `EpochChangeTest` a gateway that outlives the sequencers, and `ReleasedDataIT` a released fingerprint and the conversion of a bare timestamp.

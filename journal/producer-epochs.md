@@ -44,7 +44,8 @@ An entry carries an epoch id to the sequencers in place of two timestamps, and t
 read and a commit. So does a final refusal, which no longer calls every gateway or waits up to 500 ms. A replay takes one commit for each comparison of up to 2 MiB. A client
 that ends its input no longer waits 250 ms. A producer id now counts against the limit from its first epoch, not its first transaction.
 
-A restore returns the epochs to the moment of the backup, with everything else. An epoch that was open then is open again, even if the discarded history had ended it.
+A restore returns the epochs to the moment of the backup, with everything else. The discarded history may have ended any of them, so a new
+[incarnation](incarnations.md) ends all ([W151](bugs/W151-restore-reopens-producer-epoch.md)). Doing that at every start of the sequencers would end each Java producer in an ordinary outage.
 
 ## Tests
 

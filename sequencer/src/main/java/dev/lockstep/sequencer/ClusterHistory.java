@@ -36,8 +36,22 @@ public record ClusterHistory(
 
     private static final int MAX_EPOCH_COUNT = 1_024;
 
-    /** A start of the sequencers, which skipped the numbers between previousTimestamp and resumeTimestamp. */
-    public record Epoch(long id, long previousTimestamp, long resumeTimestamp) {
+    /**
+     * A start of the sequencers, which skipped the numbers between previousTimestamp and resumeTimestamp.
+     *
+     * @param adoptsPreviousTimestamp whether the cursor of previousTimestamp names this epoch, because the original of this copy may
+     *     have other transactions at that timestamp
+     */
+    public record Epoch(
+            long id,
+            long previousTimestamp,
+            long resumeTimestamp,
+            @Tag(220) boolean adoptsPreviousTimestamp) {
+        /** Returns the highest timestamp whose cursor names an earlier epoch. */
+        long getLastInheritedTimestamp() {
+            return adoptsPreviousTimestamp ? previousTimestamp - 1 : previousTimestamp;
+        }
+
         long getLineageId() {
             return id & Cursor.MAX_LINEAGE_ID;
         }
@@ -77,7 +91,7 @@ public record ClusterHistory(
     /** Returns the cursor of timestamp, which names the epoch that issued it. This history must be at least as new as timestamp. */
     public Cursor createCursor(long timestamp) {
         int index = epochs.size() - 1;
-        while (index > 0 && timestamp <= epochs.get(index).previousTimestamp()) {
+        while (index > 0 && timestamp <= epochs.get(index).getLastInheritedTimestamp()) {
             index--;
         }
         return new Cursor(timestamp, index < 0 ? 0 : epochs.get(index).getLineageId());
@@ -93,7 +107,7 @@ public record ClusterHistory(
             if (epoch.getLineageId() == cursor.lineageId()) {
                 return cursor.timestamp() <= endTimestamp;
             }
-            endTimestamp = epoch.previousTimestamp();
+            endTimestamp = epoch.getLastInheritedTimestamp();
         }
         return false;
     }
@@ -141,7 +155,7 @@ public record ClusterHistory(
     /** If beginsIncarnation, epochId also becomes the {@link #incarnationId}. */
     public ClusterHistory withEpoch(long epochId, long latestTimestamp, boolean beginsIncarnation) {
         List<Epoch> retained = new ArrayList<>(epochs);
-        retained.add(new Epoch(epochId, latestTimestamp, latestTimestamp));
+        retained.add(new Epoch(epochId, latestTimestamp, latestTimestamp, false));
         return new ClusterHistory(
                         version + 1,
                         clusterId == 0 ? epochId : clusterId,
@@ -151,6 +165,21 @@ public record ClusterHistory(
                         true,
                         beginsIncarnation ? epochId : incarnationId)
                 .limitEpochs(MAX_EPOCH_COUNT);
+    }
+
+    /** Returns the history in which the epoch that has just begun {@linkplain Epoch#adoptsPreviousTimestamp adopts} the last timestamp. */
+    public ClusterHistory withAdoptedTimestamp() {
+        List<Epoch> updated = new ArrayList<>(epochs);
+        Epoch last = updated.removeLast();
+        updated.add(new Epoch(last.id(), last.previousTimestamp(), last.resumeTimestamp(), true));
+        return new ClusterHistory(
+                version,
+                clusterId,
+                firstTimestamp,
+                truncatedTimestamp,
+                List.copyOf(updated),
+                isCatchingUp,
+                incarnationId);
     }
 
     /** Returns the history with only the newest {@code epochCount} epochs. */
@@ -176,7 +205,7 @@ public record ClusterHistory(
         }
         List<Epoch> updated = new ArrayList<>(epochs);
         Epoch last = updated.removeLast();
-        updated.add(new Epoch(last.id(), last.previousTimestamp(), timestamp));
+        updated.add(new Epoch(last.id(), last.previousTimestamp(), timestamp, last.adoptsPreviousTimestamp()));
         return new ClusterHistory(
                 version + 1,
                 clusterId,

@@ -1,5 +1,6 @@
 package dev.lockstep.sequencer;
 
+import dev.lockstep.core.ErrorCode;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -22,8 +23,11 @@ public record ProducerEpoch(
     /** An inclusive range of sequence numbers. */
     public record SequenceRange(long firstSequence, long lastSequence) {}
 
-    /** The refusal of sequence with the {@link dev.lockstep.core.ErrorCode} that has errorId. */
-    public record End(long sequence, int errorId) {}
+    /** The refusal of sequence with the {@link ErrorCode} that has errorId. */
+    public record End(long sequence, int errorId) {
+        /** The end of the epochs that were open when the cluster was copied or backed up. */
+        public static final End INCARNATION = new End(0, ErrorCode.PRODUCER_FENCED.getId());
+    }
 
     /** Returns an open epoch whose client numbers its transactions from firstSequence. */
     public static ProducerEpoch create(long id, long firstSequence, long lastSequence) {

@@ -333,7 +333,9 @@ final class RetryResolver {
                 producerId,
                 end == null
                         ? "is not its newest epoch"
-                        : "was ended by %s at sequence=%d".formatted(endCode.getWireName(), end.sequence()),
+                        : end.equals(ProducerEpoch.End.INCARNATION)
+                                ? "precedes a restore or copy of the cluster"
+                                : "was ended by %s at sequence=%d".formatted(endCode.getWireName(), end.sequence()),
                 client == null
                         ? "open a new epoch at the first unacknowledged sequence number"
                         : "create a new producer");

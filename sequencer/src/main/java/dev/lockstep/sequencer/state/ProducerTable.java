@@ -168,6 +168,12 @@ final class ProducerTable {
         return true;
     }
 
+    /** Ends all open epochs, because the history that this one has left may have refused or fenced their transactions. */
+    void endOpenEpochs() {
+        producers.forEach(producer -> endEpoch(new Command.EndProducerEpoch(
+                producer.getName(), producer.getEpochId(), ProducerEpoch.End.INCARNATION, false)));
+    }
+
     /** Throws if the producer does not exist and cannot be created. */
     void checkCreatable(String name) {
         LockstepException refusal = producersByName.containsKey(name) ? null : findCreationError(name);

@@ -408,6 +408,11 @@ public final class SequencerState implements ReplicatedStateMachine {
 
     private boolean beginEpoch(Command.BeginEpoch epoch) {
         history = history.withEpoch(epoch.epochId(), getLatestTimestamp(), epoch.beginsIncarnation());
+        if (epoch.beginsIncarnation()) {
+            producers.endOpenEpochs();
+            // Only a seal proves that the original has committed the last timestamp, and not replaced it at a failover.
+            history = outputSeal.timestamp() < getLatestTimestamp() ? history.withAdoptedTimestamp() : history;
+        }
         return true;
     }
 

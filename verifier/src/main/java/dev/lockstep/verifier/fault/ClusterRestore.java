@@ -52,7 +52,7 @@ public final class ClusterRestore {
         findings.logMessage("fault " + Fault.RESTORE);
         ProbeSchema.executeStatements(gateway, schema.formatCreation());
         commitAmount(new HttpProducerStream(gateway.getHttp(), schema.name(), 1));
-        String keptCursor = gateway.getHttp().fetchCursor("0");
+        String keptCursor = readCursor(gateway.getHttp().openFeed(new FeedRequest(selections, "", 0), false, TIMEOUT));
         restartCluster(false);
         try (JavaClient oldClient = javaClients.connect(schema.name(), schema.password());
                 JavaClient newClient = javaClients.connect(schema.name(), schema.password())) {
@@ -114,20 +114,20 @@ public final class ClusterRestore {
         checkRequest(
                 "an HTTP feed after cursor=" + cursor,
                 expectedHttpCode,
-                () -> readEvent(gateway.getHttp().openFeed(request, false, TIMEOUT)));
+                () -> readCursor(gateway.getHttp().openFeed(request, false, TIMEOUT)));
         checkRequest(
                 "a SQL feed after cursor=" + cursor,
                 expectedSqlState,
-                () -> readEvent(gateway.openSql(TIMEOUT).openFeed(request, false)));
+                () -> readCursor(gateway.openSql(TIMEOUT).openFeed(request, false)));
         checkRequest(
                 "a read with min_timestamp=" + cursor,
                 expectedReadCode,
                 () -> gateway.getHttp().fetchCursor(cursor));
     }
 
-    private static void readEvent(Feed feed) throws IOException {
+    private static String readCursor(Feed feed) throws IOException {
         try (feed) {
-            var _ = feed.readEvent();
+            return feed.readEvent().cursor();
         }
     }
 

@@ -1,0 +1,88 @@
+package dev.lockstep.sequencer.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lockstep.core.Cursor;
+import dev.lockstep.log.BlobId;
+import dev.lockstep.log.BlobSlice;
+import dev.lockstep.sequencer.ClusterHistory;
+import dev.lockstep.sequencer.InputEntry;
+import dev.lockstep.sequencer.protocol.Submission;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What a copy or a restored cluster must not take over from the state on its disks. */
+class IncarnationTest {
+    private static final String PRODUCER = "user/payments";
+
+    private SequencerState state = new SequencerState();
+    private long submissionCount;
+
+    @BeforeEach
+    void startOriginal() {
+        restartCluster(false);
+        applyCommand(new Command.OpenProducerEpoch(PRODUCER, 1, 0, 1L));
+        assertThat(submitTransaction(1)).isTrue();
+    }
+
+    @Test
+    void endsTheProducerEpochsThatTheOriginalMayHaveEnded() {
+        restartCluster(false);
+        assertThat(submitTransaction(1)).isTrue();
+
+        restartCluster(true);
+
+        assertThat(submitTransaction(1)).isFalse();
+        applyCommand(new Command.OpenProducerEpoch(PRODUCER, 2, 1, 3L));
+        assertThat(submitTransaction(2)).isTrue();
+    }
+
+    /** Without a seal, the original may have dropped the entry at a failover, and issued its timestamp again. */
+    @ParameterizedTest
+    @CsvSource({"true, false, false", "true, true, true", "false, false, true"})
+    void sharesTheLastCursorWithItsOriginalOnlyIfThatIsSealed(boolean isCopy, boolean isSealed, boolean isShared) {
+        long previousTimestamp = state.getLatestTimestamp();
+        submitTransaction(1);
+        long timestamp = state.getLatestTimestamp();
+        applyCommand(new Command.UpdateOutputSeal(isSealed ? timestamp : previousTimestamp, new byte[1]));
+        ClusterHistory original = state.getHistory();
+
+        restartCluster(isCopy);
+        Cursor cursor = state.getHistory().createCursor(timestamp);
+        restartCluster(false);
+        submitTransaction(1);
+
+        ClusterHistory history = state.getHistory();
+        assertThat(original.containsCursor(cursor)).isEqualTo(isShared);
+        assertThat(history.containsCursor(original.createCursor(timestamp))).isEqualTo(isShared);
+        assertThat(history.createCursor(timestamp)).isEqualTo(cursor).matches(history::containsCursor);
+        assertThat(original.createCursor(previousTimestamp)).matches(history::containsCursor);
+    }
+
+    /** Begins an epoch, and passes the state through a snapshot. */
+    private void restartCluster(boolean isCopy) {
+        applyCommand(new Command.BeginEpoch(state.getHistory().getEpochId() + 1, 0, isCopy));
+        List<byte[]> snapshot = state.takeSnapshot();
+        state = new SequencerState();
+        state.installSnapshot(snapshot);
+    }
+
+    /** Returns whether the producer's next transaction is applied in epochId. */
+    private boolean submitTransaction(long epochId) {
+        long sequence = state.readProducer(PRODUCER, 0, 0).lastSequence() + 1;
+        InputEntry entry = new InputEntry(PRODUCER, sequence, 1, 0, List.of(new BlobSlice(new BlobId(1, 1), 0, 1)));
+        submissionCount++;
+        Submission submission =
+                new Submission(1, submissionCount, submissionCount, 0, List.of(entry.withStream(epochId, 7, false)));
+        applyCommand(new Command.CommitTimestamp(
+                state.getLatestTimestamp() + 1, List.of(submission), null, false, 600_000, new byte[0], 1L, 0));
+        return state.readProducer(PRODUCER, 0, 0).lastSequence() == sequence;
+    }
+
+    private void applyCommand(Command command) {
+        assertThat(state.applyCommand(Command.CODEC.encode(command))).isTrue();
+    }
+}
