@@ -17,7 +17,7 @@ Guards were inserted bottom-up in the binders of `CASE`, `FILTER`, `AND`, `OR` a
 
 A node is a key if its tokens and its bound value equal the key's. It becomes a variable, into which no rewrite can look. `IN`, `ANY` and `ALL` stay one variable until then.
 With one grouping set a match cannot change a value, so the bound trees are compared, which keeps accepting `mod(a, 2)` for `a % 2`. With several, one refusal remains of two: an expression that
-binds like an omitted key, is not written like it, and can be computed from other keys. PostgreSQL matches some of those (an implicit cast) and not others.
+binds like a key, is not written like it, and can be computed from other keys, if a set omits it or one of those ([W140](bugs/W140-key-in-another-form-changes-subtotals.md)). PostgreSQL matches some of those (an implicit cast) and not others.
 
 Two properties of PostgreSQL's parser decide results, and are reproduced: `(p OR q) OR r` is one node, and so are `NOT BETWEEN`, `NOT IN (list)` and `IS NOT TRUE`.
 Its `HAVING NOT (...)` loses subtotals, which is its own bug and is not reproduced. `RandomSubqueryTest` therefore gives it an oracle query with `OFFSET 0` around the aggregation.
@@ -32,7 +32,18 @@ Its `HAVING NOT (...)` loses subtotals, which is its own bug and is not reproduc
 | Join the subquery's tables with "some row reaches it" | Stores whole tables on one shard. |
 | Join only the *failing* rows with that | Chosen (`FailingRows`). A reached subquery has its complete inputs, and the semi join is normally empty. |
 
-The union costs the input its unique keys, so a join stores it instead of probing the table. That affects only guarded subqueries with such a fallible expression; it was not timed.
+The union costs the input its unique keys, so a join stores it instead of probing the table. That affects only guarded subqueries with such a fallible expression, which includes any arithmetic.
+Against build 2bbc5462, in milliseconds, on 400,000 accounts and 20,000 outer rows. The machine was heavily loaded and each view was created once, so only the ratios' size means anything:
+
+| Guarded subquery | Ad hoc query, median of 3 | Backfill | Update of 50,000 accounts, worse of 2 |
+|---|---|---|---|
+| `IN` over a join on `branch + 1` | 337 to 503 | 556 to 940 | 97 to 78 |
+| Correlated, over a derived table with `balance * 2 > limit` | 1,159 to 1,642 | 1,991 to 1,938 | 993 to 1,228 |
+| A bound of `now()` | 273 to 336 | 502 to 972 | 97 to 86 |
+| `GROUP BY date_trunc(...)` | 34 to 196 | 461 to 627 | 90 to 80 |
+| 12 such `IN` tests in one `OR` | 30 to 162 | 478 to 1,246 | |
+
+Only the second view reads the updated column. The guard also uses plan depth ([R140](bugs/R140-guarded-join-keys-exceed-limits.md)).
 
 Refusing a statement that is too deep with its operand guards was rejected: it would turn a rare spurious error into a certain one, also for stored views.
 

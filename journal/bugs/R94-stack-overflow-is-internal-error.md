@@ -8,10 +8,10 @@
 
 **Fix.** The session reports every overflow so. A larger stack for sessions was rejected: a worker must be able to plan whatever a gateway accepts, and that rests on its stack being 16 times as large.
 
-**Fixed limit.** In a JVM with `-Xint`, writes, queries and views passed at 500 levels, and queries overflowed at 750, in the generated `equals` of a record. `ExpressionDepths` now refuses more than 400, counting inlined columns.
+**Fixed limit.** In a JVM with `-Xint`, writes, queries and views passed at 500 levels, and queries overflowed at 750, in the generated `equals` of a record. `ExpressionDepths` now refuses more than 500, counting inlined columns. A first limit of 400 refused 200 nested `concat` calls, which the nesting limit of 250 admits: a call and its implicit operand are two levels.
 The arguments of `greatest`, `least` and `concat` are combined in chains of 100, so 985 of them need 109 levels. A balanced tree would have changed the stored plans of short lists too.
 
-**Cost.** New statements of 401 to 1,000 levels are refused. Stored views are exempt, but a query that inlines such a plain view is not.
+**Cost.** New statements of 501 to 1,000 levels are refused. Stored views are exempt, but a query that inlines such a plain view is not.
 
 **Test.** `StackOverflowTest`.
 

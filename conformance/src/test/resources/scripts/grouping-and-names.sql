@@ -4,6 +4,8 @@ SELECT memo FROM t WHERE memo NOT LIKE ALL (ARRAY['FEE%', 'TAX%']);
 SELECT memo, memo NOT ILIKE ANY (SELECT x || '%' FROM u), memo NOT LIKE ALL (SELECT left(memo, 1) || '%' FROM t WHERE id < 3) FROM t;
 -- Grouping sets.
 SELECT a, a + 1, count(*) FROM t GROUP BY ROLLUP (a, a + 1);
+SELECT a::text || 'z' AS label, a, mod(b, 2) FROM t GROUP BY a::text, b, b % 2, ROLLUP (a);
+SELECT a + 1 AS k, count(*) FROM t GROUP BY GROUPING SETS ((k, b), (t.a + 1), (1), ());
 SELECT a + b, a, grouping(a + b, a), sum(b) FROM t GROUP BY GROUPING SETS ((a + b), (a), (), ());
 SELECT a, b, count(*) FROM t GROUP BY DISTINCT ROLLUP (a, b), CUBE (b, a);
 SELECT a, b, count(*) FROM t GROUP BY a, ROLLUP ((a, b), b), GROUPING SETS (CUBE (a), ());
@@ -78,3 +80,8 @@ REFUSE SELECT a AS p, a AS q, count(*) FROM t GROUP BY ROLLUP (p, q)
 REFUSE SELECT a BETWEEN 1 AND 2, a::bigint + 1, a + 5000000000, count(*) FROM t GROUP BY GROUPING SETS ((a), (a >= 1), (a::bigint))
 REFUSE SELECT a IS NULL, a IS NOT NULL, count(*) FROM t GROUP BY GROUPING SETS ((a), (a IS NULL))
 REFUSE SELECT a, +a FROM t GROUP BY GROUPING SETS (a, +a)
+REFUSE SELECT concat(a, 'z') FROM t GROUP BY a::text, ROLLUP (a)
+REFUSE SELECT mod(a + b, 2) FROM t GROUP BY (a + b) % 2, b, ROLLUP (a)
+REFUSE SELECT +a, a FROM t GROUP BY ROLLUP (1, a)
+REFUSE SELECT mod(a, 2), a % 2 AS remainder, count(*) FROM t GROUP BY ROLLUP (mod(a, 2), a % 2)
+REFUSE SELECT count(*) FROM t GROUP BY DISTINCT ROLLUP (a BETWEEN 1 AND 2, a >= 1 AND a <= 2)

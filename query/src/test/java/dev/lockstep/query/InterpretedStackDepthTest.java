@@ -45,8 +45,8 @@ final class InterpretedStackDepthTest {
     @CsvSource(
             delimiter = ';',
             value = {
-                "DELETE FROM items WHERE %s < 0; 400",
-                "SELECT %1$s FROM (SELECT %1$s AS id FROM items UNION ALL SELECT 1) s; 200"
+                "DELETE FROM items WHERE %s < 0; 500",
+                "SELECT %1$s FROM (SELECT %1$s AS id FROM items UNION ALL SELECT 1) s; 250"
             })
     void refusesADeeperExpressionWhateverTheStackHolds(String statement, int callDepth) {
         try (EmbeddedBackend backend = new EmbeddedBackend(1)) {
@@ -54,7 +54,7 @@ final class InterpretedStackDepthTest {
             Scripts.runScript(session, "CREATE TABLE items (id integer PRIMARY KEY)");
             Scripts.runScript(session, statement.formatted(formatExpression(callDepth - 10)));
             assertThatThrownBy(() -> Scripts.runScript(session, statement.formatted(formatExpression(callDepth))))
-                    .hasMessage("expression depth 401 exceeds the limit of 400");
+                    .hasMessage("expression depth 501 exceeds the limit of 500");
         }
     }
 
@@ -73,7 +73,7 @@ final class InterpretedStackDepthTest {
         String write = """
     CREATE MATERIALIZED VIEW totals AS SELECT %2$s AS key, sum(%2$s) FROM items WHERE %2$s / 2 > 0 GROUP BY 1; COMMIT;
     SELECT %2$s FROM items WHERE %2$s / 2 > 0 GROUP BY 1 ORDER BY 1;
-    DELETE FROM items WHERE id > 0 AND greatest(%1$s) / %2$s < 0""".formatted(arguments, formatExpression(390));
+    DELETE FROM items WHERE id > 0 AND greatest(%1$s) / %2$s < 0""".formatted(arguments, formatExpression(490));
         try (EmbeddedBackend backend = new EmbeddedBackend(1)) {
             SqlSession session = backend.openSession();
             Scripts.runScript(session, "CREATE TABLE items (id integer PRIMARY KEY); INSERT INTO items VALUES (1)");

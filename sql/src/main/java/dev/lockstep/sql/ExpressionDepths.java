@@ -17,7 +17,7 @@ import java.util.List;
  * between 500 and 750 levels of interpreted {@code equals} and {@code hashCode}, and more once they are compiled.
  */
 public final class ExpressionDepths {
-    private static final int MAX_DEPTH = 400;
+    private static final int MAX_DEPTH = 500;
 
     private ExpressionDepths() {}
 

@@ -23,6 +23,7 @@ import dev.lockstep.sql.query.BindingContext;
 import dev.lockstep.sql.query.BoundQuery;
 import dev.lockstep.sql.query.Constants;
 import dev.lockstep.sql.query.ParameterUses;
+import dev.lockstep.sql.query.GuardMode;
 import dev.lockstep.sql.query.QueryBinder;
 import dev.lockstep.sql.query.RowExpressionBinder;
 import dev.lockstep.sql.query.SetConfigBinder;
@@ -47,6 +48,8 @@ import dev.lockstep.sql.syntax.StatementSyntax.UpdateSyntax;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;
+import java.util.EnumSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -78,38 +81,33 @@ public final class Binder {
         return runBinder(catalog, parameters, zone, binder -> binder.bindTopLevel(parsed));
     }
 
-    /** Applies {@code action} to a new binder. Guards of operands only hide errors, so a statement that exceeds a limit with them is bound without. */
+    /** Applies {@code action} to a new binder. If it exceeds a limit, each further {@link GuardMode} is tried on the statement, then on its plain views too. */
     private static <T> T runBinder(
             Catalog catalog, List<Expression> parameters, SqlTimeZone zone, Function<Binder, T> action) {
-        Binder guarded = new Binder(catalog, parameters, zone);
-        try {
-            return action.apply(guarded);
-        } catch (LockstepException failure) {
-            if (!guarded.context.hasGuardedSubquery() || failure.getCode() != ErrorCode.LIMIT_EXCEEDED) {
-                return guarded.retryWithUnguardedViews(failure, parameters, zone, action);
+        Iterator<GuardMode> modes = EnumSet.allOf(GuardMode.class).iterator();
+        GuardMode mode = modes.next();
+        GuardMode viewMode = mode;
+        Map<Integer, LogicalPlan> viewPlans = Map.of();
+        while (true) {
+            Binder binder = new Binder(catalog, parameters, zone);
+            binder.context.setGuardMode(mode, viewPlans);
+            try {
+                return action.apply(binder);
+            } catch (LockstepException failure) {
+                boolean isModeExhausted = viewMode == mode;
+                if (failure.getCode() != ErrorCode.LIMIT_EXCEEDED || (isModeExhausted && !modes.hasNext())) {
+                    throw failure;
+                }
+                mode = isModeExhausted ? modes.next() : mode;
+                if (!isModeExhausted || !binder.context.hasGuardedSubquery()) {
+                    viewMode = mode;
+                    viewPlans = UnguardedViews.bindPlans(catalog, binder.context.getReferencedRelationIds(), mode);
+                    if (viewPlans.isEmpty() && !binder.context.hasGuardedSubquery()) {
+                        throw failure;
+                    }
+                }
             }
         }
-        Binder unguarded = new Binder(catalog, parameters, zone);
-        unguarded.context.disableOperandGuards(Map.of());
-        try {
-            return action.apply(unguarded);
-        } catch (LockstepException failure) {
-            return unguarded.retryWithUnguardedViews(failure, parameters, zone, action);
-        }
-    }
-
-    /** Omits the operand guards of the plain views that this binder has read if {@code failure} is an exceeded limit; else throws it. */
-    private <T> T retryWithUnguardedViews(
-            LockstepException failure, List<Expression> parameters, SqlTimeZone zone, Function<Binder, T> action) {
-        Map<Integer, LogicalPlan> viewPlans = failure.getCode() == ErrorCode.LIMIT_EXCEEDED
-                ? UnguardedViews.bindPlans(context.getCatalog(), context.getReferencedRelationIds())
-                : Map.of();
-        if (viewPlans.isEmpty()) {
-            throw failure;
-        }
-        Binder binder = new Binder(context.getCatalog(), parameters, zone);
-        binder.context.disableOperandGuards(viewPlans);
-        return action.apply(binder);
     }
 
     /** Returns the AS OF of a query, a cursor or a COPY TO without resolving its relations, or null if it has none. */

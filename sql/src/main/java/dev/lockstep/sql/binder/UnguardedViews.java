@@ -10,6 +10,7 @@ import dev.lockstep.plan.logical.LogicalPlans;
 import dev.lockstep.sql.parser.SqlParser;
 import dev.lockstep.sql.query.BindingContext;
 import dev.lockstep.sql.query.BoundQuery;
+import dev.lockstep.sql.query.GuardMode;
 import dev.lockstep.sql.query.QueryBinder;
 import dev.lockstep.sql.syntax.StatementSyntax.QueryStatement;
 import java.util.ArrayDeque;
@@ -23,19 +24,19 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
-/** Binds plain views from their text without operand guards, for a statement that is too deep with their stored plans. */
+/** Binds plain views from their text with fewer guards, for a statement that is too deep with their stored plans. */
 final class UnguardedViews {
     private UnguardedViews() {}
 
     /** Returns, by view id, the plans that replace the stored ones in a statement that reads {@code relationIds}. */
-    static Map<Integer, LogicalPlan> bindPlans(Catalog catalog, Collection<Integer> relationIds) {
+    static Map<Integer, LogicalPlan> bindPlans(Catalog catalog, Collection<Integer> relationIds, GuardMode mode) {
         Map<Integer, LogicalPlan> plans = new HashMap<>();
         for (CatalogView view : listInlinedViews(catalog, relationIds)) {
             // A guarded subquery is a join. The failing plan of a view that the upgrade refused has none, and must
             // remain.
             if (!view.hasOldBinding()
                     && LogicalPlans.listNodes(view.plan()).stream().anyMatch(LogicalPlan.Join.class::isInstance)) {
-                LenientBinding.callLeniently(() -> bindPlan(catalog, view, plans))
+                LenientBinding.callLeniently(() -> bindPlan(catalog, view, mode, plans))
                         .ifPresent(plan -> plans.put(view.id(), plan));
             }
         }
@@ -58,11 +59,11 @@ final class UnguardedViews {
 
     /** Returns empty if the text no longer resolves to the inputs and columns of {@code view}, as after the renaming of the status table. */
     private static Optional<LogicalPlan> bindPlan(
-            Catalog catalog, CatalogView view, Map<Integer, LogicalPlan> inputPlans) {
+            Catalog catalog, CatalogView view, GuardMode mode, Map<Integer, LogicalPlan> inputPlans) {
         BindingContext context =
                 new BindingContext(catalog, List.of(), Objects.requireNonNullElse(view.zone(), SqlTimeZone.UTC));
         context.deferZone();
-        context.disableOperandGuards(inputPlans);
+        context.setGuardMode(mode, inputPlans);
         try {
             if (!(SqlParser.parse(view.queryText()).getFirst().syntax() instanceof QueryStatement statement)) {
                 return Optional.empty();

@@ -52,7 +52,7 @@ public final class BindingContext {
     private final SortedSet<Integer> referencedRelationIds = new TreeSet<>();
     private final SqlTimeZone zone;
     private Map<Integer, LogicalPlan> unguardedViewPlans = Map.of();
-    private boolean guardsOperands = true;
+    private GuardMode guardMode = GuardMode.ALL;
     private boolean hasGuardedSubquery;
     private boolean usesZone;
 
@@ -125,12 +125,16 @@ public final class BindingContext {
 
     /** Returns whether the earlier operands of AND, OR and {@code coalesce} guard the subqueries of the later ones. */
     boolean guardsOperands() {
-        return guardsOperands;
+        return guardMode != GuardMode.WITHOUT_OPERANDS;
     }
 
-    /** Binds without operand guards, and inlines {@code viewPlans}, by view id, instead of the stored plans. */
-    public void disableOperandGuards(Map<Integer, LogicalPlan> viewPlans) {
-        guardsOperands = false;
+    boolean withholdsFailingRows() {
+        return guardMode == GuardMode.ALL;
+    }
+
+    /** Binds in {@code mode}, and inlines {@code viewPlans}, by view id, instead of the stored plans. */
+    public void setGuardMode(GuardMode mode, Map<Integer, LogicalPlan> viewPlans) {
+        guardMode = mode;
         unguardedViewPlans = viewPlans;
     }
 

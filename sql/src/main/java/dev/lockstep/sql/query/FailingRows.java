@@ -34,9 +34,13 @@ import java.util.Set;
  * {@code now()} keep their form, and the semi join stores only the failing rows.
  */
 final class FailingRows {
+    /** The input of a union that this class has built, and the condition under which a row of it is withheld. */
+    private record Split(LogicalPlan rows, Expression fails) {}
+
     private final BindingContext context;
     private final LogicalPlan reachingRows;
     private final IdentityHashMap<LogicalPlan, LogicalPlan> rewrittenNodes = new IdentityHashMap<>();
+    private final IdentityHashMap<LogicalPlan, Split> splitsByUnion = new IdentityHashMap<>();
 
     private FailingRows(BindingContext context, LogicalPlan reachingRows) {
         this.context = context;
@@ -49,7 +53,7 @@ final class FailingRows {
 
     /** Returns {@code subquery} itself if {@code reachingRows} is correlated, because each input would be copied for each binding. */
     static LogicalPlan withholdRows(LogicalPlan subquery, LogicalPlan reachingRows, BindingContext context) {
-        if (!Variables.collect(reachingRows).isEmpty()) {
+        if (!context.withholdsFailingRows() || !Variables.collect(reachingRows).isEmpty()) {
             return subquery;
         }
         LogicalPlan count = new Aggregate(reachingRows, List.of(), List.of(AggregateCall.countRows()));
@@ -133,10 +137,19 @@ final class FailingRows {
                 .filter(Expressions::isFallible)
                 .map(Plans::testError)
                 .toList());
-        return fails.equals(Expressions.FALSE)
-                ? rows
-                : new UnionAll(List.of(
-                        new Filter(rows, Expressions.not(fails)),
-                        new Join(JoinKind.SEMI, new Filter(rows, fails), reachingRows, Expressions.TRUE)));
+        return fails.equals(Expressions.FALSE) ? rows : splitRows(rows, fails);
+    }
+
+    /** Replaces an earlier split of the same input, because nested splits would double the branches with each join. */
+    private LogicalPlan splitRows(LogicalPlan rows, Expression fails) {
+        Split earlier = splitsByUnion.get(rows);
+        if (earlier != null) {
+            return splitRows(earlier.rows(), Expressions.or(List.of(earlier.fails(), fails)));
+        }
+        LogicalPlan union = new UnionAll(List.of(
+                new Filter(rows, Expressions.not(fails)),
+                new Join(JoinKind.SEMI, new Filter(rows, fails), reachingRows, Expressions.TRUE)));
+        splitsByUnion.put(union, new Split(rows, fails));
+        return union;
     }
 }

@@ -98,6 +98,12 @@ final class GroupKeys {
         };
     }
 
+    /** Recognizes keys such as {@code a % 2} and {@code mod(a, 2)}, which bind alike although PostgreSQL groups by them separately. */
+    boolean hasKeyInTwoForms() {
+        return writtenKeys.stream().distinct().count()
+                > writtenKeys.stream().map(WrittenKey::value).distinct().count();
+    }
+
     boolean matchesSyntax() {
         return matchesSyntax;
     }
@@ -154,11 +160,17 @@ final class GroupKeys {
     private void checkUnambiguous(Expression expression) {
         if (!omittedKeys.isEmpty()
                 && !listOperands(expression).isEmpty()
-                && omittedKeys.contains(Variables.replaceReferences(expression, this::getKey))
+                && keys.contains(Variables.replaceReferences(expression, this::getKey))
+&& containsOmittedKey(expression)
                 && listOperands(expression).stream().allMatch(this::isComputableFromKeys)) {
             throw SqlErrors.createUnsupported(
                     "an expression that repeats a grouping set key in a different form, if other keys determine that key,");
         }
+    }
+
+    private boolean containsOmittedKey(Expression expression) {
+        return omittedKeys.contains(Variables.replaceReferences(expression, this::getKey))
+                || listOperands(expression).stream().anyMatch(this::containsOmittedKey);
     }
 
     private boolean isComputableFromKeys(Expression expression) {

@@ -53,7 +53,7 @@ final class GroupingPlanner {
         }
         if (sets.size() > 1
                 && (grouping.keys().stream().anyMatch(selectList::namesRepeatedOutput)
-                        || repeatsColumnAsExpression(grouping.keys(), writtenKeys))) {
+                        || groupKeys.hasKeyInTwoForms())) {
             throw SqlErrors.createUnsupported(
                     "a grouping set key that repeats another key or output column in a different form");
         }
@@ -62,21 +62,6 @@ final class GroupingPlanner {
                         && !sets.stream().allMatch(set -> set.contains(key)))) {
             throw SqlErrors.createUnsupported("a constant key that some grouping sets omit");
         }
-    }
-
-    /** Recognizes keys such as {@code a} and {@code +a}, which bind alike although PostgreSQL groups by them separately. */
-    private static boolean repeatsColumnAsExpression(List<ExpressionSyntax> syntaxes, List<Expression> boundKeys) {
-        Set<Expression> namedKeys = new HashSet<>();
-        Set<Expression> computedColumns = new HashSet<>();
-        for (int index = 0; index < syntaxes.size(); index++) {
-            if (syntaxes.get(index) instanceof ExpressionSyntax.ColumnName) {
-                namedKeys.add(boundKeys.get(index));
-            } else if (!(syntaxes.get(index) instanceof ExpressionSyntax.NumberConstant)
-                    && boundKeys.get(index) instanceof ColumnReference) {
-                computedColumns.add(boundKeys.get(index));
-            }
-        }
-        return !Collections.disjoint(namedKeys, computedColumns);
     }
 
     /** Returns the groups of {@code input}; {@code laterExpressions} are all that will be evaluated on them. */
