@@ -74,6 +74,19 @@ class NestedGuardTest {
         compareGuardedView("CASE WHEN id > 2 THEN (SELECT count(*) FROM t c JOIN t d ON d.id = c.id / c.divisor) END");
     }
 
+    /** The guard's semi join must not keep the planner from merging a subplan that is read twice with the conditions of its readers. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT FROM t c FULL JOIN w ON c.id = w.id WHERE w.divisor = 1",
+                "SELECT FROM w c JOIN w d ON c.id = d.id WHERE c.divisor = 1 AND d.divisor = 1"
+            })
+    void letsAConditionOfAReachedSubqueryHideTheErrorOfASharedInput(String query) {
+        compareGuardedView(
+                "CASE WHEN id > 1 THEN EXISTS (WITH w AS NOT MATERIALIZED (SELECT * FROM t WHERE id / divisor > 0) %s) END"
+                        .formatted(query));
+    }
+
     @Test
     void guardsThePartitionKeyOfAnUncorrelatedSubquery() {
         compareGuardedView(

@@ -3,6 +3,7 @@ package dev.lockstep.optimizer.rewrite;
 import com.google.common.collect.Sets;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.ColumnReference;
+import dev.lockstep.plan.logical.JoinKind;
 import dev.lockstep.plan.logical.LogicalPlan;
 import dev.lockstep.plan.logical.LogicalPlans;
 import java.util.IdentityHashMap;
@@ -52,8 +53,23 @@ final class Barriers {
         return switch (plan) {
             case LogicalPlan.Project project -> isStateless(project.input());
             case LogicalPlan.Filter filter -> isStateless(filter.input());
+            case LogicalPlan.UnionAll union ->
+                withholdsFailingRows(union) && isStateless(union.inputs().getFirst());
             default -> plan.getInputs().isEmpty();
         };
+    }
+
+    /**
+     * Recognizes the binder's guard of a subquery's input, whose semi join stores only the rows that fail. A barrier above it would raise
+     * errors that the conditions of its consumers hide in the unguarded subquery.
+     */
+    private static boolean withholdsFailingRows(LogicalPlan.UnionAll union) {
+        return union.inputs().size() == 2
+                && union.inputs().getFirst() instanceof LogicalPlan.Filter passing
+                && union.inputs().getLast() instanceof LogicalPlan.Join join
+                && join.kind() == JoinKind.SEMI
+                && join.left() instanceof LogicalPlan.Filter failing
+                && failing.input() == passing.input();
     }
 
     private static int countColumnReferences(Expression expression) {

@@ -161,7 +161,7 @@ final class GroupKeys {
         if (!omittedKeys.isEmpty()
                 && !listOperands(expression).isEmpty()
                 && keys.contains(Variables.replaceReferences(expression, this::getKey))
-&& containsOmittedKey(expression)
+                && containsOmittedKey(expression)
                 && listOperands(expression).stream().allMatch(this::isComputableFromKeys)) {
             throw SqlErrors.createUnsupported(
                     "an expression that repeats a grouping set key in a different form, if other keys determine that key,");
