@@ -27,9 +27,9 @@ between more than about 80 narrow tables allocates their buffers again.
 
 With a heap that is small for the budget, lookups read more from the disk and scan longer buckets. Neither that nor the native bitmaps were timed.
 
-**Not fixed.** A delta table needs a bucket of about 350 bytes for every 1,000 to 12,000 rows, which is counted but has no limit (`StateHeapTest.keepsTheBucketsOfAGrowingJoinWithinTheHeapLimit`). Charging it
-to the operators' heap would suspend other views for it. Refusing further splits was considered and not built: a bucket is rewritten on the heap as a whole, so
-the growth would only move there, and every lookup would scan more. A whole fix moves the trie and the block lists to native memory. Spilled pages keep 0.2% of their size on the heap. State of several times the memory was not run again; its lag is R17.
+**The last holder** was a delta table's bucket of about 350 bytes for every 1,000 to 12,000 rows. Charging it to the operators' heap would have suspended other views for it, and refusing splits
+would only have moved the growth to the rewrite of a bucket. Buckets now hold only the rows since the last checkpoint and a bounded cache ([immutable-runs.md](../immutable-runs.md)). What remains on the heap is about
+400 bytes for each stored MB, or a thousandth of a byte for each row. Spilled pages keep 0.2% of their size on the heap. State of several times the memory was not run again; its lag is R17.
 
 **A sibling.** `KeyedTable.drop` left the table `overflows/ID` in memory and in every checkpoint. Those that earlier builds left behind stay.
 
