@@ -108,7 +108,9 @@ final class RepeatedValueTest {
                 parts.restoreCheckpoint(parts.createStore(WHOLE, 1 << 18), WHOLE, List.of(manifest))) {
             DeltaTable rows = restored.openDeltaTable("rows", JOIN_LAYOUT);
             assertThat(rows.getRowCount()).isBetween(rowCount - 2_000L, rowCount + 2_000L);
-            List<byte[]> expectedValues = IntStream.range(0, 100).mapToObj(index -> Arrays.copyOf(createValue(index), 1_000)).toList();
+            List<byte[]> expectedValues = IntStream.range(0, 100)
+                    .mapToObj(index -> Arrays.copyOf(createValue(index), 1_000))
+                    .toList();
             // The row count is an estimate during a merge, so every key is looked up.
             for (int key = 0; key < rowCount; key++) {
                 IntArrayList found = new IntArrayList();
