@@ -18,8 +18,13 @@ overload, where it keeps results fresh. In an outage they are stale anyway, and 
 
 - The pacer issued nothing while the workers progressed through a backlog, so acknowledgments would have stopped for the whole catch-up. It now keeps issuing, and the allowance
   shrinks by a quarter of what the workers compute. Steady producers continue if the workers are a third faster than they are.
-- The coordinator requests no checkpoint in an outage, so a second failure would have repeated the whole backlog. The pacer flags one every 30 s.
 - A gateway forgot the input that it had admitted whenever any worker reported its memory. With one group down, the buffer could then have exceeded `--spill-limit`. The first version had this bug.
+
+## Checkpoints within the backlog: built and removed
+
+The coordinator requests no checkpoint in an outage, so the pacer flagged one every 30 s. Unlike the coordinator, it could not wait for the replicas to adopt the previous one. At some
+replay speeds a checkpoint committed after they had marked the next, and replicas whose state is in runs then stopped: up to three rollbacks after an outage of 400 s. Our test had no runs; an
+independent one found it. Such checkpoints need replicas that can confirm any of several marks.
 
 ## Measurements
 
@@ -35,4 +40,4 @@ One run each, on 8 cores that other jobs kept busy.
 
 ## What remains
 
-The backlog is counted for each term. A leader that is elected during the catch-up applies the small limit until the workers reach its timestamps.
+A second failure repeats the whole backlog. The backlog is counted for each term. A leader that is elected during the catch-up applies the small limit until the workers reach its timestamps.

@@ -3,6 +3,7 @@ package dev.lockstep.worker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.transport.simulation.SimulatedNode;
+import dev.lockstep.worker.status.ReplicaStatus.Phase;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
@@ -43,7 +44,7 @@ class WorkerOutageTest {
     }
 
     @Test
-    void resumesFromACheckpointWithinTheBacklogAfterASecondOutage() {
+    void recoversFromASecondOutageWithinTheBacklog() {
         cluster.getWorkers().forEach(SimulatedNode::kill);
         long startTimestamp = cluster.simulation.getWallMillis();
         cluster.runForSeconds(100);
@@ -51,13 +52,37 @@ class WorkerOutageTest {
         setComputeDelay(Duration.ofMillis(10));
         cluster.getWorkers().forEach(SimulatedNode::start);
 
-        cluster.waitUntil(status -> status.checkpointTimestamp() > startTimestamp + 50_000);
+        cluster.simulation.runUntil(
+                () -> cluster.getClient().getPublishedTimestamp() > startTimestamp + 50_000, TestCluster.TIMEOUT);
 
-        assertThat(cluster.getStatus().checkpointTimestamp()).isLessThan(endTimestamp);
+        assertThat(cluster.getClient().getPublishedTimestamp()).isLessThan(endTimestamp);
         cluster.getWorkers().forEach(SimulatedNode::kill);
         cluster.getWorkers().forEach(SimulatedNode::start);
         checkAcknowledgments(30);
         checkResultsAreFresh();
+    }
+
+    /** At these speeds, checkpoints every 30 s of the backlog would overlap, which stops a replica whose state is in runs. */
+    @ParameterizedTest
+    @ValueSource(ints = {800, 1_000})
+    void computesALongBacklogWithOneRestore(int computeDelayMicros) {
+        WorkerConfiguration worker = TestCluster.WORKER.withStorage(new StorageOptions(1, Long.MAX_VALUE));
+        try (TestCluster offloading = new TestCluster(computeDelayMicros, 4, worker, TestCluster.COORDINATOR)) {
+            offloading.changeCatalog(
+                    "CREATE MATERIALIZED VIEW peaks AS SELECT branch, max(balance) AS peak FROM accounts GROUP BY branch");
+            offloading.runForSeconds(12);
+            offloading.getWorkers().forEach(SimulatedNode::kill);
+            offloading.runForSeconds(400);
+            offloading
+                    .getWorkers()
+                    .forEach(node -> node.setComputeDelay(Duration.ofNanos(computeDelayMicros * 1_000L)));
+            offloading.getWorkers().forEach(SimulatedNode::start);
+
+            assertThat(offloading.observePhases(offloading.getWorkers().getFirst(), Duration.ofSeconds(40)))
+                    .containsOnlyOnce(Phase.RUNNING)
+                    .doesNotContain(Phase.STALE);
+            offloading.verifyResults();
+        }
     }
 
     @Test

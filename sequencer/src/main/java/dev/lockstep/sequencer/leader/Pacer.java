@@ -35,7 +35,6 @@ final class Pacer {
     private static final int SLACK_INTERVAL_FACTOR = 3;
     private static final int SYNCHRONOUS_INTERVAL_DIVISOR = 10;
     private static final long MAX_SLACK_MILLIS = 100;
-    private static final long BUFFERED_CHECKPOINT_INTERVAL_MILLIS = 30_000;
 
     private final Clock clock;
     private final long intervalMillis;
@@ -46,7 +45,6 @@ final class Pacer {
     private long stepStartMillis;
     private long stepMillis;
     private long replayStepMillis;
-    private long bufferedCheckpointMillis;
 
     Pacer(Clock clock, Duration interval, IntSupplier nodeCount) {
         this.nodeCount = nodeCount;
@@ -98,22 +96,7 @@ final class Pacer {
 
     /** See {@link Backlog#recordOutage}. */
     void recordOutage(long logFreeBytes) {
-        if (!backlog.isBuffering()) {
-            bufferedCheckpointMillis = clock.getMonotonicMillis() + BUFFERED_CHECKPOINT_INTERVAL_MILLIS;
-        }
         backlog.recordOutage(logFreeBytes);
-    }
-
-    /**
-     * Returns whether the next timestamp is a checkpoint within buffered input. The coordinator requests none during an outage, so
-     * a second failure would otherwise repeat the whole backlog.
-     */
-    boolean takeBufferedCheckpoint() {
-        boolean isDue = backlog.isBuffering() && clock.getMonotonicMillis() >= bufferedCheckpointMillis;
-        if (isDue) {
-            bufferedCheckpointMillis = clock.getMonotonicMillis() + BUFFERED_CHECKPOINT_INTERVAL_MILLIS;
-        }
-        return isDue;
     }
 
     void recordIssue() {

@@ -229,7 +229,7 @@ public final class TimestampIssuer {
                 timestamp,
                 selected,
                 change,
-                pacer.takeBufferedCheckpoint() || isCheckpointRequested,
+                isCheckpointRequested,
                 configuration.retention().toMillis(),
                 previousTimestamp == 0 ? initialControl : nextControl,
                 elapsedMillis,
