@@ -103,3 +103,6 @@ COPY fees FROM STDIN (FORMAT csv, HEADER MATCH);
 id,cost,note
 \.
 COPY fees TO STDOUT (FORMAT csv, HEADER, FORCE_QUOTE *);
+SELECT u FROM unnest(ARRAY(SELECT generate_series(1, 12))) u WHERE u > 9 ORDER BY u;
+SELECT * FROM generate_series(1, (SELECT max(n) FROM (VALUES (2), (3)) v (n))) g ORDER BY g;
+SELECT * FROM (VALUES (2), (3)) v (n), generate_series(1, (SELECT n - count(*) FROM (VALUES (1)) w)) g ORDER BY n, g;

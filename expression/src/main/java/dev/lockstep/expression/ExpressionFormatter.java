@@ -1,6 +1,7 @@
 package dev.lockstep.expression;
 
 import com.google.common.base.Ascii;
+import dev.lockstep.core.DataType;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Values;
 import dev.lockstep.expression.Expression.And;
@@ -22,8 +23,10 @@ import java.util.stream.Collectors;
 /** Prints expressions in SQL syntax, for plans and messages. */
 public final class ExpressionFormatter {
     private final IntFunction<String> columnNames;
+    private final boolean isDefinition;
 
-    private ExpressionFormatter(IntFunction<String> columnNames) {
+    private ExpressionFormatter(IntFunction<String> columnNames, boolean isDefinition) {
+        this.isDefinition = isDefinition;
         this.columnNames = columnNames;
     }
 
@@ -33,12 +36,21 @@ public final class ExpressionFormatter {
     }
 
     public static String format(Expression expression, IntFunction<String> columnNames) {
-        return new ExpressionFormatter(columnNames).formatNode(expression);
+        return new ExpressionFormatter(columnNames, false).formatNode(expression);
+    }
+
+    /** Prints a column default for a dump, with the types of the literals that a parser would take for another type. */
+    public static String formatDefinition(Expression expression) {
+        return new ExpressionFormatter(index -> "#" + index, true).formatNode(expression);
     }
 
     private String formatNode(Expression expression) {
         return switch (expression) {
             case ColumnReference column -> columnNames.apply(column.index());
+            case Literal literal
+            when isDefinition && literal.type().equals(DataType.INTERVAL) -> formatLiteral(literal) + "::interval";
+            case Literal(Double value, DataType type)
+            when isDefinition && !Double.isFinite(value) -> "'%s'::%s".formatted(value, type);
             case Literal literal -> formatLiteral(literal);
             case Parameter parameter -> "$" + (parameter.index() + 1);
             case Now _ -> "now()";
@@ -57,6 +69,11 @@ public final class ExpressionFormatter {
                 || call.function() == ScalarFunction.CHECK_DATETIME_INPUT
                 || call.function() == ScalarFunction.CHECK_DATE_INPUT) {
             return formatNode(call.arguments().getFirst());
+        }
+        if (isDefinition
+                && call.function() == ScalarFunction.EXTRACT
+                && call.arguments().size() == 2) {
+            return "extract" + formatList(call.arguments(), " FROM ");
         }
         String name = call.function().getDisplayName();
         return call.function().isOperator() && call.arguments().size() == 2

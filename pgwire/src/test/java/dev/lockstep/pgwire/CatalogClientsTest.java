@@ -54,6 +54,29 @@ final class CatalogClientsTest {
     }
 
     @Test
+    void reportsALongSeriesWhateverConditionReadsItsValues() throws Exception {
+        createAccounts();
+        for (String query : List.of(
+                "SELECT g FROM accounts, generate_series(1, id * 200) g WHERE g > 150",
+                "SELECT g FROM accounts LEFT JOIN generate_series(1, id * 200) g ON g = 150",
+                "SELECT id FROM accounts WHERE 'z' NOT IN (SELECT unnest(string_to_array(repeat('a,', id::int * 200) || 'z', ',')))")) {
+            assertThatThrownBy(() -> server.queryRows(query)).as(query).hasMessageContaining("limit exceeded");
+        }
+    }
+
+    @Test
+    void printsDefaultsThatCanBeParsedAgain() throws Exception {
+        runPsql(Map.of(), """
+                CREATE TABLE events (started timestamptz DEFAULT now() - interval '1 day',
+                    seconds numeric DEFAULT extract(epoch FROM now()), ceiling float8 DEFAULT 'Infinity')""");
+
+        assertThat(server.queryRows("SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef"))
+                .hasSize(3)
+                .allSatisfy(definition ->
+                        assertThat(server.queryRows("SELECT " + definition)).hasSize(1));
+    }
+
+    @Test
     void keepsControlCharactersAtTheEndsOfAnArrayElement() throws Exception {
         assertThat(server.queryRows("SELECT length((ARRAY[E'\\x01x\\x02'])[1])"))
                 .containsExactly("3");

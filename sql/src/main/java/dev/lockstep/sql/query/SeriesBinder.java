@@ -25,6 +25,7 @@ import dev.lockstep.expression.binding.SessionZones;
 import dev.lockstep.expression.evaluation.Evaluator;
 import dev.lockstep.expression.value.SqlTimeZone;
 import dev.lockstep.expression.value.TimeZoneNames;
+import dev.lockstep.plan.logical.JoinKind;
 import dev.lockstep.plan.logical.LogicalPlan;
 import dev.lockstep.plan.logical.LogicalPlan.ConstantRows;
 import dev.lockstep.plan.logical.LogicalPlan.Filter;
@@ -36,6 +37,7 @@ import dev.lockstep.sql.syntax.TableSyntax.TableFunction;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -68,7 +70,7 @@ final class SeriesBinder {
                 && operands.getFirst().type().isInteger()
                 && !Variables.collect(operands).isEmpty()) {
             scope.context().requireAdHoc("a non-constant argument of generate_series");
-            return filterRows(operands.getFirst(), operands.get(1));
+            return joinSubqueries(filterRows(operands.getFirst(), operands.get(1)), scope);
         }
         boolean hasInstants =
                 operands.stream().anyMatch(operand -> Expressions.containsNode(operand, SessionZones::isInstant));
@@ -77,7 +79,17 @@ final class SeriesBinder {
         return hasInstants && scope.context().defersZone() ? checkReaderZone(rows, operands, zone) : rows;
     }
 
-    /** Selects the series from a fixed number of rows. A longer one is an error. */
+    /** Evaluates the subqueries among the bounds of {@code series}, since the first item of a FROM has no rows that could join them. */
+    private static LogicalPlan joinSubqueries(LogicalPlan series, Scope scope) {
+        RowSource source = RowSource.of(scope, Plans.SINGLE_ROW, List.of());
+        if (Variables.collect(series).stream().noneMatch(source::isPendingSubquery)) {
+            return series;
+        }
+        LogicalPlan joined = source.prepareJoin(series).join(JoinKind.INNER);
+        return Plans.project(joined, List.of(Plans.getColumns(joined).getLast()));
+    }
+
+    /** Selects the series from a fixed number of rows. A longer one is an error, and so are its values, so that no condition on them can hide it. */
     private static LogicalPlan filterRows(Expression start, Expression stop) {
         LogicalPlan offsets = new ConstantRows(
                 LongStream.range(0, MAX_VARIABLE_LENGTH)
@@ -86,13 +98,13 @@ final class SeriesBinder {
                 List.of(start.type()));
         Expression offset = Plans.getColumns(offsets).getFirst();
         Expression lastOffset = Calls.bind(ScalarFunction.SUBTRACT, stop, start);
-        Expression isIncluded = Calls.bindCase(
-                List.of(new When(
-                        Calls.bind(
-                                ScalarFunction.GREATER_OR_EQUAL, lastOffset, Plans.createBigint(MAX_VARIABLE_LENGTH)),
-                        new Failure(ErrorCode.LIMIT_EXCEEDED, DataType.BOOLEAN))),
-                Calls.bind(ScalarFunction.LESS_OR_EQUAL, offset, lastOffset));
-        return Plans.project(new Filter(offsets, isIncluded), List.of(Calls.bind(ScalarFunction.ADD, start, offset)));
+        Expression isTooLong =
+                Calls.bind(ScalarFunction.GREATER_OR_EQUAL, lastOffset, Plans.createBigint(MAX_VARIABLE_LENGTH));
+        UnaryOperator<Expression> checkLength = value -> Calls.bindCase(
+                List.of(new When(isTooLong, new Failure(ErrorCode.LIMIT_EXCEEDED, value.type()))), value);
+        return Plans.project(
+                new Filter(offsets, checkLength.apply(Calls.bind(ScalarFunction.LESS_OR_EQUAL, offset, lastOffset))),
+                List.of(checkLength.apply(Calls.bind(ScalarFunction.ADD, start, offset))));
     }
 
     /** Returns whether {@code bound} is read in a zone that is not applied yet. A text with an offset is not. */

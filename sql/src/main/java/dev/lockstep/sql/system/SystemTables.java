@@ -250,6 +250,8 @@ final class SystemTables {
             return null;
         }
         Expression value = table.declaredDefaults().get(attribute.index());
-        return value instanceof Literal literal && literal.value() == null ? null : ExpressionFormatter.format(value);
+        return value instanceof Literal literal && literal.value() == null
+                ? null
+                : ExpressionFormatter.formatDefinition(value);
     }
 }
