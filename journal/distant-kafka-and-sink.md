@@ -32,9 +32,9 @@ One sink of 10 views, the largest with 100,000 rows, behind a proxy with a round
 
 | Time until visible in PostgreSQL | Build 2bbc5462 | Now |
 |---|---|---|
-| A change of 100 rows that affects all views, median of 7 | 5.8, 5.8, 5.8 s | 1.0, 1.0,  s |
-| The same, maximum | 9.0, 10.3, 9.4 s | 1.1, 1.1,  s |
-| A change of every row | 9.3, 9.1, 7.8 s | 5.1, 4.6,  s |
-| The first snapshot | 22.4, 26.4, 23.1 s | 27.8, 28.3,  s |
+| A change of 100 rows that affects all views, median of 7 | 5.8, 5.8, 5.8 s | 1.0, 1.0, 1.0 s |
+| The same, maximum | 9.0, 10.3, 9.4 s | 1.1, 1.1, 1.1 s |
+| A change of every row | 9.3, 9.1, 7.8 s | 5.1, 4.6, 3.9 s |
+| The first snapshot | 22.4, 26.4, 23.1 s | 27.8, 28.3, 26.9 s |
 
 The snapshot is slower, because the [triggers](sink-write-guard.md) take 6 more round trips for each new table.

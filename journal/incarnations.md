@@ -31,6 +31,7 @@ original reconnects faster than a distant copy commits its claim.
 
 This deleted the heartbeats, the advisory lock (R87), session names with epochs, `StalledSessions`, and waits of 4 s, 12 s, 15 s and 5 minutes.
 
-**Cost.** One statement for each connector after a restore or a move of all sequencers' directories.
+**Cost.** One statement for each connector after a restore or a move of all sequencers' directories. Scenarios that expected a restored connector to
+continue by itself now expect `paused`, and the same rows after `RESUME`. The earlier incarnation's replication slot is reported instead of dropped.
 
 **Tests.** `RestoredDisksTest`, `ClusterCopyTest`, `RestoredConnectorsIT`.

@@ -98,11 +98,9 @@ public final class ConnectorContext {
                 .toList();
     }
 
-    /** Throws if the connector is absent from catalog or paused, or its thread was interrupted. */
+    /** Throws if the connector is absent from catalog, or its thread was interrupted. */
     public void checkActive(Catalog catalog) {
-        if (Thread.currentThread().isInterrupted()
-                || isDropped(catalog)
-                || definition.isPaused(cluster.gateway().getIncarnationId())) {
+        if (Thread.currentThread().isInterrupted() || isDropped(catalog)) {
             throw ConnectorException.createTransient("the connector was stopped");
         }
     }
