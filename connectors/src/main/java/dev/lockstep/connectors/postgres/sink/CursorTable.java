@@ -187,7 +187,7 @@ final class CursorTable {
         if (epochId == 0) {
             return claim.cursor == NO_CURSOR || !getHistory().isForeign(claim.cursor);
         }
-        return claim.owner.hasPendingSnapshot()
+        return (claim.owner.hasPendingSnapshot() || claim.cursor == NO_CURSOR)
                 ? getHistory().epochs().stream().anyMatch(epoch -> epoch.id() == epochId)
                 : epochId == findEpochId(claim.cursor);
     }
