@@ -193,6 +193,12 @@ public final class SequencerNode {
         return leader != null && leader.getIssuer().isBufferingInput();
     }
 
+    /** Returns the number of gateways that the leader has heard from, or 0 on another node. */
+    public int getGatewayCount() {
+        Leadership leader = getLeadership();
+        return leader == null ? 0 : leader.getGatewayCount();
+    }
+
     /** Spaces timestamps so that a worker which replays a step in at most {@code millis} catches up; 0 ends that. */
     public void setReplayStepMillis(int millis) {
         Leadership leader = getLeadership();

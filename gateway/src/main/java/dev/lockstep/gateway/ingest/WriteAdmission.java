@@ -22,12 +22,18 @@ public final class WriteAdmission {
     /** The limit on the values that one SQL transaction computes, which all views wait for. */
     private static final long MAX_COMPUTED_BYTES = IngestStream.MAX_TRANSACTION_BYTES;
 
+    /** Buffered input may use one part in this many of the headroom. The rest is for views' state, which is not predicted. */
+    private static final long STALE_HEADROOM_DIVISOR = 2;
+
     private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
     private final Environment environment;
     private volatile WriteCapacity capacity = WriteCapacity.UNKNOWN;
     private long bytesSinceLastPoll;
     private long bytesBeforeLastPoll;
+
+    /** Whether no poll reflects what the other gateways admit, so that each may use only its share of the headroom. */
+    private boolean isCapacityStale;
 
     WriteAdmission(Environment environment) {
         this.environment = environment;
@@ -39,7 +45,8 @@ public final class WriteAdmission {
         environment.whenComplete(
                 source.get(),
                 reported -> {
-                    if (reported.worker() != null && (!reported.hasBufferedInput() || capacity.worker() == null)) {
+                    isCapacityStale = reported.worker() == null || reported.hasBufferedInput();
+                    if (reported.worker() != null && (!isCapacityStale || capacity.worker() == null)) {
                         capacity = reported;
                         bytesBeforeLastPoll = bytesSinceLastPoll;
                         bytesSinceLastPoll = 0;
@@ -66,7 +73,9 @@ public final class WriteAdmission {
      */
     @Nullable
     LockstepException admitSegment(byte[] segment, long entryBytes, boolean isLast) {
-        long headroomBytes = Math.max(0, capacity.getHeadroomBytes() - bytesBeforeLastPoll - bytesSinceLastPoll);
+        long shareBytes =
+                capacity.getHeadroomBytes() / (isCapacityStale ? STALE_HEADROOM_DIVISOR * capacity.gatewayCount() : 1);
+        long headroomBytes = Math.max(0, shareBytes - bytesBeforeLastPoll - bytesSinceLastPoll);
         if (entryBytes <= headroomBytes) {
             bytesSinceLastPoll += isLast ? entryBytes : 0;
             return null;

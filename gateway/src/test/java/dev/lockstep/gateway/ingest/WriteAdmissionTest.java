@@ -14,20 +14,22 @@ import dev.lockstep.worker.status.MemoryStatus;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WriteAdmissionTest {
     private WriteAdmission admission;
     private boolean hasBufferedInput = true;
 
-    @Test
-    void countsBufferedInputAgainstTheHeadroomUntilTheWorkersHaveComputedIt() {
-        MemoryStatus memory = new MemoryStatus(0, 0, 0, 0, 1_000, 0, 0);
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void countsBufferedInputAgainstTheHeadroomUntilTheWorkersHaveComputedIt(int gatewayCount) {
+        MemoryStatus memory = new MemoryStatus(0, 0, 0, 0, 2_000L * gatewayCount, 0, 0);
         Simulation simulation = new Simulation(1);
         simulation.addNode(new Address("gateway", 1), environment -> {
             admission = new WriteAdmission(environment);
-            admission.pollCapacity(() -> CompletableFuture.completedFuture(
-                    new WriteCapacity(new Address("worker", 1), memory, 1, Long.MAX_VALUE, hasBufferedInput)));
+            admission.pollCapacity(() -> CompletableFuture.completedFuture(new WriteCapacity(
+                    new Address("worker", 1), memory, 1, Long.MAX_VALUE, hasBufferedInput, gatewayCount)));
         });
         simulation.runFor(Duration.ofSeconds(1));
         assertThat(admission.admitSegment(createInsert(), 600, true)).isNull();
@@ -37,7 +39,8 @@ class WriteAdmissionTest {
 
         hasBufferedInput = false;
         simulation.runFor(Duration.ofSeconds(2));
-        assertThat(admission.admitSegment(createInsert(), 600, true)).isNull();
+        assertThat(admission.admitSegment(createInsert(), 600L * gatewayCount, true))
+                .isNull();
     }
 
     private static byte[] createInsert() {

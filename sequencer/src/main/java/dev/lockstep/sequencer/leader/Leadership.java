@@ -81,6 +81,10 @@ public final class Leadership {
         return term;
     }
 
+    public int getGatewayCount() {
+        return Math.toIntExact(gatewayCount);
+    }
+
     public TimestampIssuer getIssuer() {
         return issuer;
     }

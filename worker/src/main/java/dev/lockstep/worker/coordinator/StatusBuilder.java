@@ -46,7 +46,7 @@ final class StatusBuilder {
                 pending == null ? rescalingMissingLogBytes : 0);
     }
 
-    WriteCapacity buildWriteCapacity(boolean hasBufferedInput) {
+    WriteCapacity buildWriteCapacity(boolean hasBufferedInput, int gatewayCount) {
         var workers = serving.getWorkers().stream()
                 .map(health::findWorker)
                 .filter(Objects::nonNull)
@@ -62,7 +62,8 @@ final class StatusBuilder {
                         worker.memory(),
                         serving.getGroupCount(),
                         minHeapBytes / serving.shardsPerGroup(),
-                        hasBufferedInput))
+                        hasBufferedInput,
+                        Math.max(1, gatewayCount)))
                 .min(Comparator.comparingLong(WriteCapacity::getHeadroomBytes))
                 .orElse(WriteCapacity.UNKNOWN);
     }

@@ -127,7 +127,8 @@ public final class WorkerCoordinator {
         });
         registerQuery(
                 CoordinatorClient.GET_WRITE_CAPACITY,
-                _ -> new StatusBuilder(topology, health).buildWriteCapacity(sequencer.isBufferingInput()));
+                _ -> new StatusBuilder(topology, health)
+                        .buildWriteCapacity(sequencer.isBufferingInput(), sequencer.getGatewayCount()));
         registerQuery(
                 CoordinatorClient.GET_STATUS,
                 _ -> new StatusBuilder(topology, health).buildStatus(rescaler.getMissingLogBytes()));
