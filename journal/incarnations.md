@@ -11,6 +11,7 @@ heartbeats, advisory locks and a still cursor whether the other cluster was aliv
 | Refuse to start a copy without a command | Restoring directories is the documented procedure, and reads need no protection. |
 | Machine id and path | Misses a restore to the same path. |
 | **Those, and the inode number and creation time of a file** | Also finds that. File systems reuse inode numbers, hence the time. The device number is left out, since it can change at a boot. |
+| A file that never changes, for that inode | Missed a restore in place ([R160](bugs/R160-restore-in-place-pauses-nothing.md)). Each start now replaces the file. |
 | The elected sequencer decides alone | One restored disk would pause the connectors in a third of the full restarts. |
 | **Members exchange their origins** | A majority of originals outvotes copies. The restart gate has already heard enough members. |
 
