@@ -8,7 +8,7 @@ scan because the statistics showed no insertion. W89 and W91 were earlier refine
 | Scan periodically, whatever the statistics say | Wrong rows for up to a minute, time in proportion to the table, and blind to an `UPDATE` that keeps the row hash. |
 | Revoke privileges | Restores run as the owner or a superuser. |
 | A statement trigger | Logical replication and writes through a parent table do not fire it. |
-| **A statement and a row trigger, `ENABLE ALWAYS`** | Chosen. Their `WHEN` condition is false in the sink's session, so no function runs. |
+| **A statement and a row trigger, `ENABLE ALWAYS`** | Chosen. Their `WHEN` condition is false for the sink's own statements ([W160](bugs/W160-writes-that-pass-the-sink-guard.md)), so no function runs. |
 
 An owner can disable a trigger, or rewrite a column with `ALTER TYPE ... USING`. Both leave a new `xmin` in the catalog, so each commit compares the
 versions of the columns, triggers and function with those of the snapshot.

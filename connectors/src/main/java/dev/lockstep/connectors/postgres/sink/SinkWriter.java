@@ -54,7 +54,7 @@ final class SinkWriter implements AutoCloseable {
                 table.loadChecksum();
             }
         }
-        if (!cursors.describesTables(hashTables(fetchSignature()))) {
+        if (!cursors.describesTables(hashTables(fetchSignature(), cursor))) {
             resetCursor();
         }
         connection.commit();
@@ -86,7 +86,7 @@ final class SinkWriter implements AutoCloseable {
     void commitChanges(long timestamp) throws IOException, SQLException {
         boolean isSnapshot = cursor == CursorTable.NO_CURSOR;
         String signature = fetchSignature();
-        if (!isSnapshot && !cursors.describesTables(hashTables(signature))) {
+        if (!isSnapshot && !cursors.describesTables(hashTables(signature, cursor))) {
             resetCursor();
             throw ConnectorException.createTransient(
                     "a table was dropped, replaced or altered, or its triggers were disabled; the sink takes a new snapshot");
@@ -104,10 +104,7 @@ final class SinkWriter implements AutoCloseable {
         for (TargetTable table : tables) {
             table.writeChanges();
         }
-        long tablesHash = hashTables(signature);
-        if (!cursors.describesTables(tablesHash)) {
-            cursors.saveTables(tablesHash, pipeline);
-        }
+        cursors.saveTables(hashTables(signature, timestamp), pipeline);
         pipeline.executeStatements();
         connection.commit();
         cursor = timestamp;
@@ -132,9 +129,10 @@ final class SinkWriter implements AutoCloseable {
         return guard.fetchSignature(Lists.transform(tables, TargetTable::getName));
     }
 
-    private long hashTables(String signature) {
+    /** Includes timestamp, so that a cursor which another writer has changed describes no tables. */
+    private long hashTables(String signature, long timestamp) {
         return Hashing.sha256()
-                .hashUnencodedChars(signature + Lists.transform(tables, TargetTable::getChecksum))
+                .hashUnencodedChars(signature + Lists.transform(tables, TargetTable::getChecksum) + timestamp)
                 .asLong();
     }
 }

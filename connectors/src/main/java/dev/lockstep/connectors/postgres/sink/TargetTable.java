@@ -84,7 +84,20 @@ final class TargetTable {
             throw ConnectorException.createPermanent(
                     "table %s exists without the columns %s; drop it, and the sink creates it", name, missing);
         }
+        checkNoChildren();
         return !existing.isEmpty();
+    }
+
+    /** A child's rows appear in the table without firing its triggers, and a snapshot would delete them. */
+    private void checkNoChildren() throws SQLException {
+        List<String> childNames = queryRows(connection, """
+                SELECT inhrelid::regclass FROM pg_inherits JOIN pg_class ON oid = inhrelid
+                WHERE inhparent = to_regclass(?) AND NOT relispartition""", row -> row.getString(1), name);
+        if (!childNames.isEmpty()) {
+            throw ConnectorException.createPermanent(
+                    "table %s has the inheritance children %s; remove them with ALTER TABLE ... NO INHERIT",
+                    name, childNames);
+        }
     }
 
     long getChecksum() {

@@ -53,11 +53,12 @@ final class WriteGuard {
         enableTrigger(tableName, "row", "AFTER INSERT OR UPDATE OR DELETE");
     }
 
-    /** Returns the versions of the catalog rows of the tables' columns, their guard triggers and the function of those. */
+    /** Returns the versions of the catalog rows of the tables' columns, their children, their guard triggers and the function of those. */
     String fetchSignature(List<String> tableNames) throws SQLException {
         return queryRows(connection, """
                 SELECT concat_ws('/', relation::oid,
                     ARRAY(SELECT xmin FROM pg_attribute WHERE attrelid = relation AND attnum > 0 ORDER BY attnum),
+                    ARRAY(SELECT xmin FROM pg_inherits WHERE inhparent = relation ORDER BY inhrelid),
                     ARRAY(SELECT concat_ws(':', t.oid, t.xmin, p.xmin) FROM pg_trigger t JOIN pg_proc p ON p.oid = tgfoid
                         WHERE tgrelid = relation AND starts_with(tgname, ?) ORDER BY t.oid))
                 FROM unnest(?::text[]) WITH ORDINALITY AS target(name, ordinal), to_regclass(name) AS relation
@@ -78,9 +79,11 @@ final class WriteGuard {
                         TRIGGER_PREFIX + level + "_")
                 .getFirst();
         if (!trigger.exists) {
+            // Foreign keys' actions and users' triggers write in the sink's own session, at a depth above 0.
             executeUpdate(connection, """
                     CREATE TRIGGER %s %s ON %s FOR EACH %s
-                    WHEN (current_setting('lockstep.is_sink', true) IS DISTINCT FROM 'on') EXECUTE FUNCTION %s""".formatted(trigger.name, events, tableName, level, functionName));
+                    WHEN (current_setting('lockstep.is_sink', true) IS DISTINCT FROM 'on' OR pg_trigger_depth() > 0)
+                    EXECUTE FUNCTION %s""".formatted(trigger.name, events, tableName, level, functionName));
         }
         if (!trigger.isEnabled) {
             executeUpdate(connection, "ALTER TABLE %s ENABLE ALWAYS TRIGGER %s".formatted(tableName, trigger.name));

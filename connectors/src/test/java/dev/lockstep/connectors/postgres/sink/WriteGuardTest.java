@@ -1,5 +1,6 @@
 package dev.lockstep.connectors.postgres.sink;
 
+import static dev.lockstep.connectors.ConnectorCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -58,6 +59,49 @@ final class WriteGuardTest extends SinkFixture {
         refusesOtherWriters("INSERT INTO $v VALUES (7, gen_random_uuid())");
     }
 
+    /** The sink changes a row by deleting and inserting it, and the triggers of a foreign key run in the sink's session. */
+    @ParameterizedTest
+    @ValueSource(strings = {"CASCADE", "SET NULL"})
+    void refusesAWriteThatAForeignKeyCascades(String action) throws SQLException {
+        createParentAndChild();
+        executeInTarget(
+                "CREATE UNIQUE INDEX ON $v_parent (id); ALTER TABLE $v_child ADD FOREIGN KEY (id) REFERENCES $v_parent (id) ON DELETE "
+                        + action);
+
+        CLUSTER.execute(expandName("UPDATE $v_rows SET amount = 6"));
+
+        waitForFailure(CLUSTER, "a Lockstep sink writes it");
+        assertThat(queryTarget("SELECT amount FROM $v_parent JOIN $v_child USING (id)"))
+                .containsExactly("5");
+    }
+
+    @Test
+    void repeatsNoChangeAfterItsCursorIsLowered() throws SQLException {
+        createParentAndChild();
+        String cursorQuery = "SELECT cursor_timestamp FROM lockstep_cursors WHERE table_name = '$v_child'";
+        String oldCursor = queryTarget(cursorQuery).getFirst();
+        insertAndWaitForRow(2);
+
+        executeInTarget("UPDATE lockstep_cursors SET cursor_timestamp = " + oldCursor);
+        insertAndWaitForRow(3);
+
+        assertThat(queryTarget("SELECT id FROM $v_child")).containsExactlyInAnyOrder("1", "2", "3");
+    }
+
+    @Test
+    void failsWhileATableHasAnInheritanceChild() throws SQLException {
+        executeInTarget("CREATE TABLE archive () INHERITS ($v); INSERT INTO archive VALUES (7)");
+        waitForFailure(CLUSTER, "has the inheritance children [archive]");
+
+        executeInTarget("ALTER TABLE archive NO INHERIT $v");
+        CLUSTER.execute(expandName("ALTER SINK $v RETRY"));
+
+        waitUntil(() -> assertThat(
+                        CLUSTER.queryRows(expandName("SELECT state FROM lockstep.connectors WHERE name = '$v'")))
+                .containsExactly("running"));
+        assertThat(queryTarget("SELECT value FROM archive")).containsExactly("7");
+    }
+
     @Test
     void leavesATableWritableThatADumpCreatesWithItsTriggers() throws SQLException {
         executeInTarget("CREATE TABLE restored (LIKE $v)");
@@ -65,5 +109,19 @@ final class WriteGuardTest extends SinkFixture {
         assertThat(triggers).hasSize(2);
         executeInTarget(String.join(";", triggers) + "; INSERT INTO restored TABLE $v");
         assertThat(queryTarget("SELECT value FROM restored")).containsExactly("1");
+    }
+
+    private void createParentAndChild() {
+        CLUSTER.execute(expandName("""
+                DROP SINK $v; CREATE TABLE $v_rows (id int PRIMARY KEY, amount int);
+                CREATE MATERIALIZED VIEW $v_parent AS SELECT id, amount FROM $v_rows;
+                CREATE MATERIALIZED VIEW $v_child AS SELECT id FROM $v_rows"""));
+        createSink(CLUSTER, "$v_parent, $v_child");
+        insertAndWaitForRow(1);
+    }
+
+    private void insertAndWaitForRow(int id) {
+        CLUSTER.execute(expandName("INSERT INTO $v_rows VALUES (%d, 5)".formatted(id)));
+        waitUntil(() -> assertThat(queryTarget("SELECT id FROM $v_child")).contains(Integer.toString(id)));
     }
 }

@@ -75,6 +75,27 @@ final class UnreportedChangeTest extends MirrorFixture {
         assertThat(listSlots()).isEqualTo(slots);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "CREATE TABLE $t_%1$d PARTITION OF $t FOR VALUES FROM (%1$d0) TO (%1$d9)",
+                "CREATE TABLE $t_%1$d (LIKE $t); ALTER TABLE $t ATTACH PARTITION $t_%1$d FOR VALUES FROM (%1$d0) TO (%1$d9)"
+            })
+    void copiesTheRowsOfATransactionThatAddsTheirPartition(String creation) throws Exception {
+        startPartitionedMirror();
+        List<String> totals = subscribeToTotal();
+        waitUntil(() -> assertThat(totals).containsExactly("1000"));
+        String transfer =
+                creation + "; INSERT INTO $t VALUES (%1$d1, 300, 0); UPDATE $t SET amount = amount - 300 WHERE id = 1";
+
+        executeUpstream(transfer.formatted(1));
+        waitForEquality();
+        executeWhileDisconnected(transfer.formatted(2), "INSERT INTO $t VALUES (22, 5, 0)");
+        waitForEquality();
+
+        waitUntil(() -> assertThat(totals).containsExactly("1000", "1005"));
+    }
+
     @Test
     void copiesAnAttachedPartitionWhoseFirstSlotIsReused() throws Exception {
         startPartitionedMirror();
