@@ -14,7 +14,7 @@
 **Result.** 11 minutes in one run while other builds shared the machine: 143 s to lint and build, 423 s for the suites, bounded by `connectors`, and 95 s
 for the archives of released clusters. Those run last and alone, since any other local cluster could take one of their fixed ports.
 
-**A test that depended on the date.** The run before this change failed in `AsOfBeforeUpgradeIT`, with unchanged product code. An archive's age is an outage,
-which the cluster crosses at about 10 s a day, and that counts against the window of `AS OF`. At an age of 32 hours, the timestamp stayed readable for 7 s after
-the start. The other archive tests would have met their timeouts within weeks. All now run the cluster under libfaketime, two hours after the archive's last
-write, with the same assertions. Long outages have their own tests on a simulated clock.
+**A wrong guess.** The run before this change failed in `AsOfBeforeUpgradeIT`, with unchanged product code. The first explanation was the archive's age: that is an outage,
+which the cluster crosses at about 10 s a day. So all archive tests now run the cluster under libfaketime, two hours after the archive's last write, with the same assertions.
+That stays, since they would otherwise meet their timeouts within weeks, and long outages have their own tests on a simulated clock. But the test failed again. The cause was in the
+product: [R120](bugs/R120-end-of-outage-shortens-history.md).

@@ -23,6 +23,9 @@ final class HistoryClock {
     private long skippedMillis;
     private long previousCatchUpMillis;
 
+    /** The timestamp after the last catch-up step skips the rest of the outage, which is up to a minute. */
+    private boolean followsCatchUpStep;
+
     /** The time that was skipped before the first of {@link #steps}. */
     private long earlierSkippedMillis;
 
@@ -37,6 +40,7 @@ final class HistoryClock {
     long advanceTo(long newTimestamp, long catchUpMillis, long historyMillis) {
         long stepSkippedMillis = newTimestamp - timestamp - getElapsedMillis(newTimestamp, catchUpMillis);
         previousCatchUpMillis = catchUpMillis;
+        followsCatchUpStep = CatchUpSteps.isStep(timestamp, newTimestamp);
         if (stepSkippedMillis > 0) {
             skippedMillis += stepSkippedMillis;
             steps.add(new Step(newTimestamp, skippedMillis));
@@ -51,7 +55,7 @@ final class HistoryClock {
 
     /** Returns the real time since the previous timestamp, without the outage that precedes a catch-up. */
     private long getElapsedMillis(long newTimestamp, long catchUpMillis) {
-        if (CatchUpSteps.isStep(timestamp, newTimestamp)) {
+        if (followsCatchUpStep || CatchUpSteps.isStep(timestamp, newTimestamp)) {
             return CatchUpSteps.REAL_STEP_MILLIS;
         }
         if (timestamp == 0 || catchUpMillis - newTimestamp <= MAX_COUNTED_LAG_MILLIS) {
