@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -232,10 +233,15 @@ abstract class MirrorFixture {
         List<String> totals = new CopyOnWriteArrayList<>();
         Stream<String> lines = CLUSTER.fetchLines("/v1/subscribe?views=" + name + "_total");
         resources.push(lines);
+        AtomicReference<String> lastLine = new AtomicReference<>();
         CompletableFuture.runAsync(
-                () -> lines.forEach(
-                        line -> INSERTED_TOTAL.matcher(line).results().forEach(match -> totals.add(match.group(1)))),
-                Thread::startVirtualThread);
+                        () -> lines.filter(line -> !line.isEmpty()).forEach(line -> {
+                            lastLine.set(line);
+                            INSERTED_TOTAL.matcher(line).results().forEach(match -> totals.add(match.group(1)));
+                        }),
+                        Thread::startVirtualThread)
+                .whenComplete((_, failure) ->
+                        totals.add("the feed ended with failure=%s after line=%s".formatted(failure, lastLine)));
         return totals;
     }
 

@@ -3,6 +3,7 @@ package dev.lockstep.connectors.postgres.source;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -25,9 +26,14 @@ final class PausingProxy implements AutoCloseable {
         var _ = threads.submit(() -> {
             while (true) {
                 Socket client = listener.accept();
-                Socket server = new Socket(listener.getInetAddress(), serverPort);
-                var _ = threads.submit(() -> forwardBytes(client, server, Duration.ZERO));
-                var _ = threads.submit(() -> forwardBytes(server, client, pauseDuration));
+                try {
+                    Socket server = new Socket(listener.getInetAddress(), serverPort);
+                    var _ = threads.submit(() -> forwardBytes(client, server, Duration.ZERO));
+                    var _ = threads.submit(() -> forwardBytes(server, client, pauseDuration));
+                } catch (ConnectException _) {
+                    // The server is restarting, and later connections must still be accepted.
+                    client.close();
+                }
             }
         });
     }
