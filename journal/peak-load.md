@@ -91,3 +91,19 @@ answers were checked. Latency follows the CPU time that the host withholds, so t
 | CPU time that the host withheld, s | | 742, 469, 31 | 1,787, 109, 1 |
 
 [cost-of-bug-fixes.md](cost-of-bug-fixes.md) has the later runs.
+
+## With runs, leases and retained exchange messages
+
+`bin/lockstep bench --scale 1 --duration 60s` on a 32-core AMD EPYC virtual machine on a shared host, in the order of the runs. Every check held.
+
+| | 2bbc5462 | 7bef34a4 | 2bbc5462 | 7bef34a4 | 2bbc5462 | 7bef34a4 |
+|---|---|---|---|---|---|---|
+| Server cores | 11.9 | 10.5 | 10.3 | 10.2 | 10.4 | 11.0 |
+| Visible p50, ms | 59 | 51 | 51 | 56 | 50 | 61 |
+| Visible p99 with settlements, ms | 134 | 114 | 116 | 143 | 117 | 165 |
+| Visible p99 after the acknowledgment, ms | 78 | 72 | 60 | 80 | 59 | 93 |
+| Longest stall, ms | 104 | 89 | 80 | 99 | 90 | 105 |
+| CPU time that the host withheld, s | 41 | 3 | 1 | 2 | 2 | 9 |
+
+The cores are unchanged, but the median p99 is 22% higher, and above the earlier build's range. The cause is not isolated. The candidates are the encoding and
+merging of runs, and the cache's writes to the disk that the log nodes share.

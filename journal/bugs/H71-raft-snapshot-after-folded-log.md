@@ -1,4 +1,4 @@
-# A snapshot soon after a restart stopped all commits
+# H71: a snapshot soon after a restart stopped all commits
 
 **Symptom.** One simulation seed ended with two sequencers electing each other in turn, a third that never caught up, and no new timestamp. No data was lost.
 
