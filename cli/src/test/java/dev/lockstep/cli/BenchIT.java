@@ -33,6 +33,7 @@ final class BenchIT {
         assertThat(report.get("feeds_checked").asInt()).isEqualTo(20);
         // The history and the measurement each have 1,000 transactions of two rows.
         assertThat(report.get("table_rows_checked").asInt()).isGreaterThanOrEqualTo(4_000);
+        assertThat(report.get("input_bytes_per_second").asLong()).isPositive();
         assertThat(report.fieldNames())
                 .toIterable()
                 .contains(

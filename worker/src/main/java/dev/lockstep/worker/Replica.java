@@ -140,7 +140,7 @@ final class Replica implements ReplicaSupervisor.Listener {
         records = new RecordStream(messenger, context.sequencers(), layout, groupIndex, start, this::startNextStep);
         records.setCatalogListener(this::addCatalogChange);
         viewMonitor = new ViewMonitor(environment, threads);
-        inputs = new InputPrefetcher(blobs, records, layout, groupIndex, this::startNextStep);
+        inputs = new InputPrefetcher(environment, blobs, records, layout, groupIndex, this::startNextStep);
         progress = new ProgressReporter(environment, this::reportProgress);
         driver = new StepDriver(
                 environment, threads, groupIndex * threads.size(), exchange, inputs, progress, this::completeStep);

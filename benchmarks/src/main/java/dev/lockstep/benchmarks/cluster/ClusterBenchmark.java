@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.HdrHistogram.Histogram;
 
@@ -30,11 +31,17 @@ public final class ClusterBenchmark {
     private final Failures failures = new Failures();
     private final LookupDriver lookups = new LookupDriver();
     private final Map<String, Object> figures = new LinkedHashMap<>();
+    private Function<LockstepClient, SegmentSender> senderFactory = DataLoader::createProducer;
 
     public ClusterBenchmark(Workload workload, RunOptions options, RunObserver observer) {
         this.workload = workload;
         this.options = options;
         this.observer = observer;
+    }
+
+    /** Sends the traffic through other connections than the Java client's producers. The factory is called by many threads. */
+    public void setSenderFactory(Function<LockstepClient, SegmentSender> factory) {
+        senderFactory = factory;
     }
 
     public RunReport run(ClientConfiguration configuration) throws InterruptedException {
@@ -65,7 +72,8 @@ public final class ClusterBenchmark {
 
     private RunReport runTraffic(LockstepClient client, LockstepClient feedClient, TableChecker tables)
             throws InterruptedException {
-        TrafficDriver traffic = new TrafficDriver(client, workload, options, clock, tables, failures);
+        TrafficDriver traffic = new TrafficDriver(
+                client, () -> senderFactory.apply(client), workload, options, clock, tables, failures);
         if (options.history().isPositive()) {
             observer.reportPhase("loading the history");
             long historyStartNanos = clock.getNanos();
@@ -93,6 +101,7 @@ public final class ClusterBenchmark {
         figures.put("max_subscriber_gap_ms", toMillis(pool.takeMaxGapNanos() / 1000));
         long endNanos = startNanos + options.duration().toNanos();
         lookups.stop();
+        observer.handleMeasurementEnd();
         traffic.stop(failures.getMessages().isEmpty() ? endNanos : 0);
 
         observer.reportPhase("checking the answers");
@@ -130,6 +139,8 @@ public final class ClusterBenchmark {
     private void measure(TrafficDriver traffic, SubscriberPool pool, long startNanos) {
         observer.reportPhase("measuring for " + options.duration().toSeconds() + " s");
         Map<String, Double> startCpuSeconds = observer.readServerCpuSeconds();
+        Map<String, Double> startDiskBytes = observer.readServerDiskBytes();
+        long startInputBytes = traffic.getAcknowledgedBytes();
         long startCount = traffic.getAcknowledgedCount();
         lookups.beginMeasurement();
         observer.handleMeasurementStart();
@@ -150,7 +161,11 @@ public final class ClusterBenchmark {
         figures.put("offered_transactions_per_second", Math.round(options.rate()));
         figures.put("transactions_per_second", Math.round((traffic.getAcknowledgedCount() - startCount) / seconds));
         checkRate(traffic.getAcknowledgedCount() - startCount, seconds);
-        addCpuFigures(startCpuSeconds, observer.readServerCpuSeconds(), seconds);
+        addFiguresByRole("server_cores", startCpuSeconds, observer.readServerCpuSeconds(), seconds);
+        long inputBytes = traffic.getAcknowledgedBytes() - startInputBytes;
+        figures.put("input_bytes_per_second", Math.round(inputBytes / seconds));
+        addFiguresByRole(
+                "disk_bytes_per_input_byte", startDiskBytes, observer.readServerDiskBytes(), (double) inputBytes);
         figures.putAll(storms.join());
     }
 
@@ -180,19 +195,21 @@ public final class ClusterBenchmark {
         return stormFigures;
     }
 
-    private void addCpuFigures(
-            Map<String, Double> startSeconds, Map<String, Double> endSeconds, double elapsedSeconds) {
-        Map<String, Double> coresByRole = new TreeMap<>();
-        endSeconds.forEach((role, seconds) -> coresByRole.put(
-                role, roundToHundredths((seconds - startSeconds.getOrDefault(role, 0.0)) / elapsedSeconds)));
-        if (!coresByRole.isEmpty()) {
-            figures.put(
-                    "server_cores",
-                    roundToHundredths(coresByRole.values().stream()
-                            .mapToDouble(Double::doubleValue)
-                            .sum()));
-            figures.put("server_cores_by_role", coresByRole);
+    /** Reports the increase of some counters divided by {@code divisor}, in total and by role. */
+    private void addFiguresByRole(
+            String name, Map<String, Double> startValues, Map<String, Double> endValues, double divisor) {
+        if (endValues.isEmpty() || divisor == 0) {
+            return;
         }
+        Map<String, Double> ratios = new TreeMap<>();
+        endValues.forEach((role, value) ->
+                ratios.put(role, roundToHundredths((value - startValues.getOrDefault(role, 0.0)) / divisor)));
+        figures.put(
+                name,
+                roundToHundredths(ratios.values().stream()
+                        .mapToDouble(Double::doubleValue)
+                        .sum()));
+        figures.put(name + "_by_role", ratios);
     }
 
     private void addLatencyFigures(LatencyAnalysis analysis) {
@@ -206,6 +223,8 @@ public final class ClusterBenchmark {
                         .toList());
         addPercentile("visible_max_ms", analysis.visible, 100);
         addPercentile("visible_after_acknowledgment_p99_ms", analysis.visibleAfterAcknowledgment, 99);
+        addPercentile("visible_after_acknowledgment_p50_ms", analysis.visibleAfterAcknowledgment, 50);
+        addPercentile("acknowledgment_p50_ms", analysis.acknowledgment, 50);
         addPercentile("acknowledgment_p99_ms", analysis.acknowledgment, 99);
         addPercentile("settlement_visible_max_ms", analysis.settlement, 100);
         addPercentile("lookup_p99_ms", lookups.getLatencies(), 99);

@@ -4,7 +4,6 @@ import dev.lockstep.benchmarks.workload.TransactionBuffer;
 import dev.lockstep.benchmarks.workload.TransactionGenerator;
 import dev.lockstep.benchmarks.workload.Workload;
 import dev.lockstep.client.LockstepClient;
-import dev.lockstep.client.Producer;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -28,12 +27,12 @@ final class DataLoader {
                 .forEach(CompletableFuture::join);
     }
 
-    static Producer createProducer(LockstepClient client) {
-        return client.createProducer("bench-" + UUID.randomUUID(), 1);
+    static SegmentSender createProducer(LockstepClient client) {
+        return SegmentSender.wrapProducer(client.createProducer("bench-" + UUID.randomUUID(), 1));
     }
 
     private static void loadPart(LockstepClient client, TableChecker tables, TransactionGenerator generator) {
-        try (Producer producer = createProducer(client)) {
+        try (SegmentSender producer = createProducer(client)) {
             TransactionBuffer buffer = new TransactionBuffer(segments -> tables.submitSegments(producer, segments));
             while (buffer.appendTransaction(generator, System.currentTimeMillis() * 1000)) {
                 // The producer blocks under backpressure.

@@ -9,6 +9,9 @@ public interface RunObserver {
     /** Returns the CPU seconds that the servers have used so far, by role; empty if they are not known. */
     Map<String, Double> readServerCpuSeconds();
 
+    /** Returns the bytes that the servers have written to their disks so far, by role; empty if they are not known. */
+    Map<String, Double> readServerDiskBytes();
+
     /** Returns when, after the start of the measurement, each fault begins, in ascending order. */
     List<Duration> getFaultOffsets();
 
@@ -16,6 +19,9 @@ public interface RunObserver {
 
     /** Called when the warm-up has ended. */
     void handleMeasurementStart();
+
+    /** Called after the measurement, while the traffic still runs. */
+    void handleMeasurementEnd();
 
     /**
      * Called once a second during the measurement.

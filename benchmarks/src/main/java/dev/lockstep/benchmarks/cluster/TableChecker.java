@@ -11,7 +11,6 @@ import dev.lockstep.change.ChangeSegment;
 import dev.lockstep.change.ChangeShape;
 import dev.lockstep.client.Commit;
 import dev.lockstep.client.LockstepClient;
-import dev.lockstep.client.Producer;
 import dev.lockstep.client.QueryOptions;
 import dev.lockstep.client.QueryResult;
 import dev.lockstep.client.Rows;
@@ -69,13 +68,11 @@ final class TableChecker implements AutoCloseable {
     }
 
     /** Sends one segment or the chunks of one transaction, and returns the commit of the last transaction. */
-    CompletableFuture<Commit> submitSegments(Producer producer, List<ChangeSegment> segments) {
+    CompletableFuture<Commit> submitSegments(SegmentSender sender, List<ChangeSegment> segments) {
         CompletableFuture<Commit> commit = new CompletableFuture<>();
         enqueueSegments(segments, commit);
         try {
-            (segments.size() == 1
-                            ? producer.submitSegment(segments.getFirst()).getLast()
-                            : producer.submitChunks(segments))
+            sender.sendSegments(segments)
                     .handle((result, failure) ->
                             failure == null ? commit.complete(result) : commit.completeExceptionally(failure));
         } catch (RuntimeException failure) {

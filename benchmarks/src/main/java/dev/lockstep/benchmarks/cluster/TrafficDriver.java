@@ -8,7 +8,6 @@ import dev.lockstep.benchmarks.workload.TransactionGenerator;
 import dev.lockstep.benchmarks.workload.Workload;
 import dev.lockstep.change.ChangeSegment;
 import dev.lockstep.client.LockstepClient;
-import dev.lockstep.client.Producer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,6 +15,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +26,7 @@ final class TrafficDriver {
     private static final long TICK_NANOS = 5 * NANOS_PER_MILLI;
     private static final long SETTLEMENT_PERIOD_NANOS = 10 * NANOS_PER_SECOND;
 
-    private final LockstepClient client;
+    private final Supplier<SegmentSender> senderFactory;
     private final RunClock clock;
     private final TableChecker tables;
     private final Failures failures;
@@ -35,6 +35,7 @@ final class TrafficDriver {
     private final @Nullable TransactionGenerator settlementGenerator;
     private final Queue<Submission> submissions = new ConcurrentLinkedQueue<>();
     private final AtomicLong acknowledgedCount = new AtomicLong();
+    private final AtomicLong acknowledgedBytes = new AtomicLong();
     private final List<Thread> threads = new ArrayList<>();
 
     /** Transactions that are scheduled for this time or later are not sent. */
@@ -42,13 +43,14 @@ final class TrafficDriver {
 
     TrafficDriver(
             LockstepClient client,
+            Supplier<SegmentSender> senderFactory,
             Workload workload,
             RunOptions options,
             RunClock clock,
             TableChecker tables,
             Failures failures) {
         this.tables = tables;
-        this.client = client;
+        this.senderFactory = senderFactory;
         this.clock = clock;
         this.failures = failures;
         rate = options.rate();
@@ -102,6 +104,10 @@ final class TrafficDriver {
         return acknowledgedCount.get();
     }
 
+    long getAcknowledgedBytes() {
+        return acknowledgedBytes.get();
+    }
+
     List<Submission> getSubmissions() {
         return List.copyOf(submissions);
     }
@@ -110,12 +116,12 @@ final class TrafficDriver {
         return NANOS_PER_SECOND * generators.size() / rate;
     }
 
-    private void startProducer(Consumer<Producer> body) {
+    private void startProducer(Consumer<SegmentSender> body) {
         threads.add(Thread.ofPlatform()
                 .daemon()
                 .name("producer-" + threads.size())
                 .start(() -> {
-                    try (Producer producer = DataLoader.createProducer(client)) {
+                    try (SegmentSender producer = senderFactory.get()) {
                         body.accept(producer);
                     } catch (RuntimeException failure) {
                         failures.addFailure("a producer failed: %s", failure);
@@ -123,7 +129,7 @@ final class TrafficDriver {
                 }));
     }
 
-    private void sendSettlements(Producer producer, TransactionGenerator generator) {
+    private void sendSettlements(SegmentSender producer, TransactionGenerator generator) {
         for (long dueNanos = clock.getNanos() + SETTLEMENT_PERIOD_NANOS / 2; ; dueNanos += SETTLEMENT_PERIOD_NANOS) {
             List<ChangeSegment> chunks = new ArrayList<>();
             TransactionBuffer buffer = new TransactionBuffer(chunks::addAll);
@@ -140,12 +146,14 @@ final class TrafficDriver {
     }
 
     private int submit(
-            Producer producer,
+            SegmentSender producer,
             List<ChangeSegment> segments,
             long scheduledNanos,
             double spacingNanos,
             boolean isSettlement) {
         int count = segments.getLast().getTransactionCount();
+        long sizeBytes =
+                segments.stream().mapToLong(ChangeSegment::getSizeBytes).sum();
         var commit = tables.submitSegments(producer, segments);
         long sentNanos = clock.getNanos();
         commit.thenAccept(result -> {
@@ -158,6 +166,7 @@ final class TrafficDriver {
                     result.timestamp(),
                     isSettlement));
             acknowledgedCount.addAndGet(count);
+            acknowledgedBytes.addAndGet(sizeBytes);
         });
         return count;
     }
@@ -169,7 +178,7 @@ final class TrafficDriver {
         private final TransactionBuffer buffer;
         private long submittedCount;
 
-        Sender(Producer producer, long startNanos, double spacingNanos) {
+        Sender(SegmentSender producer, long startNanos, double spacingNanos) {
             this.startNanos = startNanos;
             this.spacingNanos = spacingNanos;
             buffer = new TransactionBuffer(segments -> submittedCount +=

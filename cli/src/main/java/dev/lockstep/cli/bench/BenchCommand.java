@@ -9,13 +9,16 @@ import dev.lockstep.client.ClientConfiguration;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.server.local.LocalCluster;
+import dev.lockstep.verifier.protocol.Gateway;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -41,6 +44,14 @@ public final class BenchCommand implements Callable<Integer> {
             paramLabel = "URL",
             description = "A running cluster: lockstep://user:password@host:port,...")
     private @Nullable String url;
+
+    @Option(
+            names = "--http-url",
+            split = ",",
+            paramLabel = "URL",
+            description =
+                    "With --url, the gateways' HTTP ports, for the latency of each stage: http[s]://user:password@host:port.")
+    private List<URI> httpUrls = new ArrayList<>();
 
     @Option(names = "--data-directory", paramLabel = "DIRECTORY", description = "A running local cluster.")
     private @Nullable Path dataDirectory;
@@ -69,6 +80,11 @@ public final class BenchCommand implements Callable<Integer> {
 
     @Option(names = "--producers", paramLabel = "N", description = "Producer connections.")
     private int producerCount = 16;
+
+    @Option(
+            names = "--http-input",
+            description = "Send the traffic as JSON over HTTP instead of through the Java client.")
+    private boolean usesHttpInput;
 
     @Option(names = "--subscribers", paramLabel = "N", description = "Subscriber connections.")
     private int subscriberCount = 5000;
@@ -143,6 +159,16 @@ public final class BenchCommand implements Callable<Integer> {
         }
     }
 
+    private List<URI> listHttpUrls(@Nullable LocalCluster cluster) throws IOException {
+        List<URI> urls = new ArrayList<>(httpUrls);
+        if (cluster != null && urls.isEmpty()) {
+            for (var ports : cluster.listGatewayPorts()) {
+                urls.add(URI.create(cluster.getUrls(ports).get("http_url")));
+            }
+        }
+        return urls;
+    }
+
     private int runBenchmark(Workload workload, String clientUrl, @Nullable LocalCluster cluster)
             throws IOException, InterruptedException {
         RunOptions options = new RunOptions(
@@ -159,8 +185,21 @@ public final class BenchCommand implements Callable<Integer> {
                 outageOffset == null ? null : new RunOptions.Outage(outageOffset, outageLength),
                 snapshotStormOffset);
         ConsoleObserver observer = new ConsoleObserver(cluster, faults);
-        RunReport report =
-                new ClusterBenchmark(workload, options, observer).run(ClientConfiguration.fromUrl(clientUrl));
+        ClientConfiguration configuration = ClientConfiguration.fromUrl(clientUrl);
+        List<URI> gatewayUrls = listHttpUrls(cluster);
+        if (!gatewayUrls.isEmpty()) {
+            URI metricsUrl = gatewayUrls.getFirst();
+            observer.enableBreakdown(new Gateway(
+                            new Gateway.Urls(metricsUrl, metricsUrl),
+                            Optional.ofNullable(configuration.trustedCertificateFile()))
+                    .getHttp());
+        }
+        ClusterBenchmark benchmark = new ClusterBenchmark(workload, options, observer);
+        if (usesHttpInput) {
+            benchmark.setSenderFactory(HttpSegmentSender.createFactory(gatewayUrls, workload));
+        }
+        RunReport report = benchmark.run(configuration);
+        report.figures().putAll(observer.getBreakdownFigures());
         report.figures().putAll(observer.getRecoveryFigures());
         if (timelineFile != null) {
             List<String> lines = new ArrayList<>(List.of("offset_ms,visible_max_ms"));

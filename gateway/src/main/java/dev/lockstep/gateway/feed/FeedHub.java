@@ -11,6 +11,8 @@ import dev.lockstep.query.feed.FeedRequest;
 import dev.lockstep.query.feed.FeedService;
 import dev.lockstep.query.feed.FeedSink;
 import dev.lockstep.transport.Environment;
+import dev.lockstep.transport.LatencyStage;
+import dev.lockstep.transport.StageTimer;
 import dev.lockstep.worker.output.CompletedTimestamp;
 import dev.lockstep.worker.output.OutputBudget;
 import io.micrometer.core.instrument.Counter;
@@ -44,6 +46,7 @@ public final class FeedHub implements FeedService {
     private final AtomicInteger queuedTimestampCount = new AtomicInteger();
     private final OutputBudget queuedOutputBudget = new OutputBudget();
     private final Counter blockCounter;
+    private final StageTimer fanOutTimer;
     private final FilterRouter filterRouter = new FilterRouter(this::openSharedFeed);
     private final RevocationMonitor revocations = new RevocationMonitor();
     private volatile CompletableFuture<Void> catalogApplication = CompletableFuture.completedFuture(null);
@@ -67,6 +70,7 @@ public final class FeedHub implements FeedService {
         snapshotLeases = new SnapshotLeases(context);
         admissionQueue = new AdmissionQueue(context, snapshotPages, this::startFeed);
         dispatcher = new Dispatcher(context, this::runWhenWritable);
+        fanOutTimer = LatencyStage.FAN_OUT.createTimer(environment);
         MeterRegistry metrics = environment.getMetrics();
         metrics.gaugeCollectionSize("lockstep.gateway.subscribers", Tags.empty(), subscribers);
         metrics.gaugeMapSize("lockstep.gateway.subscribers.blocked", Tags.empty(), blockedSubscribers);
@@ -114,12 +118,14 @@ public final class FeedHub implements FeedService {
     public void publishTimestamp(CompletedTimestamp completed) {
         if (queuedTimestampCount.get() < MAX_QUEUED_TIMESTAMP_COUNT) {
             queuedTimestampCount.incrementAndGet();
+            long startNanos = fanOutTimer.clock().getNanos();
             CompletedTimestamp reserved = queuedOutputBudget.reserveOutput(completed);
             context.liveExecutor().execute(() -> {
                 queuedTimestampCount.decrementAndGet();
                 queuedOutputBudget.releaseOutput(reserved);
                 hasPublished = true;
                 dispatcher.publishTimestamp(reserved);
+                fanOutTimer.recordSince(startNanos);
                 admissionQueue.startGroup();
                 selection.update(subscribers);
                 snapshotLeases.renewLeases(reserved.timestamp());

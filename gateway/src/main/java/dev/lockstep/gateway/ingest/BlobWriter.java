@@ -8,13 +8,13 @@ import dev.lockstep.log.BlobKind;
 import dev.lockstep.log.BlobSlice;
 import dev.lockstep.log.LogClient;
 import dev.lockstep.transport.Environment;
-import io.micrometer.core.instrument.Timer;
+import dev.lockstep.transport.LatencyStage;
+import dev.lockstep.transport.StageTimer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /**
@@ -34,12 +34,13 @@ final class BlobWriter {
     /** Keeps the blobs in flight well below what the network queues for one log node. */
     private static final long MAX_LARGE_WRITE_BYTES = 16 << 20;
 
-    private record Item(IngestStream stream, byte[] bytes, CompletableFuture<BlobSlice> slice) {}
+    private record Item(IngestStream stream, byte[] bytes, long queuedNanos, CompletableFuture<BlobSlice> slice) {}
 
     private final Environment environment;
     private final LogClient log;
     private final Supplier<Duration> batchInterval;
-    private final Timer writeTimer;
+    private final StageTimer batchTimer;
+    private final StageTimer writeTimer;
     private final Deque<Item> smallItems = new ArrayDeque<>();
     private final Deque<Item> largeItems = new ArrayDeque<>();
     private int sharedWriteCount;
@@ -53,14 +54,15 @@ final class BlobWriter {
         this.environment = environment;
         this.log = log;
         this.batchInterval = batchInterval;
-        this.writeTimer = environment.getMetrics().timer("lockstep.gateway.log.write");
+        this.batchTimer = LatencyStage.BATCH.createTimer(environment);
+        this.writeTimer = LatencyStage.LOG_WRITE.createTimer(environment);
         this.nextSharedWriteNanos = environment.getClock().getNanos();
     }
 
     /** Completes once a majority of the segment's copies is durable. */
     CompletableFuture<BlobSlice> writeSegment(IngestStream stream, byte[] bytes) {
 
-        Item item = new Item(stream, bytes, new CompletableFuture<>());
+        Item item = new Item(stream, bytes, environment.getClock().getNanos(), new CompletableFuture<>());
 
         if (bytes.length < LARGE_SEGMENT_BYTES) {
             smallItems.add(item);
@@ -124,8 +126,9 @@ final class BlobWriter {
 
     private void writeBlob(byte[] blob, List<Item> items, Runnable slotRelease) {
         long startNanos = environment.getClock().getNanos();
+        items.forEach(item -> batchTimer.recordSince(item.queuedNanos()));
         CompletableFuture<BlobId> written = log.write(blob, BlobKind.INPUT).whenComplete((_, _) -> {
-            writeTimer.record(environment.getClock().getNanos() - startNanos, TimeUnit.NANOSECONDS);
+            writeTimer.recordSince(startNanos);
 
             slotRelease.run();
             environment.getScheduler().execute(this::startWrites);

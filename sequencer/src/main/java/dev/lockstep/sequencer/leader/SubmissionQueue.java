@@ -11,6 +11,10 @@ import dev.lockstep.sequencer.protocol.SequencerProtocol.SubmissionResponse;
 import dev.lockstep.sequencer.protocol.Submission;
 import dev.lockstep.sequencer.state.SequencerState;
 import dev.lockstep.transport.Clock;
+import dev.lockstep.transport.Environment;
+import dev.lockstep.transport.LatencyStage;
+import dev.lockstep.transport.StageTimer;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -28,23 +32,25 @@ final class SubmissionQueue {
     static final long EXPIRY_MILLIS = 30_000;
 
     /** Leaves 10 s of the client's timeout for a refusal to reach it. */
-    private static final long OVERDUE_MILLIS = 20_000;
+    private static final long OVERDUE_NANOS = Duration.ofSeconds(20).toNanos();
 
     private static final int MAX_ENTRIES_PER_TIMESTAMP = 16_384;
 
     private record Pending(
             Submission submission,
-            long firstReceivedMillis,
+            long firstReceivedNanos,
             long receivedMillis,
             CompletableFuture<SubmissionResponse> result) {}
 
     private final SequencerState state;
     private final Clock clock;
+    private final StageTimer queueTimer;
     private final Map<Long, NavigableMap<Long, Pending>> sessions = new LinkedHashMap<>();
 
-    SubmissionQueue(SequencerState state, Clock clock) {
+    SubmissionQueue(SequencerState state, Environment environment) {
         this.state = state;
-        this.clock = clock;
+        this.clock = environment.getClock();
+        this.queueTimer = LatencyStage.SEQUENCER_QUEUE.createTimer(environment);
     }
 
     CompletableFuture<SubmissionResponse> addSubmission(Submission submission) {
@@ -65,7 +71,10 @@ final class SubmissionQueue {
         session.put(
                 submission.number(),
                 new Pending(
-                        submission, earlier == null ? nowMillis : earlier.firstReceivedMillis(), nowMillis, result));
+                        submission,
+                        earlier == null ? clock.getNanos() : earlier.firstReceivedNanos(),
+                        nowMillis,
+                        result));
         return result;
     }
 
@@ -100,6 +109,8 @@ final class SubmissionQueue {
             // Reinserting the session lets the sessions that were cut off go first next time.
             NavigableMap<Long, Pending> session = requireNonNull(sessions.remove(submission.sessionId()));
             sessions.put(submission.sessionId(), session);
+            queueTimer.recordSince(
+                    requireNonNull(session.get(submission.number())).firstReceivedNanos());
             Pending next = session.get(submission.number() + 1);
             if (next != null) {
                 heads.addLast(next.submission());
@@ -110,11 +121,11 @@ final class SubmissionQueue {
 
     /** Returns the {@linkplain Submission#withoutEntries refusals} of the overdue submissions that are next in their sessions. */
     List<Submission> selectOverdueRefusals() {
-        long overdueMillis = clock.getMonotonicMillis() - OVERDUE_MILLIS;
+        long nowNanos = clock.getNanos();
         return sessions.values().stream()
                 .filter(this::isReady)
                 .map(session -> session.firstEntry().getValue())
-                .filter(pending -> pending.firstReceivedMillis() < overdueMillis)
+                .filter(pending -> nowNanos - pending.firstReceivedNanos() > OVERDUE_NANOS)
                 .map(pending -> pending.submission().withoutEntries())
                 .toList();
     }

@@ -15,6 +15,8 @@ import dev.lockstep.sequencer.state.Command.CommitTimestamp;
 import dev.lockstep.sequencer.state.SequencerState;
 import dev.lockstep.transport.Cancellable;
 import dev.lockstep.transport.Environment;
+import dev.lockstep.transport.LatencyStage;
+import dev.lockstep.transport.StageTimer;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -44,6 +46,7 @@ public final class TimestampIssuer {
     private final SequencerState state;
     private final RecordFollowers followers;
     private final SubmissionQueue submissions;
+    private final StageTimer commitTimer;
     private final Pacer pacer;
     private final RecordBudget budget;
     private final RecordBudget catalogBudget;
@@ -56,6 +59,7 @@ public final class TimestampIssuer {
     private boolean isCommitting;
     private boolean hasDeferredChange;
 
+    private long issueNanos;
     private long timerDueMillis = Pacer.NEVER;
     private Cancellable timer = () -> {};
 
@@ -71,7 +75,8 @@ public final class TimestampIssuer {
         this.replica = replica;
         this.state = state;
         this.followers = followers;
-        this.submissions = new SubmissionQueue(state, environment.getClock());
+        this.submissions = new SubmissionQueue(state, environment);
+        this.commitTimer = LatencyStage.COMMIT.createTimer(environment);
         this.pacer = pacer;
         this.budget = new RecordBudget(configuration.retention(), RecordBudget.MAX_RETAINED_BYTES);
         this.catalogBudget = new RecordBudget(configuration.retention(), RecordBudget.MAX_CATALOG_BYTES);
@@ -238,6 +243,7 @@ public final class TimestampIssuer {
         isCheckpointRequested = false;
         isCommitting = true;
         pacer.recordIssue();
+        issueNanos = environment.getClock().getNanos();
         environment.whenComplete(
                 replica.replicateCommand(Command.CODEC.encode(command)),
                 _ -> finishTimestamp(previousTimestamp, change, Pacer.isCatchUpStep(timestamp, wallMillis)),
@@ -250,6 +256,7 @@ public final class TimestampIssuer {
 
     private void finishTimestamp(long previousTimestamp, @Nullable CatalogChange change, boolean isCatchUpStep) {
         isCommitting = false;
+        commitTimer.recordSince(issueNanos);
         TimestampRecord record = state.readRecords(previousTimestamp, 1).getFirst();
         followers.publishRecord(record);
         pacer.recordCommit(

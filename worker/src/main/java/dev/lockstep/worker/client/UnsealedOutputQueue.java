@@ -1,6 +1,8 @@
 package dev.lockstep.worker.client;
 
 import dev.lockstep.transport.Environment;
+import dev.lockstep.transport.LatencyStage;
+import dev.lockstep.transport.StageTimer;
 import dev.lockstep.worker.output.CompletedTimestamp;
 import dev.lockstep.worker.output.OutputBudget;
 import dev.lockstep.worker.topology.OutputSeal;
@@ -22,14 +24,17 @@ final class UnsealedOutputQueue {
     private static final class Entry {
         final CompletedTimestamp output;
         final OutputSeal seal;
+        final long receivedNanos;
 
-        Entry(CompletedTimestamp output, OutputSeal seal) {
+        Entry(CompletedTimestamp output, OutputSeal seal, long receivedNanos) {
             this.output = output;
             this.seal = seal;
+            this.receivedNanos = receivedNanos;
         }
     }
 
     private final Environment environment;
+    private final StageTimer sealTimer;
     private final Function<OutputSeal, CompletableFuture<Boolean>> sealer;
     private final Consumer<CompletedTimestamp> receiver;
 
@@ -44,6 +49,7 @@ final class UnsealedOutputQueue {
             Function<OutputSeal, CompletableFuture<Boolean>> sealer,
             Consumer<CompletedTimestamp> receiver) {
         this.environment = environment;
+        this.sealTimer = LatencyStage.SEAL.createTimer(environment);
         this.sealer = sealer;
         this.receiver = receiver;
     }
@@ -52,7 +58,8 @@ final class UnsealedOutputQueue {
         if (waiting.size() == MAX_WAITING_COUNT) {
             budget.releaseOutput(waiting.remove().output);
         }
-        waiting.add(new Entry(budget.reserveOutput(output), seal));
+        waiting.add(new Entry(
+                budget.reserveOutput(output), seal, environment.getClock().getNanos()));
         requestSeals();
     }
 
@@ -76,9 +83,10 @@ final class UnsealedOutputQueue {
     /** A seal covers all earlier output too, so a lost message delays it only until the next timestamp. */
     private void completeEntries(Entry last, boolean isSealed) {
         while (isSealed && requested.contains(last)) {
-            CompletedTimestamp output = requested.remove().output;
-            budget.releaseOutput(output);
-            receiver.accept(output);
+            Entry entry = requested.remove();
+            sealTimer.recordSince(entry.receivedNanos);
+            budget.releaseOutput(entry.output);
+            receiver.accept(entry.output);
         }
         if (requested.remove(last)) {
             budget.releaseOutput(last.output);

@@ -3,7 +3,11 @@ package dev.lockstep.worker.input;
 import dev.lockstep.log.BlobSlice;
 import dev.lockstep.sequencer.TimestampRecord;
 import dev.lockstep.storage.ObjectClient;
+import dev.lockstep.transport.Clock;
+import dev.lockstep.transport.Environment;
 import dev.lockstep.transport.Lane;
+import dev.lockstep.transport.LatencyStage;
+import dev.lockstep.transport.StageTimer;
 import dev.lockstep.worker.input.InputAssignment.AssignedSegment;
 import dev.lockstep.worker.topology.Layout;
 import java.util.ArrayDeque;
@@ -26,6 +30,7 @@ public final class InputPrefetcher {
         final Input input;
         final List<AssignedSegment> segments;
         final long sizeBytes;
+        long phaseStartNanos;
 
         PendingInput(TimestampRecord record, List<List<AssignedSegment>> parts, int partIndex) {
             this.input = new Input(record, partIndex, parts.size(), new ArrayList<>());
@@ -34,10 +39,14 @@ public final class InputPrefetcher {
                     .mapToLong(segment -> segment.slice().length())
                     .sum();
         }
+
+        boolean isComplete() {
+            return input.segments.size() == segments.size();
+        }
     }
 
     /** Segments that are adjacent in one blob. */
-    private record Read(Input input, List<AssignedSegment> segments) {
+    private record Read(PendingInput pending, List<AssignedSegment> segments) {
         BlobSlice getSlice() {
             BlobSlice first = segments.getFirst().slice();
             BlobSlice last = segments.getLast().slice();
@@ -52,6 +61,9 @@ public final class InputPrefetcher {
         }
     }
 
+    private final Clock clock;
+    private final StageTimer readTimer;
+    private final StageTimer queueTimer;
     private final ObjectClient blobs;
     private final RecordStream records;
     private final int shardCount;
@@ -65,7 +77,16 @@ public final class InputPrefetcher {
     private int activeReadCount;
 
     /** Runs {@code listener} whenever a read has completed. */
-    public InputPrefetcher(ObjectClient blobs, RecordStream records, Layout layout, int groupIndex, Runnable listener) {
+    public InputPrefetcher(
+            Environment environment,
+            ObjectClient blobs,
+            RecordStream records,
+            Layout layout,
+            int groupIndex,
+            Runnable listener) {
+        this.clock = environment.getClock();
+        this.readTimer = LatencyStage.INPUT_READ.createTimer(environment);
+        this.queueTimer = LatencyStage.INPUT_QUEUE.createTimer(environment);
         this.blobs = blobs;
         this.records = records;
         this.shardCount = layout.getShardCount();
@@ -95,13 +116,14 @@ public final class InputPrefetcher {
     /** Returns whether the next part of the input is complete. */
     public boolean hasInput() {
         PendingInput next = pendingInputs.peek();
-        return next != null && next.input.segments.size() == next.segments.size();
+        return next != null && next.isComplete();
     }
 
     /** Removes the next part of the input, which must be complete. */
     public Input takeInput() {
         PendingInput next = pendingInputs.remove();
         prefetchedBytes -= next.sizeBytes;
+        queueTimer.recordSince(next.phaseStartNanos);
         prefetchInput();
         return next.input;
     }
@@ -121,11 +143,12 @@ public final class InputPrefetcher {
 
     private void queueReads(PendingInput pending) {
         pendingInputs.add(pending);
+        pending.phaseStartNanos = clock.getNanos();
         prefetchedBytes += pending.sizeBytes;
         Read read = null;
         for (AssignedSegment segment : pending.segments) {
             if (read == null || !read.canAppend(segment.slice())) {
-                read = new Read(pending.input, new ArrayList<>());
+                read = new Read(pending, new ArrayList<>());
                 queuedReads.add(read);
             }
             read.segments.add(segment);
@@ -139,13 +162,17 @@ public final class InputPrefetcher {
             activeReadCount--;
             for (AssignedSegment segment : read.segments) {
                 int offset = segment.slice().offset() - slice.offset();
-                read.input.segments.add(new FetchedSegment(
+                read.pending.input.segments.add(new FetchedSegment(
                         segment.shardIndex(),
                         segment.order(),
                         segment.skipCount(),
                         bytes,
                         offset,
                         segment.slice().length()));
+            }
+            if (read.pending.isComplete()) {
+                readTimer.recordSince(read.pending.phaseStartNanos);
+                read.pending.phaseStartNanos = clock.getNanos();
             }
             prefetchInput();
             listener.run();

@@ -13,6 +13,7 @@ import dev.lockstep.sequencer.StoredCatalog;
 import dev.lockstep.sequencer.TimestampRecord;
 import dev.lockstep.transport.Clock;
 import dev.lockstep.transport.Environment;
+import dev.lockstep.transport.LatencyStage;
 import dev.lockstep.worker.exchange.Exchange;
 import dev.lockstep.worker.exchange.Parcel;
 import dev.lockstep.worker.input.FetchedSegment;
@@ -183,8 +184,8 @@ public final class StepDriver {
         this.inputs = inputs;
         this.progress = progress;
         this.listener = listener;
-        this.computeTimer = environment.getMetrics().timer("lockstep.worker.step.compute");
-        this.exchangeTimer = environment.getMetrics().timer("lockstep.worker.step.exchange");
+        this.computeTimer = environment.getMetrics().timer(LatencyStage.COMPUTE.getMetricName());
+        this.exchangeTimer = environment.getMetrics().timer(LatencyStage.EXCHANGE.getMetricName());
     }
 
     /** Continues a step that waits for a part of its input, if that has been read. */
