@@ -15,6 +15,10 @@
       <artifactId>lockstep-log</artifactId>
     </dependency>
     <dependency>
+      <groupId>software.amazon.awssdk</groupId>
+      <artifactId>s3</artifactId>
+    </dependency>
+    <dependency>
       <groupId>dev.lockstep</groupId>
       <artifactId>lockstep-testing</artifactId>
       <scope>test</scope>
