@@ -1,7 +1,7 @@
 package dev.lockstep.connectors;
 
 import dev.lockstep.connectors.kafka.KafkaSource;
-import dev.lockstep.connectors.postgres.sink.PostgresSink;
+import dev.lockstep.connectors.postgres.sink.SinkWriter;
 import dev.lockstep.connectors.postgres.source.PostgresSource;
 import dev.lockstep.connectors.postgres.source.SlotRemover;
 import dev.lockstep.connectors.runtime.Connector;
@@ -10,6 +10,7 @@ import dev.lockstep.connectors.runtime.ConnectorPausedException;
 import dev.lockstep.connectors.runtime.ConnectorTask;
 import dev.lockstep.connectors.runtime.GatewayAccess;
 import dev.lockstep.connectors.runtime.SqlText;
+import dev.lockstep.connectors.sink.Sink;
 import dev.lockstep.connectors.source.SourceState;
 import dev.lockstep.connectors.source.SourceWriter;
 import dev.lockstep.plan.catalog.Catalog;
@@ -183,7 +184,7 @@ public final class ConnectorSupervisor {
         ConnectorContext context = new ConnectorContext(cluster, definition, initialStatus);
         Connector connector;
         if (definition.direction() == CatalogConnector.Direction.SINK) {
-            connector = new PostgresSink(context);
+            connector = new Sink(context, SinkWriter::openTarget);
         } else if (definition.isTombstone()) {
             connector = new SlotRemover(context);
         } else {

@@ -3,7 +3,11 @@ package dev.lockstep.connectors.postgres.sink;
 import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
 import dev.lockstep.connectors.postgres.PostgresDatabase;
+import dev.lockstep.connectors.runtime.ConnectorContext;
 import dev.lockstep.connectors.runtime.ConnectorException;
+import dev.lockstep.connectors.sink.ChangeBuffer;
+import dev.lockstep.connectors.sink.SinkTarget;
+import dev.lockstep.core.Cursor;
 import dev.lockstep.plan.catalog.CatalogView;
 import java.io.IOException;
 import java.sql.Connection;
@@ -11,13 +15,16 @@ import java.sql.SQLException;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Applies deltas in database transactions, each of which starts with a compare-and-set of the cursor. A transaction begins only
+ * Keeps a table in PostgreSQL equal to each view.
+ *
+ * <p>It applies consolidated deltas in database transactions, each of which starts with a compare-and-set of the cursor. A transaction begins only
  * once its changes are complete: an open one would block the creation of replication slots on that server, which a view in error
  * may be waiting for.
  */
-final class SinkWriter implements AutoCloseable {
+public final class SinkWriter implements SinkTarget {
     private static final long MAX_BUFFERED_BYTES = 16 << 20;
 
     private final Connection connection;
@@ -25,10 +32,21 @@ final class SinkWriter implements AutoCloseable {
     private final CursorTable cursors;
     private final WriteGuard guard;
     private final List<TargetTable> tables;
-    private long cursor;
+    private @Nullable Cursor cursor;
+
+    public static SinkTarget openTarget(ConnectorContext context, List<CatalogView> views) throws SQLException {
+        PostgresDatabase database = new PostgresDatabase(context);
+        Connection connection = database.connect();
+        try {
+            return new SinkWriter(database, connection, views);
+        } catch (SQLException | RuntimeException failure) {
+            connection.close();
+            throw failure;
+        }
+    }
 
     /** Claims the tables and reads the cursor. A missing or replaced table causes a snapshot, whose transaction creates it. */
-    SinkWriter(PostgresDatabase database, Connection connection, List<CatalogView> views) throws SQLException {
+    private SinkWriter(PostgresDatabase database, Connection connection, List<CatalogView> views) throws SQLException {
         this.connection = connection;
         connection.setAutoCommit(false);
         pipeline = new StatementPipeline(connection);
@@ -45,7 +63,7 @@ final class SinkWriter implements AutoCloseable {
         cursor = cursors.claimTables();
         guard = new WriteGuard(database, connection);
         connection.commit();
-        if (cursor == CursorTable.NO_CURSOR) {
+        if (cursor == null) {
             return;
         }
         if (hasAllTables) {
@@ -60,17 +78,18 @@ final class SinkWriter implements AutoCloseable {
         connection.commit();
     }
 
-    long getCursor() {
+    @Override
+    public @Nullable Cursor getCursor() {
         return cursor;
     }
 
-    /** Returns whether a commit would change more than the cursor. */
-    boolean hasChanges() {
-        return cursor == CursorTable.NO_CURSOR
-                || tables.stream().anyMatch(table -> !table.getBuffer().isEmpty());
+    @Override
+    public boolean hasChanges() {
+        return tables.stream().anyMatch(table -> !table.getBuffer().isEmpty());
     }
 
-    void addRows(int viewIndex, byte[] encodedRows) throws IOException, SQLException {
+    @Override
+    public void addRows(long timestamp, int viewIndex, byte[] encodedRows) throws IOException, SQLException {
         tables.get(viewIndex).addRows(encodedRows);
         while (tables.stream()
                         .mapToLong(table -> table.getBuffer().getMemoryBytes())
@@ -83,15 +102,16 @@ final class SinkWriter implements AutoCloseable {
         }
     }
 
-    void commitChanges(long timestamp) throws IOException, SQLException {
-        boolean isSnapshot = cursor == CursorTable.NO_CURSOR;
+    @Override
+    public void commitChanges(Cursor newCursor) throws IOException, SQLException {
+        boolean isSnapshot = cursor == null;
         String signature = fetchSignature();
-        if (!isSnapshot && !cursors.describesTables(hashTables(signature, cursor))) {
+        if (cursor != null && !cursors.describesTables(hashTables(signature, cursor))) {
             resetCursor();
             throw ConnectorException.createTransient(
                     "a table was dropped, replaced or altered, or its triggers were disabled; the sink takes a new snapshot");
         }
-        cursors.compareAndSet(cursor, timestamp, pipeline);
+        cursors.compareAndSet(cursor, newCursor, pipeline);
         // Changes on top of another writer's could violate a unique index, whose error would hide the cause.
         pipeline.executeStatements();
         if (isSnapshot) {
@@ -104,24 +124,26 @@ final class SinkWriter implements AutoCloseable {
         for (TargetTable table : tables) {
             table.writeChanges();
         }
-        cursors.saveTables(hashTables(signature, timestamp), pipeline);
+        cursors.saveTables(hashTables(signature, newCursor), pipeline);
         pipeline.executeStatements();
         connection.commit();
-        cursor = timestamp;
-    }
-
-    /** Makes the next attempt take a snapshot. The tables keep their rows until that commits. */
-    void resetCursor() throws SQLException {
-        cursors.compareAndSet(cursor, CursorTable.NO_CURSOR, pipeline);
-        pipeline.executeStatements();
-        connection.commit();
-        cursor = CursorTable.NO_CURSOR;
+        cursor = newCursor;
     }
 
     @Override
-    public void close() throws IOException {
-        for (TargetTable table : tables) {
-            table.getBuffer().clearChanges();
+    public void resetCursor() throws SQLException {
+        cursors.compareAndSet(cursor, null, pipeline);
+        pipeline.executeStatements();
+        connection.commit();
+        cursor = null;
+    }
+
+    @Override
+    public void close() throws IOException, SQLException {
+        try (connection) {
+            for (TargetTable table : tables) {
+                table.getBuffer().clearChanges();
+            }
         }
     }
 
@@ -129,10 +151,11 @@ final class SinkWriter implements AutoCloseable {
         return guard.fetchSignature(Lists.transform(tables, TargetTable::getName));
     }
 
-    /** Includes timestamp, so that a cursor which another writer has changed describes no tables. */
-    private long hashTables(String signature, long timestamp) {
+    /** Includes the timestamp, so that a cursor which another writer has changed describes no tables. */
+    private long hashTables(String signature, Cursor tablesCursor) {
         return Hashing.sha256()
-                .hashUnencodedChars(signature + Lists.transform(tables, TargetTable::getChecksum) + timestamp)
+                .hashUnencodedChars(
+                        signature + Lists.transform(tables, TargetTable::getChecksum) + tablesCursor.timestamp())
                 .asLong();
     }
 }

@@ -1,25 +1,26 @@
-package dev.lockstep.connectors.postgres.sink;
+package dev.lockstep.connectors.sink;
 
 import dev.lockstep.connectors.runtime.ConnectorContext;
 import dev.lockstep.connectors.runtime.GatewayAccess;
+import dev.lockstep.core.Cursor;
 import dev.lockstep.plan.catalog.CatalogConnector;
 
 /**
- * The owner of a target table.
+ * The owner of a table or topic that a sink writes.
  *
  * @param snapshotRevision the revision of the sink's last RESNAPSHOT, or -1 while the tables await a snapshot
- * @param tablesHash a hash of the signatures and checksums of the tables that the cursor describes, or 0 if they are unknown
- * @param epochId the cluster's epoch that issued the cursor or began the pending snapshot, or 0 if it is unknown
+ * @param contentHash identifies the target's content that the cursor describes, or is 0 if that is unknown
+ * @param lineageId the {@link Cursor#lineageId} of the cursor or of the start of the pending snapshot, or 0 if it is unknown
  * @param incarnationId the incarnation of the cluster in which the sink runs
  * @param resumeMillis the time of the latest RESUME of this owner and the earlier ones, or 0
  */
-record SinkIdentity(
+public record SinkIdentity(
         String instanceId,
         String clusterId,
         int sinkId,
         long snapshotRevision,
-        long tablesHash,
-        long epochId,
+        long contentHash,
+        long lineageId,
         long incarnationId,
         long resumeMillis) {
     private static final long PENDING_REVISION = -1;
@@ -37,8 +38,8 @@ record SinkIdentity(
                 sink.getResumeMillis());
     }
 
-    /** Release 0.1.0 stored only the instance id, and later builds the first 4 parts, those and the epoch, or the first 6. */
-    static SinkIdentity parseText(String text) {
+    /** Release 0.1.0 stored only the instance id, and later builds the first 4 parts, those and a whole epoch id, or the first 6. */
+    public static SinkIdentity parseText(String text) {
         String[] parts = text.split("/");
         return parts.length >= 4
                 ? new SinkIdentity(
@@ -47,7 +48,7 @@ record SinkIdentity(
                         Integer.parseInt(parts[2]),
                         Long.parseLong(parts[3]),
                         parts.length == 5 ? 0 : parsePart(parts, 4),
-                        parsePart(parts, parts.length == 5 ? 4 : 5),
+                        parsePart(parts, parts.length == 5 ? 4 : 5) & Cursor.MAX_LINEAGE_ID,
                         parsePart(parts, 6),
                         parsePart(parts, 7))
                 : new SinkIdentity(text, "", 0, 0, 0, 0, 0, 0);
@@ -57,50 +58,50 @@ record SinkIdentity(
         return index < parts.length ? Long.parseLong(parts[index]) : 0;
     }
 
-    String formatText() {
+    public String formatText() {
         return "%s/%s/%d/%d/%d/%d/%d/%d"
                 .formatted(
                         instanceId,
                         clusterId,
                         sinkId,
                         snapshotRevision,
-                        tablesHash,
-                        epochId,
+                        contentHash,
+                        lineageId,
                         incarnationId,
                         resumeMillis);
     }
 
     /** Returns an owner whose cursor no sink continues. */
-    SinkIdentity withPendingSnapshot(long currentEpochId) {
+    SinkIdentity withPendingSnapshot(long currentLineageId) {
         return new SinkIdentity(
-                instanceId, clusterId, sinkId, PENDING_REVISION, 0, currentEpochId, incarnationId, resumeMillis);
+                instanceId, clusterId, sinkId, PENDING_REVISION, 0, currentLineageId, incarnationId, resumeMillis);
     }
 
     boolean hasPendingSnapshot() {
         return snapshotRevision == PENDING_REVISION;
     }
 
-    SinkIdentity withTablesAndEpoch(long newTablesHash, long newEpochId) {
+    public SinkIdentity withContentAndLineage(long newContentHash, long newLineageId) {
         return new SinkIdentity(
                 instanceId,
                 clusterId,
                 sinkId,
                 snapshotRevision,
-                newTablesHash,
-                newEpochId,
+                newContentHash,
+                newLineageId,
                 incarnationId,
                 resumeMillis);
     }
 
-    /** Returns the successor of owner, from which no RESUME before owner's takes the tables. */
+    /** Returns the successor of owner, from which no RESUME before owner's takes the target. */
     SinkIdentity withPredecessor(SinkIdentity owner) {
         return new SinkIdentity(
                 instanceId,
                 clusterId,
                 sinkId,
                 snapshotRevision,
-                tablesHash,
-                epochId,
+                contentHash,
+                lineageId,
                 incarnationId,
                 Math.max(resumeMillis, owner.resumeMillis));
     }

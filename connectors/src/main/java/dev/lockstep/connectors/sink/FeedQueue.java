@@ -1,4 +1,4 @@
-package dev.lockstep.connectors.postgres.sink;
+package dev.lockstep.connectors.sink;
 
 import dev.lockstep.connectors.runtime.IntervalTimer;
 import dev.lockstep.core.LockstepException;

@@ -1,4 +1,4 @@
-package dev.lockstep.connectors.postgres.sink;
+package dev.lockstep.connectors.sink;
 
 import dev.lockstep.query.feed.FeedEvent;
 import java.io.DataInputStream;
@@ -8,7 +8,7 @@ import java.sql.SQLException;
 
 /**
  * Takes a snapshot at the feed's pace, into a temporary file if it is large. The workers keep a timestamp readable for
- * 10 minutes at most, which is less than the database may need for it.
+ * 10 minutes at most, which is less than the target may need for it.
  */
 final class SnapshotSpool implements AutoCloseable {
     private static final int MAX_MEMORY_BYTES = 1 << 20;
@@ -27,10 +27,10 @@ final class SnapshotSpool implements AutoCloseable {
     }
 
     /** Passes on the parts, and deletes them. */
-    void drainParts(SinkWriter writer) throws IOException, SQLException {
+    void drainParts(long timestamp, SinkTarget target) throws IOException, SQLException {
         try (DataInputStream input = new DataInputStream(storage.openInput(0))) {
             for (; partCount > 0; partCount--) {
-                writer.addRows(input.readInt(), input.readNBytes(input.readInt()));
+                target.addRows(timestamp, input.readInt(), input.readNBytes(input.readInt()));
             }
         }
         storage.close();

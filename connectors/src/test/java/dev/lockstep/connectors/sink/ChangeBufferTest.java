@@ -1,4 +1,4 @@
-package dev.lockstep.connectors.postgres.sink;
+package dev.lockstep.connectors.sink;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;

@@ -1,4 +1,4 @@
-package dev.lockstep.connectors.postgres.sink;
+package dev.lockstep.connectors.sink;
 
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
@@ -21,17 +21,17 @@ import org.jspecify.annotations.Nullable;
  * Appended bytes, which move to a temporary file once they exceed maxMemoryBytes. The file is unlinked when it is opened, so it
  * cannot outlast a killed process. {@link #close} discards the bytes, after which more may be written.
  */
-final class SpillFile extends OutputStream {
+public final class SpillFile extends OutputStream {
     private final int maxMemoryBytes;
     private ByteArrayOutputStream buffer = new ByteArrayOutputStream();
     private @Nullable FileChannel channel;
     private long sizeBytes;
 
-    SpillFile(int maxMemoryBytes) {
+    public SpillFile(int maxMemoryBytes) {
         this.maxMemoryBytes = maxMemoryBytes;
     }
 
-    long getSizeBytes() {
+    public long getSizeBytes() {
         return sizeBytes;
     }
 
@@ -50,7 +50,7 @@ final class SpillFile extends OutputStream {
     }
 
     /** Returns the bytes from startOffset on. The stream holds no resource of its own. */
-    InputStream openInput(long startOffset) throws IOException {
+    public InputStream openInput(long startOffset) throws IOException {
         if (channel == null) {
             return new ByteArrayInputStream(buffer.toByteArray(), (int) startOffset, buffer.size());
         }

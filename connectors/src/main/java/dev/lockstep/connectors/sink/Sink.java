@@ -1,11 +1,11 @@
-package dev.lockstep.connectors.postgres.sink;
+package dev.lockstep.connectors.sink;
 
-import dev.lockstep.connectors.postgres.PostgresDatabase;
 import dev.lockstep.connectors.runtime.Connector;
 import dev.lockstep.connectors.runtime.ConnectorContext;
 import dev.lockstep.connectors.runtime.ConnectorException;
 import dev.lockstep.connectors.runtime.GatewayAccess;
 import dev.lockstep.connectors.runtime.IntervalTimer;
+import dev.lockstep.core.Cursor;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.plan.catalog.CatalogView;
@@ -13,18 +13,16 @@ import dev.lockstep.query.feed.FeedEvent;
 import dev.lockstep.query.feed.FeedRequest;
 import dev.lockstep.query.feed.FeedView;
 import java.io.IOException;
-import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 
 /**
- * Keeps a table in PostgreSQL equal to each view. Invariant: in every snapshot of the database, the tables hold the
- * views as of the timestamp in {@link CursorTable}. A database transaction covers all timestamps that have arrived
- * while the previous one ran, so a slow database gets fewer, consolidated changes.
+ * Copies the feed of a sink's views to its target. Invariant: the target's committed content is the views as of its cursor. A commit
+ * covers all timestamps that have arrived while the previous one ran, so a slow target gets fewer, larger transactions.
  */
-public final class PostgresSink implements Connector {
+public final class Sink implements Connector {
     private static final Duration IDLE_COMMIT_INTERVAL = Duration.ofSeconds(1);
     private static final Duration HOLD_INTERVAL = Duration.ofSeconds(5);
 
@@ -33,24 +31,23 @@ public final class PostgresSink implements Connector {
 
     private final ConnectorContext context;
     private final GatewayAccess cluster;
-    private final PostgresDatabase database;
+    private final SinkTarget.Factory targetFactory;
 
-    public PostgresSink(ConnectorContext context) {
+    public Sink(ConnectorContext context, SinkTarget.Factory targetFactory) {
         this.context = context;
         this.cluster = context.getCluster();
-        this.database = new PostgresDatabase(context);
+        this.targetFactory = targetFactory;
     }
 
     @Override
     public void runAttempt() throws IOException, SQLException, InterruptedException {
         List<CatalogView> views = context.getRelations(CatalogView.class);
-        try (Connection connection = database.connect();
-                SinkWriter writer = new SinkWriter(database, connection, views)) {
-            // The database may have been replaced or restored since the last report.
-            context.reportCurrentAsOf(writer.getCursor());
-            boolean needsSnapshot = writer.getCursor() == CursorTable.NO_CURSOR;
-            holdHistory(needsSnapshot ? cluster.gateway().getPublishedTimestamp() : writer.getCursor());
-            if (needsSnapshot) {
+        try (SinkTarget target = targetFactory.openTarget(context, views)) {
+            Cursor cursor = target.getCursor();
+            // The target may have been replaced or restored since the last report.
+            context.reportCurrentAsOf(cursor == null ? 0 : cursor.timestamp());
+            holdHistory(cursor == null ? cluster.gateway().getPublishedTimestamp() : cursor.timestamp());
+            if (cursor == null) {
                 context.reportSnapshotStart();
             }
             FeedRequest request = new FeedRequest(
@@ -58,23 +55,23 @@ public final class PostgresSink implements Connector {
                     views.stream()
                             .map(view -> new FeedView(view.id(), view.name(), view.columns(), null))
                             .toList(),
-                    needsSnapshot ? null : cluster.gateway().createCursor(writer.getCursor()),
+                    cursor,
                     0);
             try (FeedQueue feed = new FeedQueue(cluster.gateway().getFeeds(), request);
                     SnapshotSpool spool = new SnapshotSpool()) {
-                copyEvents(feed, spool, writer, views);
+                copyEvents(feed, spool, target, views);
             } catch (LockstepException failure) {
-                if (writer.getCursor() == CursorTable.NO_CURSOR || !SNAPSHOT_CAUSES.contains(failure.getCode())) {
+                if (target.getCursor() == null || !SNAPSHOT_CAUSES.contains(failure.getCode())) {
                     throw failure;
                 }
-                writer.resetCursor();
+                target.resetCursor();
                 throw ConnectorException.createTransient("%s; the sink takes a new snapshot", failure.getMessage());
             }
         }
     }
 
     /** Commits only at the end of a timestamp at which no view is in error, since an error withholds changes. */
-    private void copyEvents(FeedQueue feed, SnapshotSpool spool, SinkWriter writer, List<CatalogView> views)
+    private void copyEvents(FeedQueue feed, SnapshotSpool spool, SinkTarget target, List<CatalogView> views)
             throws IOException, SQLException, InterruptedException {
         IntervalTimer commitTimer = new IntervalTimer(IDLE_COMMIT_INTERVAL);
         IntervalTimer holdTimer = new IntervalTimer(HOLD_INTERVAL);
@@ -85,11 +82,12 @@ public final class PostgresSink implements Connector {
                     .reduce((_, later) -> later)
                     .orElse(null);
             for (FeedEvent event : events) {
-                addEvent(event, spool, writer);
-                if (event == lastConsistent && (writer.hasChanges() || commitTimer.restartIfElapsed())) {
-                    // The cursor is saved with its epoch, which the gateway may know only after a strict read.
+                addEvent(event, spool, target);
+                if (event == lastConsistent
+                        && (target.getCursor() == null || target.hasChanges() || commitTimer.restartIfElapsed())) {
+                    // The cached catalog may not show yet that the sink was dropped.
                     context.checkActive(cluster.fetchCatalog());
-                    writer.commitChanges(event.timestamp());
+                    target.commitChanges(event.getCursor());
                     context.reportPosition(Long.toString(event.timestamp()));
                     context.reportCurrentAsOf(event.timestamp());
                 }
@@ -98,23 +96,24 @@ public final class PostgresSink implements Connector {
                             .formatted(views.get(error.viewIndex()).name(), error.message()));
                 }
             }
-            if (writer.getCursor() != CursorTable.NO_CURSOR && holdTimer.restartIfElapsed()) {
-                holdHistory(writer.getCursor());
+            Cursor cursor = target.getCursor();
+            if (cursor != null && holdTimer.restartIfElapsed()) {
+                holdHistory(cursor.timestamp());
             }
         }
     }
 
-    private static void addEvent(FeedEvent event, SnapshotSpool spool, SinkWriter writer)
+    private static void addEvent(FeedEvent event, SnapshotSpool spool, SinkTarget target)
             throws IOException, SQLException {
         if (event.isSnapshot()) {
             spool.addParts(event);
             if (event.isComplete()) {
-                spool.drainParts(writer);
+                spool.drainParts(event.timestamp(), target);
             }
             return;
         }
         for (FeedEvent.Part part : event.parts()) {
-            writer.addRows(part.viewIndex(), part.bytes());
+            target.addRows(event.timestamp(), part.viewIndex(), part.bytes());
         }
     }
 

@@ -1,4 +1,4 @@
-package dev.lockstep.connectors.postgres.sink;
+package dev.lockstep.connectors.sink;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -21,7 +21,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** One view's consolidated changes that are not written yet: a map in memory, and sorted runs in a temporary file. */
-final class ChangeBuffer {
+public final class ChangeBuffer {
     private static final int ROW_OVERHEAD_BYTES = 96;
     private static final int MAX_RUN_COUNT = 64;
 
@@ -31,10 +31,10 @@ final class ChangeBuffer {
     private static final Comparator<Change> ROW_ORDER = Comparator.comparing(Change::row);
 
     /** {@code row} is in COPY's text format, with a tab after each value. */
-    record Change(String row, long weight) {}
+    public record Change(String row, long weight) {}
 
     /** Consumes the net changes, none of which has weight 0. */
-    interface ChangeReader {
+    public interface ChangeReader {
         void readChanges(Iterator<Change> changes) throws IOException, SQLException;
     }
 
@@ -44,19 +44,19 @@ final class ChangeBuffer {
     private long memoryBytes;
     private int maxRowLength = 1;
 
-    long getMemoryBytes() {
+    public long getMemoryBytes() {
         return memoryBytes;
     }
 
-    boolean hasSpilled() {
+    public boolean hasSpilled() {
         return !runOffsets.isEmpty();
     }
 
-    boolean isEmpty() {
+    public boolean isEmpty() {
         return weightsByRow.isEmpty() && runOffsets.isEmpty();
     }
 
-    void addChange(String row, long weight) {
+    public void addChange(String row, long weight) {
         maxRowLength = Math.max(maxRowLength, row.length());
         int previousRowCount = weightsByRow.size();
         weightsByRow.merge(row, weight, (left, right) -> left + right == 0 ? null : left + right);
@@ -64,7 +64,7 @@ final class ChangeBuffer {
     }
 
     /** Moves the changes in memory to a run. Too many runs are merged, which also cancels their changes. */
-    void spillChanges() throws IOException, SQLException {
+    public void spillChanges() throws IOException, SQLException {
         if (runOffsets.size() < Math.clamp(MAX_MERGE_BYTES / maxRowLength, 2, MAX_RUN_COUNT)) {
             runOffsets.add(file.getSizeBytes());
             writeRun(sortMemory(), file);
@@ -81,7 +81,7 @@ final class ChangeBuffer {
         }
     }
 
-    void scanChanges(ChangeReader reader) throws IOException, SQLException {
+    public void scanChanges(ChangeReader reader) throws IOException, SQLException {
         if (runOffsets.isEmpty()) {
             reader.readChanges(Iterators.transform(weightsByRow.entrySet().iterator(), ChangeBuffer::createChange));
             return;
@@ -94,7 +94,7 @@ final class ChangeBuffer {
     }
 
     /** Also deletes the file. */
-    void clearChanges() throws IOException {
+    public void clearChanges() throws IOException {
         clearMemory();
         runOffsets.clear();
         file.close();
