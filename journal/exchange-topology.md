@@ -47,3 +47,19 @@ both still send, because the first copy is also the fastest. The gain of this ch
   whole-engine simulation found both; the worker module's own 300 seeds found neither.
 - With a timeout as the only loss detection, 5% loss cut an unreplicated cluster to 19 s of timestamps in 30 s. A message of a
   later round now triggers the request at once.
+
+## A radix for each hop
+
+With radix 3, eleven groups needed three hops, and merging payloads at the relays took 11% of a worker's JVM. Each hop now has its own odd radix, and a relay sums only
+the exchanges that lose a quarter of their rows by it. The gain of the latter was not measured. All rows are one-core workers at 300,000 transactions/s.
+
+| Groups | Radixes | Messages in one exchange | Step p50 / p90, ms | Visible p50 / p99, ms |
+|---|---|---|---|---|
+| 11, scale 0.25, one run each | 11, which is direct | 20 | 112 / 168 | 293 / 558 |
+| | 5, 3 | 12 | 127 / 183 | 308 / 611 |
+| 79, scale 1, alternating every 7 s in one run | 9, 9 | 32 | 103 / 123 | |
+| | 5, 5, 5 | 24 | 92 / 128 | |
+| | 3, 3, 3, 3 | 16 | 82 / 108 | |
+
+From the first two rows we guessed that fewer hops win everywhere, and briefly used the fewest that 12 neighbors allow. With many groups a
+message is small and its fixed cost dominates. So up to 13 groups exchange directly, and more use the fewest hops that 8 neighbors allow, or else radix 3.

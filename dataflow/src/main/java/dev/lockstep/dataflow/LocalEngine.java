@@ -1,6 +1,7 @@
 package dev.lockstep.dataflow;
 
 import dev.lockstep.change.ChangeSegment;
+import dev.lockstep.dataflow.exchange.Routes;
 import dev.lockstep.dataflow.output.StepOutput;
 import dev.lockstep.plan.catalog.Catalog;
 import java.util.List;
@@ -33,6 +34,7 @@ public final class LocalEngine implements AutoCloseable {
     /** Takes over existing shards, such as restored ones, in the order of their indexes. */
     public LocalEngine(List<Shard> shards, boolean isThreaded) {
         this.shards = List.copyOf(shards);
+        shards.forEach(shard -> shard.setRoutes(Routes.createShared(shards.size())));
         this.threads = isThreaded && shards.size() > 1 ? new ShardThreads(shards.size()) : null;
     }
 

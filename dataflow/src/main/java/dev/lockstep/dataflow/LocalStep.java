@@ -24,8 +24,8 @@ final class LocalStep {
     private static final class ShardRun {
         final StepInput input;
 
-        /** The payloads of the last even and the last odd stage. */
-        final byte[][] @Nullable [] payloadsByParity = new byte[2][][];
+        /** The payloads of the last even and the last odd stage, each for all shards. */
+        final byte[] @Nullable [] payloadByParity = new byte[2][];
 
         final LongArrayList stageNanos = new LongArrayList();
         long deferredNanos;
@@ -107,14 +107,13 @@ final class LocalStep {
         long startNanos = System.nanoTime();
         List<byte[]> inbox = new ArrayList<>();
         for (int source = 0; stage > 0 && source < runs.size(); source++) {
-            byte[] @Nullable [] payloads = runs.get(source).payloadsByParity[(stage - 1) % 2];
-            if (payloads[shardIndex] != null) {
-                inbox.add(payloads[shardIndex]);
-                payloads[shardIndex] = null;
+            byte[] payload = runs.get(source).payloadByParity[(stage - 1) % 2];
+            if (payload != null) {
+                inbox.add(payload);
             }
         }
         ShardRun run = runs.get(shardIndex);
-        run.payloadsByParity[stage % 2] = shards.get(shardIndex).runStage(stage, inbox);
+        run.payloadByParity[stage % 2] = shards.get(shardIndex).runStage(stage, inbox)[0];
         run.stageNanos.add(System.nanoTime() - startNanos);
     }
 

@@ -4,11 +4,12 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
 import dev.lockstep.change.StatementHeader;
-import dev.lockstep.core.ByteReader;
 import dev.lockstep.dataflow.control.ViewFailure;
 import dev.lockstep.dataflow.exchange.Outbox;
 import dev.lockstep.dataflow.exchange.Outboxes;
 import dev.lockstep.dataflow.exchange.PayloadCombiner;
+import dev.lockstep.dataflow.exchange.PayloadReader;
+import dev.lockstep.dataflow.exchange.Routes;
 import dev.lockstep.dataflow.exchange.Section;
 import dev.lockstep.dataflow.graph.BackfillScheduler;
 import dev.lockstep.dataflow.graph.Graph;
@@ -39,7 +40,6 @@ import dev.lockstep.plan.physical.PhysicalNode;
 import dev.lockstep.state.StateStore;
 import dev.lockstep.state.checkpoint.CheckpointManifest;
 import dev.lockstep.state.checkpoint.CheckpointWriter;
-import dev.lockstep.state.memory.Prefetcher;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -68,7 +68,7 @@ public final class Shard implements AutoCloseable {
     private final StateStore store;
     private final ErrorCounts errors;
     private final OperatorTimer timer = new OperatorTimer();
-    private final Prefetcher prefetcher = new Prefetcher();
+    private final PayloadReader payloadReader;
     private final BaseTables tables;
     private final UnavailableTables unavailableTables;
     private final ShardReader reader;
@@ -80,6 +80,7 @@ public final class Shard implements AutoCloseable {
     private final ViewChecksums checksums;
     private List<InputSegment> segments = List.of();
 
+    private Routes routes;
     private int stageCount;
     private int nextStage;
     private boolean countsMissedUpdates;
@@ -103,18 +104,27 @@ public final class Shard implements AutoCloseable {
         unavailableTables = new UnavailableTables(tables);
         reader = new ShardReader(store, tables);
         outboxes = new Outboxes(shardCount, store.getPool());
-        extraOutbox = new Outbox(shardCount);
+        extraOutbox = new Outbox(shardCount, store.getPool());
+        routes = Routes.createSeparate(shardCount);
         ShardContext context = new ShardContext(
                 shardIndex, shardCount, this::getLimits, store, new Scratch(), errors, timer, this::reportFailure);
         heap = context.scratch().getHeap();
         heap.attachShard(store.getAllocator(), timer::getRunningOperator, this::reportFailure);
         GrowthLimiter.limitShard(context);
         plans = new PlanManager(context, tables, reader, outboxes);
-        control = new ShardControl(context, plans, configuration.backfillRowsPerStep(), planState.control());
+        payloadReader = new PayloadReader(
+                shardIndex, store.getPool(), (section, _) -> receiveSection(section), plans::receiveRun);
+        control = new ShardControl(
+                context, plans, () -> routes, configuration.backfillRowsPerStep(), planState.control());
         plans.restoreState(planState, isRescaled);
         checksums = new ViewChecksums(store, plans.getActiveCatalog().getVersion());
         control.restoreFailures(planState.control().unloggedFailures());
         reader.recordErrors(listErrors());
+    }
+
+    /** Sets how {@link #runStage} divides its payloads. By default each destination shard is a route. */
+    public void setRoutes(Routes newRoutes) {
+        routes = newRoutes;
     }
 
     /** Starts a timestamp and returns its number of stages without a vote or an activation check, which is the same on all shards. */
@@ -149,8 +159,8 @@ public final class Shard implements AutoCloseable {
     }
 
     /**
-     * Runs the next stage and returns its payloads by destination, with null for none. There is never one for this shard
-     * itself, and none at all after the last stage.
+     * Runs the next stage and returns its payloads by route, with null for none. They have nothing for this shard
+     * itself, and there are none after the last stage.
      *
      * @param inbox in any order, and unchanged until the step ends; payloads may be concatenated or merged by a
      *     {@link PayloadCombiner}
@@ -167,20 +177,15 @@ public final class Shard implements AutoCloseable {
 
     private byte[] @Nullable [] processInbox(int stage, List<byte[]> inbox) {
 
-        inbox.forEach(prefetcher::prefetchArray);
-        for (byte[] payload : inbox) {
-            for (ByteReader sections = new ByteReader(payload); sections.hasRemaining(); ) {
-                receiveSection(Section.readFrom(sections));
-            }
-        }
+        inbox.forEach(payloadReader::readPayload);
         if (stage < inputPartCount - 1) {
             routeSegments(extraOutbox);
             extraStageCount++;
-            return extraOutbox.takePayloads();
+            return extraOutbox.takePayloads(routes);
         }
         if (stage - extraStageCount == PhysicalNode.SOURCE_STAGE && vote != null && !vote.runRound(extraOutbox)) {
             extraStageCount++;
-            return extraOutbox.takePayloads();
+            return extraOutbox.takePayloads(routes);
         }
         return runPlanStage(stage - extraStageCount);
     }
@@ -210,7 +215,7 @@ public final class Shard implements AutoCloseable {
         if (!hasNextStage() && control.checkActivation(outbox)) {
             stageCount++;
         }
-        return outbox.takePayloads();
+        return outbox.takePayloads(routes);
     }
 
     /**
@@ -393,7 +398,7 @@ public final class Shard implements AutoCloseable {
             case Section.SWITCH_PLAN -> control.getBackfills().receiveActivation(section.body());
             case Section.REPLANNED_VIEW_ERRORS -> control.getActivationCheck().receiveErrors(section.body());
             case Section.OPERATOR_FAILED -> control.getFailures().addFailure(ViewFailure.readFrom(section.body()));
-            default -> plans.receiveSection(section);
+            default -> throw new IllegalArgumentException("a section has the unknown channel=" + section.channel());
         }
     }
 

@@ -14,6 +14,7 @@ import dev.lockstep.dataflow.control.ShardSupervisor;
 import dev.lockstep.dataflow.control.ViewFailure;
 import dev.lockstep.dataflow.exchange.ExchangeOperator;
 import dev.lockstep.dataflow.exchange.Outbox;
+import dev.lockstep.dataflow.exchange.Routes;
 import dev.lockstep.dataflow.graph.ActivationCheck;
 import dev.lockstep.dataflow.graph.BackfillScheduler;
 import dev.lockstep.dataflow.graph.FailureProposer;
@@ -45,6 +46,7 @@ public final class ShardControl {
 
     private final ShardContext shard;
     private final PlanManager plans;
+    private final Supplier<Routes> routes;
     private final FailureTracker failures;
     private final FailureProposer proposer;
     private final BackfillScheduler backfills;
@@ -67,9 +69,15 @@ public final class ShardControl {
     private @Nullable ShardSupervisor supervisor;
     private @Nullable WorkLimiter limiter;
 
-    ShardControl(ShardContext shard, PlanManager plans, int backfillRowsPerStep, ControlState state) {
+    ShardControl(
+            ShardContext shard,
+            PlanManager plans,
+            Supplier<Routes> routes,
+            int backfillRowsPerStep,
+            ControlState state) {
         this.shard = shard;
         this.plans = plans;
+        this.routes = routes;
         this.failures = new FailureTracker(shard, plans, state.loggedFailureId());
         this.backfills = new BackfillScheduler(shard.shardIndex(), backfillRowsPerStep, plans);
         this.proposer = new FailureProposer(shard, plans, failures, backfills::isBeforeActivation);
@@ -103,7 +111,7 @@ public final class ShardControl {
             return false;
         }
         if (!isLast) {
-            failures.announceFailures(payloads);
+            failures.announceFailures(payloads, routes.get());
         }
         return true;
     }

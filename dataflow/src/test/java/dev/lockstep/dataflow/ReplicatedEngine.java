@@ -14,6 +14,7 @@ import dev.lockstep.dataflow.control.ControlRecord;
 import dev.lockstep.dataflow.control.SemanticsVersion;
 import dev.lockstep.dataflow.control.ShardSupervisor;
 import dev.lockstep.dataflow.exchange.PayloadCombiner;
+import dev.lockstep.dataflow.exchange.Routes;
 import dev.lockstep.dataflow.output.StepOutput;
 import dev.lockstep.dataflow.read.ReadPage;
 import dev.lockstep.dataflow.read.ReadRequest;
@@ -24,10 +25,13 @@ import dev.lockstep.state.checkpoint.CheckpointWriter;
 import dev.lockstep.state.checkpoint.PartSource;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,7 +42,7 @@ final class ReplicatedEngine implements AutoCloseable {
     private static final int REPLICA_COUNT = 2;
 
     private final Random random;
-    private final PayloadCombiner combiner = new PayloadCombiner();
+    private final Map<Integer, PayloadCombiner> combinersByShardCount = new HashMap<>();
     private final List<List<Shard>> replicas = new ArrayList<>();
     private final List<byte[]> parts = new ArrayList<>();
     private List<CheckpointManifest> manifests = List.of();
@@ -135,7 +139,14 @@ final class ReplicatedEngine implements AutoCloseable {
             }
         }
         Collections.shuffle(inbox, random);
-        return random.nextBoolean() ? List.of(combiner.combine(inbox)) : inbox;
+        return random.nextBoolean() ? combinePayloads(inbox) : inbox;
+    }
+
+    private List<byte[]> combinePayloads(List<byte[]> payloads) {
+        int shardCount = configuration.shardCount();
+        PayloadCombiner combiner = combinersByShardCount.computeIfAbsent(shardCount, PayloadCombiner::new);
+        return Stream.ofNullable(combiner.combinePayloads(payloads, Routes.createShared(shardCount))[0])
+                .toList();
     }
 
     /** Restores one replica from the other's incremental checkpoint, or both if the shard count changes. */

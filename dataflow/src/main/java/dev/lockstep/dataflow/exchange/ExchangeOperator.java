@@ -2,9 +2,7 @@ package dev.lockstep.dataflow.exchange;
 
 import com.google.common.primitives.Ints;
 import dev.lockstep.core.Batch;
-import dev.lockstep.core.ByteReader;
-import dev.lockstep.core.ByteWriter;
-import dev.lockstep.core.Handles;
+import dev.lockstep.core.ColumnCodec;
 import dev.lockstep.core.Hashing;
 import dev.lockstep.dataflow.runtime.Batches;
 import dev.lockstep.dataflow.runtime.ChunkBuffer;
@@ -24,8 +22,12 @@ import java.util.List;
  * while it is cached; the rows for this shard are never encoded. Received runs are decoded into full chunks.
  */
 public final class ExchangeOperator extends StreamOperator {
+
     /** Smaller chunks are buffered, so that a run has at least about this many rows. */
     private static final int MIN_RUN_ROWS = 48;
+
+    /** The heap of a received run besides its bytes. */
+    private static final int RUN_OVERHEAD_BYTES = 64;
 
     private final int[] hashColumns;
     private final int width;
@@ -33,13 +35,13 @@ public final class ExchangeOperator extends StreamOperator {
     private final int shardIndex;
     private final int shardCount;
     private final Outbox outbox;
-    private final RunEncoder encoder;
+    private final ColumnCodec codec;
     private final HeapLedger.Charge charge;
     private final ChunkBuffer unsentRows;
     private final ChunkBuffer localRows;
-    private final List<ByteReader> receivedRuns = new ArrayList<>(0);
+    private final List<PackedRun> receivedRuns = new ArrayList<>(0);
+
     private int channel;
-    private long encodedBytes;
 
     public ExchangeOperator(OperatorContext context, Operator.Exchange exchange, Outboxes outboxes) {
         super(context);
@@ -50,13 +52,13 @@ public final class ExchangeOperator extends StreamOperator {
         shardIndex = context.getShard().shardIndex();
         shardCount = context.getShard().shardCount();
         outbox = outboxes.getOutbox(node.stage() - 1);
-        encoder = outboxes.getEncoder();
+        codec = outboxes.getCodec();
         charge = scratch.getHeap().openCharge(receivedRuns::clear);
         unsentRows = new ChunkBuffer(width, scratch);
         localRows = new ChunkBuffer(width, scratch);
     }
 
-    /** Sets the {@link Section#channel} that identifies this operator on every shard. */
+    /** Sets the number that identifies this operator on every shard. */
     public void setChannel(int channel) {
         this.channel = channel;
     }
@@ -83,12 +85,12 @@ public final class ExchangeOperator extends StreamOperator {
         }
     }
 
-    /** Accepts the body of a section from another shard; its array must stay unchanged until the step ends. */
-    public void receiveSection(ByteReader body) {
+    /** Accepts rows from another shard; their payload must stay unchanged until the step ends. */
+    public void receiveRun(PackedRun run) {
         if (!hasFailed()) {
             charge.setOwner(this);
-            charge.addBytes(body.getRemaining());
-            receivedRuns.add(body);
+            charge.addBytes((long) RUN_OVERHEAD_BYTES + run.getSizeBytes());
+            receivedRuns.add(run);
         }
     }
 
@@ -103,12 +105,9 @@ public final class ExchangeOperator extends StreamOperator {
             emitIfFull(chunk, rows.getRowCount());
             chunk.appendAll(rows);
         });
-        for (ByteReader body : receivedRuns) {
-            body.readVarint();
-            body.readVarint();
-            emitIfFull(
-                    chunk, new ByteReader(body.getArray(), body.getPosition(), body.getRemaining()).readVarintAsInt());
-            encoder.getCodec().decodeBatch(body, chunk, pool);
+        for (PackedRun run : receivedRuns) {
+            emitIfFull(chunk, run.getRowCount());
+            run.appendTo(chunk, codec, pool);
         }
         receivedRuns.clear();
         emit(chunk);
@@ -122,35 +121,35 @@ public final class ExchangeOperator extends StreamOperator {
     }
 
     private void sendChunk(Batch rows) {
-        charge.setOwner(this);
-        long valueBytes = Handles.sumByteCounts(rows, pool);
-        if (!charge.tryAddEncodedBytes(valueBytes)) {
-            return;
-        }
-        encodedBytes = 0;
         long mark = scratch.getMark();
-        int count = rows.getRowCount();
         int[] ends = new int[shardCount];
         int[] sortedRows = scratch.allocateIndexes();
-        CountingSort.sortIndexes(computeRuns(rows), count, ends, sortedRows);
-        Batch sorted = scratch.gatherRows(rows, sortedRows, 0, count);
-        int remoteCount = ends[shardCount - 2];
-        encoder.prepareRows(sorted, remoteCount, shardCount - 1);
-        for (int run = 0, from = 0; from < remoteCount; from = ends[run++]) {
-            if (from < ends[run]) {
-                sendRun(from, ends[run] - from, (run + shardIndex + 1) % shardCount);
-            }
+        CountingSort.sortIndexes(computeDestinations(rows), rows.getRowCount(), ends, sortedRows);
+        int localFrom = shardIndex == 0 ? 0 : ends[shardIndex - 1];
+        int localCount = ends[shardIndex] - localFrom;
+        if (localCount < rows.getRowCount()) {
+            sendRemoteRows(rows, sortedRows, ends);
         }
-        charge.tryAddEncodedBytes(encodedBytes - valueBytes);
-        localRows.appendRows(sorted, remoteCount, count);
+        if (localCount > 0) {
+            localRows.appendRows(scratch.gatherRows(rows, sortedRows, localFrom, localCount), 0, localCount);
+        }
         scratch.release(mark);
         if (localRows.getRowCount() >= Scratch.CHUNK_ROWS) {
             localRows.drain(this::emit);
         }
     }
 
-    /** Returns each row's run: its destination counted from the next shard, so that this shard's own run is last. */
-    private int[] computeRuns(Batch rows) {
+    private void sendRemoteRows(Batch rows, int[] sortedRows, int[] ends) {
+        charge.setOwner(this);
+
+        long valueBytes = outbox.packRows(rows, sortedRows, scratch);
+        if (charge.tryAddEncodedBytes(valueBytes)) {
+            long encodedBytes = outbox.addRuns(channel, width - measureCount, measureCount, ends, shardIndex);
+            charge.tryAddEncodedBytes(encodedBytes - valueBytes);
+        }
+    }
+
+    private int[] computeDestinations(Batch rows) {
         int count = rows.getRowCount();
         long[] hashes = scratch.allocateColumn();
         Arrays.fill(hashes, 0, count, Hashing.SEED);
@@ -160,24 +159,10 @@ public final class ExchangeOperator extends StreamOperator {
                 hashes[row] = Hashing.combine(hashes[row], words[row]);
             }
         }
-        int[] runs = scratch.allocateIndexes();
+        int[] destinations = scratch.allocateIndexes();
         for (int row = 0; row < count; row++) {
-            int run = Hashing.getRangeIndex(hashes[row], shardCount) - shardIndex - 1;
-            runs[row] = run + ((run >> (Integer.SIZE - 1)) & shardCount);
+            destinations[row] = Hashing.getRangeIndex(hashes[row], shardCount);
         }
-        return runs;
-    }
-
-    private void sendRun(int from, int count, int destination) {
-        outbox.addSection(destination, channel, body -> {
-            int start = body.getSize();
-            encoder.writeRun(from, count, writeShape(body, width, measureCount));
-            encodedBytes += body.getSize() - start;
-        });
-    }
-
-    /** Writes the start of a section's body. */
-    static ByteWriter writeShape(ByteWriter body, int width, int measureCount) {
-        return body.writeVarint(width - measureCount).writeVarint(measureCount);
+        return destinations;
     }
 }

@@ -1,5 +1,6 @@
 package dev.lockstep.dataflow.exchange;
 
+import dev.lockstep.core.ColumnCodec;
 import dev.lockstep.core.ValuePool;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,21 +11,23 @@ import java.util.List;
  */
 public final class Outboxes {
     private final int shardCount;
-    private final RunEncoder encoder;
+    private final ValuePool pool;
+    private final ColumnCodec codec = new ColumnCodec();
     private final List<Outbox> outboxes = new ArrayList<>();
 
     public Outboxes(int shardCount, ValuePool pool) {
-        this.encoder = new RunEncoder(pool);
+        this.pool = pool;
         this.shardCount = shardCount;
     }
 
-    RunEncoder getEncoder() {
-        return encoder;
+    /** Returns the codec that the shard's exchanges share. */
+    ColumnCodec getCodec() {
+        return codec;
     }
 
     public Outbox getOutbox(int stage) {
         while (outboxes.size() <= stage) {
-            outboxes.add(new Outbox(shardCount));
+            outboxes.add(new Outbox(shardCount, pool));
         }
         return outboxes.get(stage);
     }

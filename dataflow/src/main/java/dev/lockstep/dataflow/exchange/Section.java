@@ -2,19 +2,15 @@ package dev.lockstep.dataflow.exchange;
 
 import dev.lockstep.core.ByteReader;
 import dev.lockstep.core.ByteWriter;
-import dev.lockstep.core.ColumnCodec;
 import dev.lockstep.core.LittleEndian;
 import java.util.function.Consumer;
 
 /**
- * One part of a payload between two shards. A payload is a sequence of sections, so payloads can be concatenated:
+ * An entry of a {@link PayloadReader payload} other than the rows of an exchange:
  *
  * <pre>
  * channel (varint) | body length (4 bytes) | body
  * </pre>
- *
- * <p>The body of an exchange operator's section is its value count, its measure count and a {@link ColumnCodec} batch of
- * at most one chunk.
  */
 public record Section(int channel, ByteReader body) {
     /** Changes on their way to the shard that owns their primary key. */
@@ -40,15 +36,11 @@ public record Section(int channel, ByteReader body) {
     /** At an activation, a shard's error counts of the views that move to other operators. */
     public static final int REPLANNED_VIEW_ERRORS = 8;
 
-    /** The lowest channel of an exchange operator. */
-    public static final int FIRST_EXCHANGE = 9;
-
-    public static Section readFrom(ByteReader payload) {
-        return new Section(payload.readVarintAsInt(), payload.readSlice(payload.readInt()));
-    }
+    /** Tags from this on belong to the runs of exchanges. */
+    static final int CHANNEL_LIMIT = 16;
 
     /** Appends a section whose body is what {@code bodyWriter} writes. */
-    public static void write(ByteWriter payload, int channel, Consumer<ByteWriter> bodyWriter) {
+    static void write(ByteWriter payload, int channel, Consumer<ByteWriter> bodyWriter) {
         int bodyOffset = writeHeader(payload, channel);
         bodyWriter.accept(payload);
         writeLength(payload, bodyOffset);

@@ -2,9 +2,10 @@ package dev.lockstep.dataflow.graph;
 
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Bytes;
-import dev.lockstep.core.ByteWriter;
 import dev.lockstep.dataflow.control.FailureCause;
 import dev.lockstep.dataflow.control.ViewFailure;
+import dev.lockstep.dataflow.exchange.Outbox;
+import dev.lockstep.dataflow.exchange.Routes;
 import dev.lockstep.dataflow.exchange.Section;
 import dev.lockstep.dataflow.runtime.ShardContext;
 import dev.lockstep.dataflow.runtime.StreamOperator;
@@ -90,17 +91,19 @@ public final class FailureTracker {
     }
 
     /** Adds the unlogged failures to the payloads for all other shards. */
-    public void announceFailures(byte[] @Nullable [] payloads) {
+    public void announceFailures(byte[] @Nullable [] payloads, Routes routes) {
         if (unloggedFailures.isEmpty()) {
             return;
         }
-        ByteWriter writer = new ByteWriter();
-        unloggedFailures.forEach(failure -> Section.write(writer, Section.OPERATOR_FAILED, failure::writeTo));
-        byte[] notices = writer.toByteArray();
-        for (int destination = 0; destination < payloads.length; destination++) {
-            if (destination != shard.shardIndex()) {
-                payloads[destination] =
-                        payloads[destination] == null ? notices : Bytes.concat(notices, payloads[destination]);
+        Outbox outbox = new Outbox(shard.shardCount(), shard.getPool());
+        for (ViewFailure failure : unloggedFailures) {
+            outbox.broadcastSection(shard.shardIndex(), Section.OPERATOR_FAILED, failure::writeTo);
+        }
+        byte[] @Nullable [] notices = outbox.takePayloads(routes);
+        for (int route = 0; route < payloads.length; route++) {
+            if (notices[route] != null) {
+                payloads[route] =
+                        payloads[route] == null ? notices[route] : Bytes.concat(notices[route], payloads[route]);
             }
         }
     }

@@ -8,7 +8,7 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.SortedMultiset;
 import com.google.common.collect.TreeMultiset;
 import dev.lockstep.dataflow.exchange.ExchangeOperator;
-import dev.lockstep.dataflow.exchange.Section;
+import dev.lockstep.dataflow.exchange.PackedRun;
 import dev.lockstep.dataflow.join.IndexOperator;
 import dev.lockstep.dataflow.join.LookupJoin;
 import dev.lockstep.dataflow.operator.AggregateOperator;
@@ -182,7 +182,7 @@ public final class Graph {
     }
 
     private int getChannel(int nodeId) {
-        return Section.FIRST_EXCHANGE + GRAPH_COUNT * nodeId + (isBackfill ? 1 : 0);
+        return GRAPH_COUNT * nodeId + (isBackfill ? 1 : 0);
     }
 
     /** An aggregate sums its input in a hash table itself. */
@@ -266,11 +266,11 @@ public final class Graph {
         return feeds.computeIfAbsent(tableId, _ -> new TableFeed(queue));
     }
 
-    /** Passes a section to its exchange, and returns whether that is in this graph. */
-    boolean receiveSection(Section section) {
-        Vertex vertex = exchangesByChannel.get(section.channel());
+    /** Passes a run to its exchange, and returns whether that is in this graph. */
+    boolean receiveRun(PackedRun run) {
+        Vertex vertex = exchangesByChannel.get(run.getChannel());
         if (vertex != null && vertex.operator instanceof ExchangeOperator exchange) {
-            exchange.receiveSection(section.body());
+            exchange.receiveRun(run);
             queue.requireFlush(vertex);
         }
         return vertex != null;

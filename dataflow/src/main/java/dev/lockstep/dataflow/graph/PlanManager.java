@@ -9,7 +9,7 @@ import dev.lockstep.core.Batch;
 import dev.lockstep.dataflow.control.ControlState;
 import dev.lockstep.dataflow.control.FailureCause;
 import dev.lockstep.dataflow.exchange.Outboxes;
-import dev.lockstep.dataflow.exchange.Section;
+import dev.lockstep.dataflow.exchange.PackedRun;
 import dev.lockstep.dataflow.read.ShardReader;
 import dev.lockstep.dataflow.read.ViewSource;
 import dev.lockstep.dataflow.runtime.OperatorContext;
@@ -188,10 +188,10 @@ public final class PlanManager {
         }
     }
 
-    public void receiveSection(Section section) {
-        boolean isReceived = active.receiveSection(section)
-                || (pending != null && pending.backfill().getGraph().receiveSection(section));
-        checkState(isReceived, "no exchange has channel=%s", section.channel());
+    public void receiveRun(PackedRun run) {
+        boolean isReceived = active.receiveRun(run)
+                || (pending != null && pending.backfill().getGraph().receiveRun(run));
+        checkState(isReceived, "no exchange has channel=%s", run.getChannel());
     }
 
     /** A backfill reads the active aggregates, so nothing is deferred during one. */

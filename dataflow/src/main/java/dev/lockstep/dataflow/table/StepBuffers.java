@@ -6,7 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 
-/** Keeps a timestamp's routed changes until they are applied: the first few megabytes where they are, and the rest outside the heap. */
+/** Keeps a timestamp's routed changes until they are applied: the first few megabytes on the heap, and the rest outside the heap. */
 final class StepBuffers {
     private static final long MAX_HEAP_BYTES = 4 << 20;
 
@@ -30,7 +30,9 @@ final class StepBuffers {
     Supplier<ByteReader> retainBytes(Supplier<ByteReader> source) {
         ByteReader bytes = source.get();
         if (tryRetainOnHeap(bytes.getRemaining())) {
-            return source;
+            // The source's array also holds the changes of other shards.
+            byte[] copy = bytes.readRaw(bytes.getRemaining());
+            return () -> new ByteReader(copy);
         }
         Block block = new Block(
                 heap.storeBytes(bytes.getArray(), bytes.getPosition(), bytes.getRemaining()), bytes.getRemaining());

@@ -74,9 +74,9 @@ public record EngineShape(
         return createRandom(random, 1, 2, Duration.ofSeconds(random.nextInt(4, 10)));
     }
 
-    /** Returns a cluster that exchanges in several hops, and from 13 groups on also relays through trees. */
+    /** Returns a cluster that exchanges in several hops, and relays through trees. */
     public static EngineShape createMultiHop(RandomGenerator random) {
-        return createRandom(random, random.nextInt(10, 19), random.nextInt(1, 3));
+        return createRandom(random, random.nextInt(14, 19), random.nextInt(1, 3));
     }
 
     private static EngineShape createRandom(RandomGenerator random, int groupCount, int replicaCount) {

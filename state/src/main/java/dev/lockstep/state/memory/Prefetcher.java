@@ -9,7 +9,7 @@ public final class Prefetcher {
 
     private static final int MAX_ARRAY_BYTES = 1 << 16;
 
-    /** Absorbs the results of loads, which the JIT would otherwise remove. */
+    /** Accumulates the results of loads, which the JIT would otherwise remove. */
     @SuppressWarnings("UnusedVariable")
     private long checksum;
 
@@ -40,11 +40,11 @@ public final class Prefetcher {
         checksum += sum;
     }
 
-    /** Loads the start of {@code bytes}, as far as it fits in a part of the second-level cache. */
-    public void prefetchArray(byte[] bytes) {
+    /** Loads the start of a range of {@code bytes}, as far as it fits in a part of the second-level cache. */
+    public void prefetchArray(byte[] bytes, int offset, int length) {
         long sum = 0;
-        for (int index = 0; index < Math.min(bytes.length, MAX_ARRAY_BYTES); index += CACHE_LINE_BYTES) {
-            sum += bytes[index];
+        for (int index = 0; index < Math.min(length, MAX_ARRAY_BYTES); index += CACHE_LINE_BYTES) {
+            sum += bytes[offset + index];
         }
         checksum += sum;
     }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
 import dev.lockstep.dataflow.exchange.PayloadCombiner;
+import dev.lockstep.dataflow.exchange.Routes;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.rpc.Messenger;
 import dev.lockstep.worker.topology.Layout;
@@ -12,10 +13,9 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -37,25 +37,25 @@ public final class Exchange {
 
     private static final long TOTAL_WINDOW_BYTES = 32 << 20;
     private static final int PROBE_INTERVAL_TICKS = 5;
+    private static final int LOCAL_ROUTE = 0;
 
     /** Acknowledged messages exist in a healthy cluster too, so they move to the disk beyond this part of the heap's share. */
     private static final int ACKNOWLEDGED_SHARE_DIVISOR = 4;
 
-    /** The exchange in progress: its current round, and the parcels that stay in this group during that round. */
-    private record Transfer(Round round, List<Parcel> localParcels, Consumer<List<Parcel>> receiver) {}
-
-    private record Route(int destinationShard, int remainingDistance) {}
+    /** The exchange in progress: its current round, and the payloads that stay in this group during that round. */
+    private record Transfer(Round round, List<byte[]> localPayloads, Consumer<List<byte[]>> receiver) {}
 
     private final Messenger messenger;
     private final long generation;
     private final int groupIndex;
-    private final int shardsPerGroup;
+
     private long retentionBytes;
     private final ExchangeGrid grid;
-    private final PayloadCombiner combiner = new PayloadCombiner();
+    private final List<PayloadCombiner> combinersByHop = new ArrayList<>();
+    private final List<Routes> routesByHop = new ArrayList<>();
     private final List<Set<Integer>> neighborsByHop = new ArrayList<>();
     private final Map<Integer, NeighborLink> links = new TreeMap<>();
-    private final TreeMap<Round, Map<Integer, List<Parcel>>> inbox = new TreeMap<>();
+    private final TreeMap<Round, Map<Integer, List<byte[]>>> inbox = new TreeMap<>();
     private @Nullable Transfer transfer;
     private @Nullable Round lastRequestedRound;
     private Round lastFinishedRound;
@@ -74,7 +74,6 @@ public final class Exchange {
         this.messenger = messenger;
         this.generation = layout.generation();
         this.groupIndex = groupIndex;
-        this.shardsPerGroup = layout.shardsPerGroup();
         this.retentionBytes = retentionBytes;
         this.grid = new ExchangeGrid(layout.getGroupCount());
         this.completedTimestamp = startTimestamp;
@@ -83,6 +82,8 @@ public final class Exchange {
         for (int hop = 0; hop < grid.getHopCount(); hop++) {
             neighborsByHop.add(grid.getNeighbors(groupIndex, hop));
             neighbors.addAll(neighborsByHop.getLast());
+            combinersByHop.add(new PayloadCombiner(layout.getShardCount()));
+            routesByHop.add(createRoutes(layout, hop));
         }
         for (int neighbor : neighbors) {
             links.put(
@@ -117,20 +118,22 @@ public final class Exchange {
         links.forEach((neighbor, link) -> link.setReplicas(layout.getReplicas(neighbor)));
     }
 
+    /** Returns the routes by which the shards must divide their payloads. */
+    public Routes getRoutes() {
+        return routesByHop.getFirst();
+    }
+
+    /** Returns the payloads of {@code outboxes} that stay in this group in the first hop. Thread-safe. */
+    public static List<byte[]> selectLocalPayloads(List<byte[][]> outboxes) {
+        return selectPayloads(outboxes, LOCAL_ROUTE);
+    }
+
     /**
-     * Sends the outboxes of this group's shards, indexed by destination shard with null for nothing, and passes the parcels for this
+     * Sends the outboxes of this group's shards, indexed by route with null for nothing, and passes the payloads for this
      * group to {@code receiver}, possibly before returning. The stages of a timestamp are exchanged in order.
      */
-    public void exchangeStage(long timestamp, int stage, List<byte[][]> outboxes, Consumer<List<Parcel>> receiver) {
-        List<Parcel> parcels = new ArrayList<>();
-        for (byte[][] outbox : outboxes) {
-            for (int shard = 0; shard < outbox.length; shard++) {
-                if (outbox[shard] != null) {
-                    parcels.add(new Parcel(shard, grid.getDistance(groupIndex, shard / shardsPerGroup), outbox[shard]));
-                }
-            }
-        }
-        startRound(new Round(timestamp, stage * grid.getHopCount()), parcels, receiver);
+    public void exchangeStage(long timestamp, int stage, List<byte[][]> outboxes, Consumer<List<byte[]>> receiver) {
+        startRound(new Round(timestamp, stage * grid.getHopCount()), outboxes, receiver);
     }
 
     /** Ends a timestamp. Neighbors that are ahead were sent no message that acknowledges it, so they get a status. */
@@ -193,7 +196,7 @@ public final class Exchange {
         link.handleAcknowledgment(source, message);
         if (message.round().compareTo(lastFinishedRound) > 0) {
             inbox.computeIfAbsent(message.round(), _ -> new TreeMap<>())
-                    .putIfAbsent(message.sourceGroup(), message.parcels());
+                    .putIfAbsent(message.sourceGroup(), message.payloads());
             finishRoundIfComplete();
             requestSkippedRound(link, message.sourceGroup());
         }
@@ -207,7 +210,7 @@ public final class Exchange {
                 || !getNeighbors(transfer.round).contains(sourceGroup)) {
             return;
         }
-        Map.Entry<Round, Map<Integer, List<Parcel>>> later = inbox.higherEntry(transfer.round);
+        Map.Entry<Round, Map<Integer, List<byte[]>>> later = inbox.higherEntry(transfer.round);
         if (later != null
                 && later.getValue().containsKey(sourceGroup)
                 && !inbox.getOrDefault(transfer.round, Map.of()).containsKey(sourceGroup)) {
@@ -261,22 +264,14 @@ public final class Exchange {
                 .toList();
     }
 
-    private void startRound(Round round, List<Parcel> parcels, Consumer<List<Parcel>> receiver) {
-        int hop = round.index() % grid.getHopCount();
-        Map<Integer, List<Parcel>> parcelsByGroup = new HashMap<>();
-        for (Parcel parcel : parcels) {
-            int stride = grid.getStride(hop, parcel.remainingDistance());
-            parcelsByGroup
-                    .computeIfAbsent(grid.getGroupAt(groupIndex, stride), _ -> new ArrayList<>())
-                    .add(new Parcel(parcel.destinationShard(), parcel.remainingDistance() - stride, parcel.payload()));
-        }
+    private void startRound(Round round, List<byte[][]> outboxes, Consumer<List<byte[]>> receiver) {
+        int route = LOCAL_ROUTE;
         for (int neighbor : getNeighbors(round)) {
-            List<Parcel> outgoing = parcelsByGroup.getOrDefault(neighbor, List.of());
-            ExchangeMessage message =
-                    new ExchangeMessage(generation, groupIndex, neighbor, completedTimestamp, round, outgoing);
+            ExchangeMessage message = new ExchangeMessage(
+                    generation, groupIndex, neighbor, completedTimestamp, round, selectPayloads(outboxes, ++route));
             getLink(neighbor).queueMessage(round, Messenger.encode(ExchangeMessage.TYPE, message));
         }
-        transfer = new Transfer(round, parcelsByGroup.getOrDefault(groupIndex, List.of()), receiver);
+        transfer = new Transfer(round, selectLocalPayloads(outboxes), receiver);
         idleTickCount = 0;
         finishRoundIfComplete();
     }
@@ -287,35 +282,42 @@ public final class Exchange {
             return;
         }
         Round round = current.round;
-        Map<Integer, List<Parcel>> received = inbox.getOrDefault(round, Map.of());
+        Map<Integer, List<byte[]>> received = inbox.getOrDefault(round, Map.of());
         if (received.size() < getNeighbors(round).size()) {
             return;
         }
-        List<Parcel> parcels = new ArrayList<>(current.localParcels);
-        received.values().forEach(parcels::addAll);
+        List<byte[]> payloads = new ArrayList<>(current.localPayloads);
+        received.values().forEach(payloads::addAll);
         inbox.remove(round);
         lastFinishedRound = round;
         transfer = null;
         if ((round.index() + 1) % grid.getHopCount() == 0) {
-            current.receiver.accept(parcels);
+            current.receiver.accept(payloads);
         } else {
-            startRound(new Round(round.timestamp(), round.index() + 1), combineParcels(parcels), current.receiver);
+            int hop = (round.index() + 1) % grid.getHopCount();
+            startRound(
+                    new Round(round.timestamp(), round.index() + 1),
+                    List.<byte[][]>of(combinersByHop.get(hop).combinePayloads(payloads, routesByHop.get(hop))),
+                    current.receiver);
         }
     }
 
-    /** Merges the parcels that share the rest of their route, so partial aggregates shrink at each relay. */
-    private List<Parcel> combineParcels(List<Parcel> parcels) {
-        Map<Route, List<byte[]>> payloadsByRoute = new LinkedHashMap<>();
-        for (Parcel parcel : parcels) {
-            payloadsByRoute
-                    .computeIfAbsent(
-                            new Route(parcel.destinationShard(), parcel.remainingDistance()), _ -> new ArrayList<>())
-                    .add(parcel.payload());
-        }
-        List<Parcel> combined = new ArrayList<>();
-        payloadsByRoute.forEach((route, payloads) ->
-                combined.add(new Parcel(route.destinationShard, route.remainingDistance, combiner.combine(payloads))));
-        return combined;
+    /** Route 0 is this group, and the hop's neighbors follow in ascending order. */
+    private Routes createRoutes(Layout layout, int hop) {
+        List<Integer> groups = new ArrayList<>(neighborsByHop.get(hop));
+        groups.add(LOCAL_ROUTE, groupIndex);
+        int[] nextGroups = grid.getNextGroups(groupIndex, hop);
+        return new Routes(
+                layout.getShardCount(),
+                groups.size(),
+                shard -> groups.indexOf(nextGroups[layout.getGroupOfShard(shard)]));
+    }
+
+    private static List<byte[]> selectPayloads(List<byte[][]> outboxes, int route) {
+        return outboxes.stream()
+                .map(outbox -> outbox[route])
+                .filter(Objects::nonNull)
+                .toList();
     }
 
     private void sendStatus(

@@ -16,6 +16,6 @@ public record ExchangeMessage(
         int destinationGroup,
         long completedTimestamp,
         Round round,
-        List<Parcel> parcels) {
+        List<byte[]> payloads) {
     public static final MessageType<ExchangeMessage> TYPE = MessageType.of(300, Lane.LIVE, ExchangeMessage.class);
 }

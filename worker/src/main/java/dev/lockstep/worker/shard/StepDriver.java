@@ -15,7 +15,6 @@ import dev.lockstep.transport.Clock;
 import dev.lockstep.transport.Environment;
 import dev.lockstep.transport.LatencyStage;
 import dev.lockstep.worker.exchange.Exchange;
-import dev.lockstep.worker.exchange.Parcel;
 import dev.lockstep.worker.input.FetchedSegment;
 import dev.lockstep.worker.input.InputPrefetcher;
 import dev.lockstep.worker.input.InputPrefetcher.Input;
@@ -25,13 +24,10 @@ import io.micrometer.core.instrument.Timer;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,6 +50,7 @@ public final class StepDriver {
     private final Timer exchangeTimer;
     private final MovingAverage activeMicros = new MovingAverage();
     private @Nullable Step step;
+    private boolean areRoutesSet;
 
     /** Continues a step that waits for the next part of its input. */
     private @Nullable Consumer<Input> inputReceiver;
@@ -98,29 +95,22 @@ public final class StepDriver {
             if (result.finishedStep() != null) {
                 runOnEventLoop(this::finishStep);
             } else if (exchange.isLocal()) {
-                startNextStage(
-                        shard -> outboxes.stream().map(outbox -> outbox[shard]).filter(Objects::nonNull));
+                startNextStage(Exchange.selectLocalPayloads(outboxes));
             } else {
-                runOnEventLoop(() -> exchange.exchangeStage(record.timestamp(), stage, outboxes, this::handleParcels));
+                runOnEventLoop(() -> exchange.exchangeStage(record.timestamp(), stage, outboxes, this::startNextStage));
             }
         }
 
-        private void handleParcels(List<Parcel> parcels) {
-            startNextStage(shard -> parcels.stream()
-                    .filter(parcel -> parcel.destinationShard() == shard)
-                    .map(Parcel::payload));
-        }
-
-        private void startNextStage(IntFunction<Stream<byte[]>> inboxByShard) {
+        private void startNextStage(List<byte[]> inbox) {
             trace.endExchange();
             int nextStage = ++stage;
             if (nextStage == inputPartCount) {
                 runOnEventLoop(() -> progress.handleFirstExchange(record.timestamp()));
             }
             if (nextStage < inputPartCount) {
-                runOnEventLoop(() -> awaitInputPart(() -> runStage(nextStage, inboxByShard)));
+                runOnEventLoop(() -> awaitInputPart(() -> runStage(nextStage, inbox)));
             } else {
-                runStage(nextStage, inboxByShard);
+                runStage(nextStage, inbox);
             }
         }
 
@@ -136,10 +126,9 @@ public final class StepDriver {
             resumeStep();
         }
 
-        private void runStage(int nextStage, IntFunction<Stream<byte[]>> inboxByShard) {
+        private void runStage(int nextStage, List<byte[]> inbox) {
             for (int index = 0; index < threads.size(); index++) {
                 int threadIndex = index;
-                List<byte[]> inbox = inboxByShard.apply(firstShard + index).toList();
                 threads.get(index).runStage(nextStage, inbox, result -> handleResult(threadIndex, result));
             }
         }
@@ -210,6 +199,10 @@ public final class StepDriver {
         checkState(step == null, "a step is in progress");
         Step started = new Step(input);
         step = started;
+        if (!areRoutesSet) {
+            areRoutesSet = true;
+            threads.forEach(thread -> thread.runBeforeNextStep(shard -> shard.setRoutes(exchange.getRoutes())));
+        }
         StoredCatalog change = input.record().catalog();
         if (change != null) {
             // The first shard applies the difference, and the others share its result.

@@ -9,6 +9,28 @@ import org.junit.jupiter.api.Test;
 
 class ExchangeGridTest {
     @Test
+    void nextGroupsLeadToEveryDestinationThroughNeighbors() {
+        for (int groupCount = 1; groupCount <= 600; groupCount++) {
+            ExchangeGrid grid = new ExchangeGrid(groupCount);
+            // The ring is symmetric, so each destination is taken relative to the group that holds its rows.
+            int[] destinations = IntStream.range(0, groupCount).toArray();
+            for (int hop = 0; hop < grid.getHopCount(); hop++) {
+                int[] nextGroups = grid.getNextGroups(0, hop);
+                assertThat(IntStream.of(destinations)
+                                .map(destination -> nextGroups[destination])
+                                .filter(group -> group != 0)
+                                .distinct())
+                        .isSubsetOf(grid.getNeighbors(0, hop));
+                destinations = IntStream.of(destinations)
+                        .map(destination -> grid.getGroupAt(destination, -nextGroups[destination]))
+                        .distinct()
+                        .toArray();
+            }
+            assertThat(destinations).as("groupCount=%d", groupCount).containsExactly(0);
+        }
+    }
+
+    @Test
     void routesEveryDistanceThroughSymmetricNeighbors() {
         for (int groupCount = 1; groupCount <= 600; groupCount++) {
             ExchangeGrid grid = new ExchangeGrid(groupCount);
