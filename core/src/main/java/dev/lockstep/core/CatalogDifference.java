@@ -3,6 +3,7 @@ package dev.lockstep.core;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.zip.Deflater;
@@ -27,6 +28,12 @@ public record CatalogDifference(SortedMap<String, byte[]> entries) {
 
     /** Starts the keys of views, whose last values the sequencers also keep for a while. */
     public static final String VIEW_PREFIX = "view/";
+
+    /** Starts the key that each pool with views has. A change rewrites it if the pool must compute the change's timestamp. */
+    public static final String POOL_PREFIX = "pool/";
+
+    /** A change rewrites this key if the pools that it names must also compute the timestamp before its own. */
+    public static final String POOL_BARRIER_KEY = "barrier/";
 
     private static final int WHOLE_FORMAT_VERSION = 2;
     private static final int FORMAT_VERSION = 3;
@@ -63,6 +70,13 @@ public record CatalogDifference(SortedMap<String, byte[]> entries) {
         return bytes.length > 0 && bytes[0] == WHOLE_FORMAT_VERSION
                 ? decode(bytes).encode()
                 : bytes;
+    }
+
+    /** Returns the pools whose keys this difference changes. */
+    public List<String> listPools() {
+        return entries.subMap(POOL_PREFIX, POOL_PREFIX + Character.MAX_VALUE).keySet().stream()
+                .map(key -> key.substring(POOL_PREFIX.length()))
+                .toList();
     }
 
     public byte[] encode() {

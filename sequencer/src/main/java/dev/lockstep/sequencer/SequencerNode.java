@@ -5,9 +5,12 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.common.base.Throwables;
+import dev.lockstep.core.CatalogDifference;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.sequencer.leader.Leadership;
+import dev.lockstep.sequencer.leader.PoolSchedule;
+import dev.lockstep.sequencer.leader.RecordBudget;
 import dev.lockstep.sequencer.leader.RecordFollowers;
 import dev.lockstep.sequencer.protocol.SequencerProtocol;
 import dev.lockstep.sequencer.protocol.SequencerProtocol.FetchResponse;
@@ -27,8 +30,10 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.microraft.exception.RaftException;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -45,6 +50,9 @@ public final class SequencerNode {
     public static final String CAUGHT_UP_ATTRIBUTE = "caught_up";
 
     private static final Logger LOGGER = LoggerFactory.getLogger(SequencerNode.class);
+
+    /** A pool retains input for at most this multiple of the retention. */
+    private static final int POOL_RETENTION_FACTOR = 6;
 
     private final Messenger messenger;
     private final SequencerConfiguration configuration;
@@ -108,8 +116,32 @@ public final class SequencerNode {
         return state.getLatestTimestamp();
     }
 
-    public WorkerState getWorkerState() {
-        return state.getWorkerState();
+    public WorkerState getWorkerState(String pool) {
+        return state.getWorkerState(pool);
+    }
+
+    /** Returns the pools that have ever had workers. */
+    public Set<String> getPools() {
+        return state.getPools();
+    }
+
+    /** Returns whether the newest catalog places a view in {@code pool}, which is not the default one. */
+    public boolean hasViews(String pool) {
+        return state.getCatalogs().hasEntry(CatalogDifference.POOL_PREFIX + pool);
+    }
+
+    /**
+     * Returns whether a pool may still retain the input after {@code timestamp}. Within the retention that costs nothing. Beyond
+     * it, the lease ends before it could make the sequencers or the log nodes refuse input.
+     */
+    public boolean canRetainInput(long timestamp, boolean isLogSpaceLow) {
+        long ageMillis = state.getAgeMillis(timestamp);
+        long retentionMillis = configuration.retention().toMillis();
+        return ageMillis <= retentionMillis
+                || timestamp >= state.getWorkerState().replayFloorTimestamp()
+                || (ageMillis <= POOL_RETENTION_FACTOR * retentionMillis
+                        && !isLogSpaceLow
+                        && state.getRetainedRecordBytes() < RecordBudget.MAX_RETAINED_BYTES / 2);
     }
 
     /** Returns the nodes that have sent a heartbeat during this term, or none if this member does not lead. */
@@ -122,8 +154,8 @@ public final class SequencerNode {
      * Commits {@code next}, whose version must be the current one plus 1. The result is false if it is not, if the replay
      * floor would decrease, or if {@code leaseUpdate} is refused. After a failure, the outcome is unknown.
      */
-    public CompletableFuture<Boolean> compareAndSetWorkerState(WorkerState next, LeaseUpdate leaseUpdate) {
-        return callAsLeader(leader -> leader.compareAndSetWorkerState(next, leaseUpdate));
+    public CompletableFuture<Boolean> compareAndSetWorkerState(String pool, WorkerState next, LeaseUpdate leaseUpdate) {
+        return callAsLeader(leader -> leader.compareAndSetWorkerState(pool, next, leaseUpdate));
     }
 
     /** Returns the id of the newest committed epoch. */
@@ -132,13 +164,13 @@ public final class SequencerNode {
     }
 
     /** Returns the committed seal with the latest timestamp, or no bytes if there is none. */
-    public byte[] getOutputSeal() {
-        return state.getOutputSeal();
+    public byte[] getOutputSeal(String pool) {
+        return state.getOutputSeal(pool);
     }
 
     /** Commits a seal of the workers' output. After a failure, the outcome is unknown. */
-    public CompletableFuture<?> commitOutputSeal(long timestamp, byte[] value) {
-        return callAsLeader(leader -> leader.commitCommand(new Command.UpdateOutputSeal(timestamp, value)));
+    public CompletableFuture<?> commitOutputSeal(String pool, long timestamp, byte[] value) {
+        return callAsLeader(leader -> leader.commitCommand(new Command.UpdatePoolSeal(pool, timestamp, value)));
     }
 
     /** Returns the committed leases, which the caller must not change. */
@@ -158,11 +190,11 @@ public final class SequencerNode {
                 : call.apply(leader);
     }
 
-    /** Sets the checkpoint flag on the next record, unless this member loses the leadership first. */
-    public void requestCheckpoint() {
+    /** Sets the checkpoint flag on the next step of {@code pool}, unless this member loses the leadership first. */
+    public void requestCheckpoint(String pool) {
         Leadership leader = getLeadership();
         if (leader != null) {
-            leader.getIssuer().requestCheckpoint();
+            leader.getIssuer().requestCheckpoint(pool);
         }
     }
 
@@ -171,11 +203,20 @@ public final class SequencerNode {
         initialControl = control;
     }
 
-    /** Sets the {@link TimestampRecord#control} of the next record, unless it is replaced or the leadership is lost first. */
-    public void appendControl(byte[] control) {
+    /** Sets the {@link TimestampRecord#control} of the next step of {@code pool}, unless it is replaced or the leadership is lost first. */
+    public void appendControl(String pool, byte[] control) {
         Leadership leader = getLeadership();
         if (leader != null) {
-            leader.getIssuer().appendControl(control);
+            leader.getIssuer().appendControl(pool, control);
+        }
+    }
+
+    /** Applies {@code change} to this term's schedule of the pools other than the default one, if this member leads. */
+    public void updatePoolSchedule(Consumer<PoolSchedule> change) {
+        Leadership leader = getLeadership();
+        if (leader != null) {
+            change.accept(leader.getIssuer().getPoolSchedule());
+            leader.getIssuer().issueWhenDue();
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.lockstep.sequencer;
 
+import dev.lockstep.core.Pools;
 import dev.lockstep.transport.rpc.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -9,9 +10,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param entries the input, in the order in which it applies
  * @param catalog the catalog version that was committed at this timestamp, if any
- * @param checkpoint whether the workers checkpoint their state at the end of this timestamp
- * @param control the workers' decisions that take effect at this timestamp, opaque to the sequencers; usually empty
+ * @param checkpoint whether the default pool checkpoints its state at the end of this timestamp
+ * @param control the default pool's decisions that take effect at this timestamp, opaque to the sequencers; usually empty
  * @param catchUpMillis the sequencers' clock if the timestamp is catching up with it after an outage, and otherwise 0
+ * @param poolSteps those of the other pools that compute this timestamp; the default pool computes every one
  */
 public record TimestampRecord(
         long timestamp,
@@ -20,4 +22,15 @@ public record TimestampRecord(
         @Nullable StoredCatalog catalog,
         boolean checkpoint,
         @Tag(6) byte[] control,
-        @Tag(7) long catchUpMillis) {}
+        @Tag(7) long catchUpMillis,
+        @Tag(250) List<PoolStep> poolSteps) {
+    /** Returns the step of {@code pool}, or null if that pool does not compute its views at this timestamp. */
+    public @Nullable PoolStep findStep(String pool) {
+        return Pools.isDefault(pool)
+                ? new PoolStep(pool, checkpoint, control)
+                : poolSteps.stream()
+                        .filter(step -> step.pool().equals(pool))
+                        .findFirst()
+                        .orElse(null);
+    }
+}

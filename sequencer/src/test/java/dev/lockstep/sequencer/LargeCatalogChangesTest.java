@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.core.CatalogDifference;
 import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.Pools;
 import dev.lockstep.sequencer.protocol.CatalogChange;
 import dev.lockstep.sequencer.state.Command;
 import dev.lockstep.sequencer.state.SequencerState;
@@ -27,7 +28,7 @@ class LargeCatalogChangesTest {
 
         SequencerNode leader = cluster.getLeader();
         cluster.waitFor(leader.compareAndSetWorkerState(
-                new WorkerState(1, new byte[0], leader.getLatestTimestamp()), LeaseUpdate.NONE));
+                Pools.DEFAULT, new WorkerState(1, new byte[0], leader.getLatestTimestamp()), LeaseUpdate.NONE));
         cluster.simulation.runFor(TestCluster.RETENTION.plusSeconds(2));
         cluster.waitFor(cluster.client.checkCatalogCapacity(sizeBytes));
     }

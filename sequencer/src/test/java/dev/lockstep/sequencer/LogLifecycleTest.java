@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.Pools;
 import dev.lockstep.log.BlobId;
 import dev.lockstep.log.BlobKind;
 import dev.lockstep.log.LogClient;
@@ -199,9 +200,9 @@ class LogLifecycleTest {
     }
 
     private static boolean advanceReplayFloor(TestCluster cluster, long replayFloorTimestamp) {
-        long version = cluster.getLeader().getWorkerState().version() + 1;
+        long version = cluster.getLeader().getWorkerState(Pools.DEFAULT).version() + 1;
         return cluster.waitFor(cluster.getLeader()
                 .compareAndSetWorkerState(
-                        new WorkerState(version, new byte[0], replayFloorTimestamp), LeaseUpdate.NONE));
+                        Pools.DEFAULT, new WorkerState(version, new byte[0], replayFloorTimestamp), LeaseUpdate.NONE));
     }
 }

@@ -127,7 +127,7 @@ final class Replica implements ReplicaSupervisor.Listener {
         writeLease = new WriteLease(
                 environment,
                 context.sequencers().getLeaseService(),
-                WorkerLeases.formatReplicaName(layout.generation(), messenger.getLocalAddress()),
+                WorkerLeases.formatReplicaName(topology.pool(), layout.generation(), messenger.getLocalAddress()),
                 restoreVersion,
                 this::abandonReplica);
         blobs = new ObjectClient(

@@ -46,6 +46,14 @@ public record WorkerConfiguration(
                 StorageOptions.DEFAULT);
     }
 
+    public String getPool() {
+        return dataflow.pool();
+    }
+
+    public WorkerConfiguration withPool(String pool) {
+        return withDataflow(dataflow.withPool(pool));
+    }
+
     public WorkerConfiguration withSpare(boolean spare) {
         return new WorkerConfiguration(
                 threadCount,

@@ -68,7 +68,7 @@ public final class WorkerNode {
         this.context = new WorkerContext(
                 messenger,
                 sequencers,
-                new CoordinatorClient(messenger, sequencers),
+                new CoordinatorClient(messenger, sequencers).selectPool(configuration.getPool()),
                 new ReplicaCaller(messenger),
                 new HistoryFilter(messenger.getEnvironment(), Math.ceilDiv(configuration.threadCount(), 2)),
                 new ExchangeSpool(messenger.getEnvironment()),
@@ -83,7 +83,7 @@ public final class WorkerNode {
                 context::createPartAccess,
                 configuration.memoryBudget(),
                 configuration.threadCount());
-        new HeartbeatRelay(messenger, sequencers, this::getStatus, this::updateTopology);
+        new HeartbeatRelay(messenger, sequencers, configuration.getPool(), this::getStatus, this::updateTopology);
         registerMessageHandlers();
         registerRequestHandlers();
         registerMetrics(context.getEnvironment().getMetrics());
@@ -102,6 +102,7 @@ public final class WorkerNode {
         MemoryBudget budget = configuration.memoryBudget();
         return new WorkerStatus(
                 messenger.getLocalAddress(),
+                configuration.getPool(),
                 descriptor.zone(),
                 descriptor.machine(),
                 configuration.threadCount(),

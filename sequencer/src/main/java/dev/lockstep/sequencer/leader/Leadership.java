@@ -19,7 +19,6 @@ import dev.lockstep.sequencer.protocol.SequencerProtocol.HeartbeatResponse;
 import dev.lockstep.sequencer.raft.RaftReplica;
 import dev.lockstep.sequencer.state.Command;
 import dev.lockstep.sequencer.state.Command.UpdateLogView;
-import dev.lockstep.sequencer.state.Command.UpdateWorkerState;
 import dev.lockstep.sequencer.state.SequencerState;
 import dev.lockstep.storage.LeaseService.WriterGrant;
 import dev.lockstep.storage.LeaseService.WriterRelease;
@@ -155,12 +154,11 @@ public final class Leadership {
                 .thenCompose(isApplied -> isApplied ? completedFuture(false) : drainLogNode(node));
     }
 
-    public CompletableFuture<Boolean> compareAndSetWorkerState(WorkerState next, LeaseUpdate leaseUpdate) {
-        if (next.version() != state.getWorkerState().version() + 1) {
+    public CompletableFuture<Boolean> compareAndSetWorkerState(String pool, WorkerState next, LeaseUpdate leaseUpdate) {
+        if (next.version() != state.getWorkerState(pool).version() + 1) {
             return completedFuture(false);
         }
-        return replica.replicateCommand(Command.CODEC.encode(new UpdateWorkerState(
-                next.version() - 1, next.value(), next.replayFloorTimestamp(), List.of(), List.of(), leaseUpdate)));
+        return replica.replicateCommand(Command.CODEC.encode(new Command.UpdatePoolState(pool, next, leaseUpdate)));
     }
 
     public CompletableFuture<Boolean> updateLeases(LeaseUpdate update) {

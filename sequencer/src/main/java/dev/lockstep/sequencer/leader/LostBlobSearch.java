@@ -47,8 +47,7 @@ record LostBlobSearch(Messenger messenger, SequencerState state, ObjectStore sto
     /** Searches blobs, and then the records that follow afterTimestamp, a page at a time. */
     private CompletableFuture<Optional<BlobId>> searchFrom(List<BlobId> blobs, long afterTimestamp, long endTimestamp) {
         return findUnstoredBlob(blobs).thenCompose(lost -> {
-            long startTimestamp =
-                    Math.max(afterTimestamp, state.getWorkerState().replayFloorTimestamp());
+            long startTimestamp = Math.max(afterTimestamp, state.getInputFloorTimestamp());
             if (lost.isPresent() || startTimestamp >= endTimestamp) {
                 return completedFuture(lost);
             }

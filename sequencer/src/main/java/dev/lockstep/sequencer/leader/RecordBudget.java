@@ -11,7 +11,7 @@ import java.time.Duration;
  */
 public final class RecordBudget {
     /** Input waits while the retained records are larger, which takes a long outage of the checkpoints. */
-    static final long MAX_RETAINED_BYTES = 256 << 20;
+    public static final long MAX_RETAINED_BYTES = 256 << 20;
 
     /** The share of the catalog differences, which the Raft log and each snapshot hold too. */
     public static final long MAX_CATALOG_BYTES = 96 << 20;

@@ -2,6 +2,7 @@ package dev.lockstep.sequencer.leader;
 
 import com.google.common.primitives.Longs;
 import dev.lockstep.core.CatalogDifference;
+import dev.lockstep.core.Pools;
 import dev.lockstep.sequencer.InputEntry;
 import dev.lockstep.sequencer.SequencerConfiguration;
 import dev.lockstep.sequencer.TimestampRecord;
@@ -37,8 +38,13 @@ public final class TimestampIssuer {
     /** A catch-up within this distance of the clock has few steps left, so overdue submissions keep waiting. */
     private static final long CATCH_UP_END_MILLIS = 600_000;
 
+    /** {@code pools} compute the change's timestamp, and with {@code isBarrier} also the one before it. */
     private record PendingChange(
-            CatalogChange change, long receivedMillis, CompletableFuture<CatalogChangeResponse> result) {}
+            CatalogChange change,
+            List<String> pools,
+            boolean isBarrier,
+            long receivedMillis,
+            CompletableFuture<CatalogChangeResponse> result) {}
 
     private final Environment environment;
     private final SequencerConfiguration configuration;
@@ -48,6 +54,7 @@ public final class TimestampIssuer {
     private final SubmissionQueue submissions;
     private final StageTimer commitTimer;
     private final Pacer pacer;
+    private final PoolSchedule pools;
     private final RecordBudget budget;
     private final RecordBudget catalogBudget;
     private final InputPauses pauses = new InputPauses();
@@ -78,6 +85,7 @@ public final class TimestampIssuer {
         this.submissions = new SubmissionQueue(state, environment);
         this.commitTimer = LatencyStage.COMMIT.createTimer(environment);
         this.pacer = pacer;
+        this.pools = new PoolSchedule(environment.getClock());
         this.budget = new RecordBudget(configuration.retention(), RecordBudget.MAX_RETAINED_BYTES);
         this.catalogBudget = new RecordBudget(configuration.retention(), RecordBudget.MAX_CATALOG_BYTES);
         this.term = replica.getLeaderTerm();
@@ -92,9 +100,15 @@ public final class TimestampIssuer {
     /** Catalog changes bypass the backlog limit, so that a view that stalls the workers can be dropped. */
     public CompletableFuture<CatalogChangeResponse> changeCatalog(CatalogChange change) {
         // A malformed difference must fail this request, not every member that applies it.
-        CatalogDifference.decode(change.bytes());
+        CatalogDifference difference = CatalogDifference.decode(change.bytes());
         PendingChange pending = catalogChanges.computeIfAbsent(
-                change.requestId(), _ -> new PendingChange(change, getNowMillis(), new CompletableFuture<>()));
+                change.requestId(),
+                _ -> new PendingChange(
+                        change,
+                        difference.listPools(),
+                        difference.entries().containsKey(CatalogDifference.POOL_BARRIER_KEY),
+                        getNowMillis(),
+                        new CompletableFuture<>()));
         completeCatalogChanges();
         issueWhenDue();
         return pending.result();
@@ -112,8 +126,16 @@ public final class TimestampIssuer {
         issueWhenDue();
     }
 
-    public void requestCheckpoint() {
-        isCheckpointRequested = true;
+    public PoolSchedule getPoolSchedule() {
+        return pools;
+    }
+
+    public void requestCheckpoint(String pool) {
+        if (Pools.isDefault(pool)) {
+            isCheckpointRequested = true;
+        } else {
+            pools.requestCheckpoint(pool);
+        }
         issueWhenDue();
     }
 
@@ -121,8 +143,12 @@ public final class TimestampIssuer {
         initialControl = control;
     }
 
-    public void appendControl(byte[] control) {
-        nextControl = control;
+    public void appendControl(String pool, byte[] control) {
+        if (Pools.isDefault(pool)) {
+            nextControl = control;
+        } else {
+            pools.appendControl(pool, control);
+        }
         issueWhenDue();
     }
 
@@ -157,8 +183,10 @@ public final class TimestampIssuer {
                 && isWithinBudget
                 && !pacer.isBacklogFull()
                 && state.getRetainedRecordBytes() < RecordBudget.MAX_RETAINED_BYTES;
-        boolean hasWork =
-                hasCatalogChange || nextControl.length > 0 || (isAdmitting && submissions.hasReadySubmission());
+        boolean hasWork = hasCatalogChange
+                || nextControl.length > 0
+                || (pools.hasControl() && followers.getReadyTimestamp() >= state.getLatestTimestamp())
+                || (isAdmitting && submissions.hasReadySubmission());
         long wallMillis = replica.getMedianWallMillis();
         if (wallMillis == 0 && state.getHistory().isCatchingUp()) {
             // Without a majority's clocks, the end of the interval to skip is unknown.
@@ -186,13 +214,18 @@ public final class TimestampIssuer {
 
         if (dueMillis <= nowMillis && isCatchUpStep) {
             boolean isNearEnd = wallMillis - timestamp <= CATCH_UP_END_MILLIS;
-            issueTimestamp(timestamp, wallMillis, isNearEnd ? List.of() : submissions.selectOverdueRefusals(), null);
+            issueTimestamp(
+                    timestamp,
+                    wallMillis,
+                    isNearEnd ? List.of() : submissions.selectOverdueRefusals(),
+                    null,
+                    List.of());
         } else if (dueMillis <= nowMillis) {
             selectWork(
                     timestamp,
                     wallMillis,
                     isAdmitting && submissions.hasReadySubmission(),
-                    hasCatalogChange ? catalogChanges.values().iterator().next().change() : null);
+                    hasCatalogChange ? catalogChanges.values().iterator().next() : null);
         } else if (wakeMillis < timerDueMillis) {
             setTimer(wakeMillis);
         }
@@ -206,7 +239,9 @@ public final class TimestampIssuer {
     }
 
     /** A change that excludes input yields one timestamp to the input that waits, so that neither starves the other. */
-    private void selectWork(long timestamp, long wallMillis, boolean hasInput, @Nullable CatalogChange change) {
+    private void selectWork(long timestamp, long wallMillis, boolean hasInput, @Nullable PendingChange pending) {
+        boolean awaitsBarrier = pending != null && pending.isBarrier && !pools.isLatestComputedBy(pending.pools);
+        CatalogChange change = pending == null || awaitsBarrier ? null : pending.change;
         boolean isExclusive = change != null && change.excludesInput();
         hasDeferredChange = isExclusive && hasInput && !hasDeferredChange;
         boolean selectsInput = hasInput && (!isExclusive || hasDeferredChange);
@@ -214,7 +249,8 @@ public final class TimestampIssuer {
                 timestamp,
                 wallMillis,
                 selectsInput ? submissions.selectSubmissions(pacer.getMaxTimestampBytes()) : List.of(),
-                hasDeferredChange ? null : change);
+                hasDeferredChange ? null : change,
+                pending == null ? List.of() : pending.pools);
     }
 
     private void setTimer(long dueMillis) {
@@ -227,7 +263,11 @@ public final class TimestampIssuer {
     }
 
     private void issueTimestamp(
-            long timestamp, long wallMillis, List<Submission> selected, @Nullable CatalogChange change) {
+            long timestamp,
+            long wallMillis,
+            List<Submission> selected,
+            @Nullable CatalogChange change,
+            List<String> requiredPools) {
         long previousTimestamp = state.getLatestTimestamp();
         long elapsedMillis = getNowMillis() - pacer.getLastIssueMillis();
         CommitTimestamp command = new CommitTimestamp(
@@ -238,7 +278,8 @@ public final class TimestampIssuer {
                 configuration.retention().toMillis(),
                 previousTimestamp == 0 ? initialControl : nextControl,
                 elapsedMillis,
-                Pacer.isCatchingUp(timestamp, wallMillis) ? wallMillis : 0);
+                Pacer.isCatchingUp(timestamp, wallMillis) ? wallMillis : 0,
+                pools.selectSteps(requiredPools));
         nextControl = NO_CONTROL;
         isCheckpointRequested = false;
         isCommitting = true;
@@ -259,10 +300,10 @@ public final class TimestampIssuer {
         commitTimer.recordSince(issueNanos);
         TimestampRecord record = state.readRecords(previousTimestamp, 1).getFirst();
         followers.publishRecord(record);
-        pacer.recordCommit(
-                record.timestamp(),
-                record.entries().stream().mapToLong(InputEntry::getSizeBytes).sum(),
-                isCatchUpStep);
+        long inputBytes =
+                record.entries().stream().mapToLong(InputEntry::getSizeBytes).sum();
+        pacer.recordCommit(record.timestamp(), inputBytes, isCatchUpStep);
+        pools.recordCommit(record.timestamp(), inputBytes, record.poolSteps());
         budget.chargeRecord(state.getNewestRecordBytes(), getNowMillis());
         if (change != null) {
             catalogBudget.chargeRecord(Math.min(change.bytes().length, MAX_CATALOG_CHARGE_BYTES), getNowMillis());

@@ -75,6 +75,11 @@ public final class CatalogHistory {
                 : versions.lastEntry().getValue().version.catalog();
     }
 
+    /** Returns whether the newest catalog has {@code key}. */
+    public boolean hasEntry(String key) {
+        return entries.containsKey(key);
+    }
+
     /** Returns the size of what is kept only until its record expires. */
     public long getRetainedBytes() {
         return retainedBytes;

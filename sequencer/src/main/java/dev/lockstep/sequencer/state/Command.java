@@ -2,7 +2,9 @@ package dev.lockstep.sequencer.state;
 
 import dev.lockstep.log.BlobId;
 import dev.lockstep.log.LogView;
+import dev.lockstep.sequencer.PoolStep;
 import dev.lockstep.sequencer.ProducerEpoch;
+import dev.lockstep.sequencer.WorkerState;
 import dev.lockstep.sequencer.protocol.CatalogChange;
 import dev.lockstep.sequencer.protocol.Submission;
 import dev.lockstep.storage.LeaseService;
@@ -32,12 +34,35 @@ public sealed interface Command {
             long retentionMillis,
             @Tag(6) byte[] control,
             @Tag(7) @Nullable Long elapsedMillis,
-            @Tag(8) long catchUpMillis)
-            implements Command {}
+            @Tag(8) long catchUpMillis,
+            @Tag(250) List<PoolStep> poolSteps)
+            implements Command {
+        /** Creates a timestamp that only the default pool computes. */
+        public CommitTimestamp(
+                long timestamp,
+                List<Submission> submissions,
+                @Nullable CatalogChange catalogChange,
+                boolean checkpoint,
+                long retentionMillis,
+                byte[] control,
+                @Nullable Long elapsedMillis,
+                long catchUpMillis) {
+            this(
+                    timestamp,
+                    submissions,
+                    catalogChange,
+                    checkpoint,
+                    retentionMillis,
+                    control,
+                    elapsedMillis,
+                    catchUpMillis,
+                    List.of());
+        }
+    }
 
     /**
-     * Replaces the workers' register if it has {@code expectedVersion} and {@code leaseUpdate} applies. Before file format version 8,
-     * {@code leaseUpdate} is null and the lists change the {@link LegacyBlobList}; they are empty since.
+     * Replaces the default pool's register if it has {@code expectedVersion} and {@code leaseUpdate} applies. Before file format version 8,
+     * {@code leaseUpdate} is null and the lists change the {@link LegacyBlobList}; they are empty since. Only older logs have it.
      */
     record UpdateWorkerState(
             long expectedVersion,
@@ -114,7 +139,15 @@ public sealed interface Command {
     record BeginEpoch(
             long epochId, long minUptimeMillis, @Tag(130) boolean beginsIncarnation) implements Command {}
 
-    /** Replaces the seal of the workers' output, which is opaque to the sequencers, if {@code timestamp} is later than its own. */
+    /** Replaces the seal of the default pool's output, which is opaque to the sequencers, if {@code timestamp} is later than its own. Only older logs have it. */
     @Tag(60)
     record UpdateOutputSeal(long timestamp, byte[] value) implements Command {}
+
+    /** Like {@link UpdateWorkerState}, for any pool. */
+    @Tag(250)
+    record UpdatePoolState(String pool, WorkerState next, LeaseUpdate leaseUpdate) implements Command {}
+
+    /** Like {@link UpdateOutputSeal}, for any pool. */
+    @Tag(251)
+    record UpdatePoolSeal(String pool, long timestamp, byte[] value) implements Command {}
 }

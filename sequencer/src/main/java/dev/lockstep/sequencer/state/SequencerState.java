@@ -3,6 +3,7 @@ package dev.lockstep.sequencer.state;
 import com.google.common.collect.Iterators;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.core.Pools;
 import dev.lockstep.log.BlobId;
 import dev.lockstep.log.LogView;
 import dev.lockstep.sequencer.ClusterHistory;
@@ -35,7 +36,9 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -48,7 +51,6 @@ import org.jspecify.annotations.Nullable;
  * retained until a checkpoint covers them, so a checkpoint may take any time.
  */
 public final class SequencerState implements ReplicatedStateMachine {
-    private static final Command.UpdateOutputSeal NO_OUTPUT_SEAL = new Command.UpdateOutputSeal(0, new byte[0]);
 
     private static final int MAX_RESPONSE_BYTES = 4 << 20;
     private static final int MAX_HISTORY_TIMESTAMP_COUNT = 32;
@@ -61,8 +63,7 @@ public final class SequencerState implements ReplicatedStateMachine {
     private long admissionFenceMillis;
     private long requiredCatalogVersion;
     private ClusterHistory history = ClusterHistory.EMPTY;
-    private WorkerState workerState = new WorkerState(0, new byte[0], 0);
-    private Command.UpdateOutputSeal outputSeal = NO_OUTPUT_SEAL;
+    private PoolRegisters pools = new PoolRegisters(Map.of());
     private LeaseTable leases = new LeaseTable();
     private LegacyBlobList legacyBlobs = new LegacyBlobList(new LinkedHashSet<>());
     private RecordLog records = new RecordLog(0);
@@ -104,16 +105,36 @@ public final class SequencerState implements ReplicatedStateMachine {
         return logSummary.logView();
     }
 
+    /** Returns the state of the default pool. */
     public WorkerState getWorkerState() {
-        return workerState;
+        return getWorkerState(Pools.DEFAULT);
+    }
+
+    public WorkerState getWorkerState(String pool) {
+        return pools.getRegister(pool).state();
+    }
+
+    /** Returns the pools that have ever had workers. */
+    public Set<String> getPools() {
+        return pools.getRegisters().keySet();
+    }
+
+    /** Returns the timestamp after which a pool or another lease needs the records and their input. */
+    public long getInputFloorTimestamp() {
+        return Math.min(getWorkerState().replayFloorTimestamp(), leases.getInputTimestamp());
+    }
+
+    /** Returns the cluster uptime since the first record after {@code timestamp}. */
+    public long getAgeMillis(long timestamp) {
+        return getUptimeMillis() - records.getUptimeMillisAfter(timestamp).orElse(getUptimeMillis());
     }
 
     public LeaseTable getLeases() {
         return leases;
     }
 
-    public byte[] getOutputSeal() {
-        return outputSeal.value();
+    public byte[] getOutputSeal(String pool) {
+        return pools.getRegister(pool).seal();
     }
 
     public SessionTable getSessions() {
@@ -147,7 +168,8 @@ public final class SequencerState implements ReplicatedStateMachine {
                 getGarbageFenceMillis(),
                 leases.listLeases(),
                 getUptimeMillis(),
-                records.getUptimeMillisAfter(workerState.replayFloorTimestamp()).orElse(getUptimeMillis()));
+                records.getUptimeMillisAfter(getWorkerState().replayFloorTimestamp())
+                        .orElse(getUptimeMillis()));
     }
 
     /** Returns up to {@code maxCount} records after {@code afterTimestamp}, and fewer if they are large. */
@@ -173,7 +195,8 @@ public final class SequencerState implements ReplicatedStateMachine {
                     catalog,
                     record.checkpoint(),
                     record.control(),
-                    record.catchUpMillis()));
+                    record.catchUpMillis(),
+                    record.poolSteps()));
             sizeBytes += (long) ESTIMATED_ENTRY_BYTES * record.entries().size()
                     + (catalog == null ? 0 : catalog.bytes().length);
         }
@@ -215,7 +238,11 @@ public final class SequencerState implements ReplicatedStateMachine {
         return switch (decoded) {
             case CommitTimestamp commit -> commitTimestamp(commit, previous.latestTimestamp());
             case UpdateWorkerState update -> updateWorkerState(update);
-            case Command.UpdateOutputSeal update -> updateOutputSeal(update);
+            case Command.UpdatePoolState update ->
+                updatePoolState(update.pool(), update.next(), () -> updateLeases(update.leaseUpdate()));
+            case Command.UpdateOutputSeal update ->
+                pools.advanceSeal(Pools.DEFAULT, update.timestamp(), update.value());
+            case Command.UpdatePoolSeal update -> pools.advanceSeal(update.pool(), update.timestamp(), update.value());
             case UpdateLogView _ -> getLogView().version() > previous.logView().version();
             case Command.UpdateNodes update -> updateNodes(update.changed(), update.removed());
             case Command.OpenProducerEpoch opening -> producers.openEpoch(opening);
@@ -251,11 +278,14 @@ public final class SequencerState implements ReplicatedStateMachine {
                 requiredCatalogVersion,
                 getLogView(),
                 new SnapshotPart.StoredWorkerState(
-                        workerState.version(), workerState.value(), workerState.replayFloorTimestamp(), List.of()),
+                        getWorkerState().version(),
+                        getWorkerState().value(),
+                        getWorkerState().replayFloorTimestamp(),
+                        List.of()),
                 legacyBlobs.releasedBlobs(),
                 sessions.getSessions()));
         parts.add(new SnapshotPart.History(history));
-        parts.add(new SnapshotPart.Seal(outputSeal));
+        parts.add(new SnapshotPart.PoolPage(pools.getRegisters()));
         parts.add(new SnapshotPart.Leases(leases.takeSnapshot()));
         parts.add(new SnapshotPart.NodePage(List.copyOf(knownNodes.values())));
         return Stream.of(
@@ -281,7 +311,9 @@ public final class SequencerState implements ReplicatedStateMachine {
                 case SnapshotPart.RequestFencePage page -> producers.addRequestFences(page);
                 case SnapshotPart.GapFencePage page -> producers.addGapFences(page);
                 case SnapshotPart.Leases part -> leases = LeaseTable.fromSnapshot(part.table());
-                case SnapshotPart.Seal seal -> outputSeal = seal.lastUpdate();
+                case SnapshotPart.Seal(Command.UpdateOutputSeal seal) ->
+                    pools.advanceSeal(Pools.DEFAULT, seal.timestamp(), seal.value());
+                case SnapshotPart.PoolPage page -> pools = new PoolRegisters(page.registers());
                 case SnapshotPart.History part -> history = part.history();
             }
         }
@@ -303,14 +335,14 @@ public final class SequencerState implements ReplicatedStateMachine {
         admissionFenceMillis = summary.admissionFenceMillis();
         requiredCatalogVersion = summary.requiredCatalogVersion();
         SnapshotPart.StoredWorkerState stored = summary.workerState();
-        workerState = new WorkerState(stored.version(), stored.value(), stored.replayFloorTimestamp());
+        pools = new PoolRegisters(Map.of());
+        pools.setState(Pools.DEFAULT, new WorkerState(stored.version(), stored.value(), stored.replayFloorTimestamp()));
         leases = new LeaseTable();
         leases.updateLegacyLease(stored.liveBlobs(), List.of());
         legacyBlobs = new LegacyBlobList(new LinkedHashSet<>(summary.releasedBlobs()));
         sessions = new SessionTable(summary.sessions());
         records = new RecordLog(summary.truncatedTimestamp());
         history = ClusterHistory.EMPTY;
-        outputSeal = NO_OUTPUT_SEAL;
         producers = new ProducerTable();
         catalogs = new CatalogHistory();
         knownNodes.clear();
@@ -345,13 +377,13 @@ public final class SequencerState implements ReplicatedStateMachine {
                         reference,
                         commit.checkpoint(),
                         commit.control(),
-                        commit.catchUpMillis()),
+                        commit.catchUpMillis(),
+                        commit.poolSteps()),
                 uptimeMillis);
         batchInterval.recordTimestamp(
                 timestamp - previousTimestamp, !commit.submissions().isEmpty());
         history = history.withTimestamp(timestamp, logSummary.firstTimestamp());
-        records.truncateRecords(
-                Math.min(workerState.replayFloorTimestamp(), leases.getInputTimestamp()), admissionFenceMillis);
+        records.truncateRecords(getInputFloorTimestamp(), admissionFenceMillis);
         catalogs.truncateVersions(records.getTruncatedTimestamp());
         sessions.expireSessions(uptimeMillis);
         return true;
@@ -371,9 +403,10 @@ public final class SequencerState implements ReplicatedStateMachine {
         }
         long version = change.expectedVersion() + 1;
         catalogs.addVersion(new CatalogVersion(
-                change.requestId(), new StoredCatalog(version, timestamp, workerState.version(), change.bytes())));
+                change.requestId(),
+                new StoredCatalog(version, timestamp, getWorkerState().version(), change.bytes())));
         requiredCatalogVersion = change.invalidatesInput() ? version : requiredCatalogVersion;
-        return new StoredCatalog(version, timestamp, workerState.version(), new byte[0]);
+        return new StoredCatalog(version, timestamp, getWorkerState().version(), new byte[0]);
     }
 
     private boolean mayHaveInputAfter(long timestamp) {
@@ -384,26 +417,25 @@ public final class SequencerState implements ReplicatedStateMachine {
     }
 
     private boolean updateWorkerState(UpdateWorkerState update) {
-        if (update.expectedVersion() != workerState.version()
-                || update.replayFloorTimestamp() < workerState.replayFloorTimestamp()
-                || !updateLeases(update)) {
+        return updatePoolState(
+                Pools.DEFAULT,
+                new WorkerState(update.expectedVersion() + 1, update.value(), update.replayFloorTimestamp()),
+                () -> update.leaseUpdate() == null
+                        ? legacyBlobs.applyUpdate(update, getGarbageFenceMillis(), leases)
+                        : updateLeases(update.leaseUpdate()));
+    }
+
+    private boolean updatePoolState(String pool, WorkerState next, BooleanSupplier leaseUpdater) {
+        if (!pools.isSuccessor(pool, next) || !leaseUpdater.getAsBoolean()) {
             return false;
         }
-        workerState = new WorkerState(workerState.version() + 1, update.value(), update.replayFloorTimestamp());
+        pools.setState(pool, next);
         return true;
     }
 
-    private boolean updateLeases(UpdateWorkerState update) {
-        if (update.leaseUpdate() == null) {
-            return legacyBlobs.applyUpdate(update, getGarbageFenceMillis(), leases);
-        }
+    private boolean updateLeases(LeaseUpdate update) {
         legacyBlobs.releasedBlobs().clear();
-        return leases.applyUpdate(update.leaseUpdate(), records.getTruncatedTimestamp());
-    }
-
-    private boolean updateOutputSeal(Command.UpdateOutputSeal update) {
-        outputSeal = update.timestamp() > outputSeal.timestamp() ? update : outputSeal;
-        return true;
+        return leases.applyUpdate(update, records.getTruncatedTimestamp());
     }
 
     private boolean beginEpoch(Command.BeginEpoch epoch) {
@@ -411,7 +443,9 @@ public final class SequencerState implements ReplicatedStateMachine {
         if (epoch.beginsIncarnation()) {
             producers.endOpenEpochs();
             // Only a seal proves that the original has committed the last timestamp, and not replaced it at a failover.
-            history = outputSeal.timestamp() < getLatestTimestamp() ? history.withAdoptedTimestamp() : history;
+            history = pools.getRegister(Pools.DEFAULT).sealTimestamp() < getLatestTimestamp()
+                    ? history.withAdoptedTimestamp()
+                    : history;
         }
         return true;
     }

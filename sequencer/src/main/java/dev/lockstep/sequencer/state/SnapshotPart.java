@@ -81,4 +81,8 @@ sealed interface SnapshotPart {
 
     @Tag(60)
     record Seal(Command.UpdateOutputSeal lastUpdate) implements SnapshotPart {}
+
+    /** Supersedes the default pool's state in the summary, and the {@link Seal} of older snapshots. */
+    @Tag(250)
+    record PoolPage(Map<String, PoolRegisters.Register> registers) implements SnapshotPart {}
 }

@@ -2,6 +2,7 @@ package dev.lockstep.simulation.inputlog;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.lockstep.core.Pools;
 import dev.lockstep.log.BlobId;
 import dev.lockstep.sequencer.NodeRole;
 import dev.lockstep.simulation.Invariant;
@@ -92,7 +93,7 @@ public final class InputLogWorkload implements Workload {
     }
 
     private List<BlobId> getPinnedBlobs() {
-        return LogCheckpointer.State.decode(cluster.getSequencers().getFirst().getWorkerState())
+        return LogCheckpointer.State.decode(cluster.getSequencers().getFirst().getWorkerState(Pools.DEFAULT))
                 .listBlobs();
     }
 

@@ -2,6 +2,7 @@ package dev.lockstep.simulation.inputlog;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.lockstep.core.Pools;
 import dev.lockstep.log.BlobId;
 import dev.lockstep.log.BlobKind;
 import dev.lockstep.sequencer.SequencerNode;
@@ -77,7 +78,7 @@ final class LogCheckpointer {
         if (!sequencer.isLeader()) {
             return;
         }
-        WorkerState base = sequencer.getWorkerState();
+        WorkerState base = sequencer.getWorkerState(Pools.DEFAULT);
         if (lease == null || environment.getRandom().nextInt(20) == 0) {
             lease = new WriteLease(
                     environment,
@@ -140,7 +141,9 @@ final class LogCheckpointer {
         List<BlobId> garbage = next.listBlobs().stream().filter(isGarbage).toList();
         environment.whenComplete(
                 sequencer.compareAndSetWorkerState(
-                        new WorkerState(base.version() + 1, CODEC.encode(next), oracle.getConsumedTimestamp()), update),
+                        Pools.DEFAULT,
+                        new WorkerState(base.version() + 1, CODEC.encode(next), oracle.getConsumedTimestamp()),
+                        update),
                 isCommitted -> {
                     Invariant.REACHABLE_IS_RETAINED.check(
                             !isCommitted || garbage.isEmpty(), "a checkpoint lists the garbage blobs=%s", garbage);

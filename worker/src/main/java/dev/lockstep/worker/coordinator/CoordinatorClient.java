@@ -2,11 +2,13 @@ package dev.lockstep.worker.coordinator;
 
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.core.Pools;
 import dev.lockstep.dataflow.control.FailureProposal;
 import dev.lockstep.sequencer.SequencerClient;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.Environment;
 import dev.lockstep.transport.Lane;
+import dev.lockstep.transport.rpc.MessageType;
 import dev.lockstep.transport.rpc.Messenger;
 import dev.lockstep.transport.rpc.RpcType;
 import dev.lockstep.transport.rpc.RpcType.Empty;
@@ -16,6 +18,7 @@ import dev.lockstep.worker.topology.HistoryHold;
 import dev.lockstep.worker.topology.OutputSeal;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -23,7 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Calls the {@link WorkerCoordinator}. Each request is idempotent and goes to every sequencer, of which only the leader
- * answers. A call fails with {@code UNAVAILABLE} if no leader has answered within about 10 s.
+ * answers. A call fails with {@code UNAVAILABLE} if no leader has answered within about 10 s. The topology, the seal and the
+ * status are those of one pool, at first the default one.
  */
 public final class CoordinatorClient {
     record HoldChange(String name, @Nullable HistoryHold hold) {}
@@ -32,19 +36,31 @@ public final class CoordinatorClient {
 
     record DrainChange(Address worker, boolean isDraining) {}
 
-    record TopologyRequest(long knownVersion, OutputSeal published) {}
+    record TopologyRequest(String pool, long knownVersion, OutputSeal published) {}
+
+    record PoolTimestamp(String pool, long timestamp) {}
+
+    record StepReport(long generation, long timestamp) {}
+
+    record PoolStatuses(Map<String, WorkerClusterStatus> statusesByPool) {}
+
+    static final MessageType<StepReport> REPORT_STEP = MessageType.of(620, Lane.LIVE, StepReport.class);
+    static final RpcType<Empty, PoolStatuses> GET_POOL_STATUSES =
+            RpcType.of(621, Lane.LIVE, Empty.class, PoolStatuses.class);
 
     static final RpcType<TopologyRequest, TopologyUpdate> GET_TOPOLOGY =
             RpcType.of(350, Lane.LIVE, TopologyRequest.class, TopologyUpdate.class);
-    static final RpcType<Empty, WorkerClusterStatus> GET_STATUS =
-            RpcType.of(351, Lane.LIVE, Empty.class, WorkerClusterStatus.class);
+    static final RpcType<String, WorkerClusterStatus> GET_STATUS =
+            RpcType.of(351, Lane.LIVE, String.class, WorkerClusterStatus.class);
     static final RpcType<Empty, WriteCapacity> GET_WRITE_CAPACITY =
             RpcType.of(390, Lane.LIVE, Empty.class, WriteCapacity.class);
     static final RpcType<CheckpointReport, Empty> REPORT_CHECKPOINT =
             RpcType.of(352, Lane.LIVE, CheckpointReport.class, Empty.class);
-    static final RpcType<Long, Empty> ABANDON_CHECKPOINT = RpcType.of(357, Lane.LIVE, Long.class, Empty.class);
+    static final RpcType<PoolTimestamp, Empty> ABANDON_CHECKPOINT =
+            RpcType.of(357, Lane.LIVE, PoolTimestamp.class, Empty.class);
     static final RpcType<Long, Empty> REPORT_DIVERGENCE = RpcType.of(353, Lane.LIVE, Long.class, Empty.class);
-    static final RpcType<Long, Empty> DISCARD_OUTPUT = RpcType.of(380, Lane.LIVE, Long.class, Empty.class);
+    static final RpcType<PoolTimestamp, Empty> DISCARD_OUTPUT =
+            RpcType.of(380, Lane.LIVE, PoolTimestamp.class, Empty.class);
     public static final RpcType<FailureArbiter.Request, FailureArbiter.Verdict> PROPOSE_FAILURE =
             RpcType.of(382, Lane.LIVE, FailureArbiter.Request.class, FailureArbiter.Verdict.class);
     static final RpcType<HoldChange, Empty> CHANGE_HOLD = RpcType.of(354, Lane.LIVE, HoldChange.class, Empty.class);
@@ -53,7 +69,7 @@ public final class CoordinatorClient {
 
     static final RpcType<OutputSeal, SealResult> SEAL_OUTPUT =
             RpcType.of(395, Lane.LIVE, OutputSeal.class, SealResult.class);
-    static final RpcType<Empty, OutputSeal> GET_SEAL = RpcType.of(396, Lane.LIVE, Empty.class, OutputSeal.class);
+    static final RpcType<String, OutputSeal> GET_SEAL = RpcType.of(396, Lane.LIVE, String.class, OutputSeal.class);
 
     private static final Duration RESEND_INTERVAL = Duration.ofMillis(500);
     private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(3);
@@ -67,16 +83,36 @@ public final class CoordinatorClient {
     private final Messenger messenger;
     private final Environment environment;
     private final SequencerClient sequencers;
+    private final String pool;
 
     public CoordinatorClient(Messenger messenger, SequencerClient sequencers) {
+        this(messenger, sequencers, Pools.DEFAULT);
+    }
+
+    private CoordinatorClient(Messenger messenger, SequencerClient sequencers, String pool) {
+        this.pool = pool;
         this.messenger = messenger;
         this.environment = messenger.getEnvironment();
         this.sequencers = sequencers;
     }
 
+    public CoordinatorClient selectPool(String selectedPool) {
+        return new CoordinatorClient(messenger, sequencers, selectedPool);
+    }
+
+    /** Returns the status of each pool that has workers or views, by name. */
+    public CompletableFuture<Map<String, WorkerClusterStatus>> getPoolStatuses() {
+        return callLeader(GET_POOL_STATUSES, new Empty()).thenApply(PoolStatuses::statusesByPool);
+    }
+
+    /** Reports that a pool other than the default one has computed {@code timestamp}, and is ready for another. */
+    public void reportStep(long generation, long timestamp) {
+        messenger.multicast(sequencers.getSequencers(), REPORT_STEP, new StepReport(generation, timestamp));
+    }
+
     /** Returns the topology if it is newer than {@code knownVersion}, and offers {@code published} as the next seal. */
     public CompletableFuture<TopologyUpdate> getTopology(long knownVersion, OutputSeal published) {
-        return callLeader(GET_TOPOLOGY, new TopologyRequest(knownVersion, published));
+        return callLeader(GET_TOPOLOGY, new TopologyRequest(pool, knownVersion, published));
     }
 
     /**
@@ -93,16 +129,16 @@ public final class CoordinatorClient {
 
     /** Returns a seal that covers all output that any gateway has published. The topology's seal may be older. */
     public CompletableFuture<OutputSeal> getSeal() {
-        return callLeader(GET_SEAL, new Empty(), SEAL_ATTEMPT_TIMEOUT, MAX_SEAL_ATTEMPT_COUNT);
+        return callLeader(GET_SEAL, pool, SEAL_ATTEMPT_TIMEOUT, MAX_SEAL_ATTEMPT_COUNT);
     }
 
     /** Invalidates all feed cursors so far, unless that has happened since {@code knownDiscardedTimestamp}. */
     public CompletableFuture<Empty> discardOutput(long knownDiscardedTimestamp) {
-        return callLeader(DISCARD_OUTPUT, knownDiscardedTimestamp);
+        return callLeader(DISCARD_OUTPUT, new PoolTimestamp(pool, knownDiscardedTimestamp));
     }
 
     public CompletableFuture<WorkerClusterStatus> getClusterStatus() {
-        return callLeader(GET_STATUS, new Empty());
+        return callLeader(GET_STATUS, pool);
     }
 
     public CompletableFuture<WriteCapacity> getWriteCapacity() {
@@ -120,7 +156,7 @@ public final class CoordinatorClient {
 
     /** Reports that a group will not save the checkpoint at {@code timestamp}, so that all groups' blobs of it are deleted. */
     public CompletableFuture<Empty> abandonCheckpoint(long timestamp) {
-        return callLeader(ABANDON_CHECKPOINT, timestamp);
+        return callLeader(ABANDON_CHECKPOINT, new PoolTimestamp(pool, timestamp));
     }
 
     /** Reports full log disks, so that data expires without a checkpoint. Timestamp 0 abandons no checkpoint. */

@@ -12,11 +12,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Makes the changes of {@link WorkerLeases} that need no change of the topology. One that fails only delays a deletion. */
-record LeaseCleaner(Environment environment, SequencerNode sequencer) {
+record LeaseCleaner(Environment environment, SequencerNode sequencer, String pool) {
     private static final Logger LOGGER = LoggerFactory.getLogger(LeaseCleaner.class);
 
     WorkerLeases getLeases() {
-        return new WorkerLeases(sequencer.getLeases());
+        return new WorkerLeases(sequencer.getLeases(), pool);
     }
 
     void releaseRemovedReplicas(Topology topology) {

@@ -73,6 +73,12 @@ final class LogSpaceCheck {
         return freeBytes[(freeBytes.length - 1) / 2] / copyCount * freeBytes.length;
     }
 
+    /** Returns whether a log node has used over two thirds of the space that it can have. */
+    boolean isSpaceLow() {
+        return listDisks().stream()
+                .anyMatch(disk -> disk.freeBytes - LogClient.BULK_RESERVED_BYTES < disk.storedBytes / 2);
+    }
+
     /** Returns the median over the nodes, because a write quorum tolerates a minority of full disks. */
     private long computeMissingBytes(long checkpointBytes) {
         LogView view = log.getPlacement().getView();

@@ -2,7 +2,6 @@ package dev.lockstep.worker.coordinator;
 
 import dev.lockstep.sequencer.SequencerNode;
 import dev.lockstep.transport.Environment;
-import dev.lockstep.transport.rpc.Messenger;
 import dev.lockstep.transport.rpc.StoredCodec;
 import dev.lockstep.worker.topology.OutputSeal;
 import dev.lockstep.worker.topology.Topology;
@@ -41,20 +40,14 @@ final class OutputSealer {
         this.topology = topology;
     }
 
-    void registerHandlers(Messenger messenger) {
-        messenger.register(
-                CoordinatorClient.SEAL_OUTPUT,
-                (_, seal) -> topologyLoader.getAsBoolean()
-                        ? sealOutput(seal)
-                                .thenApply(
-                                        isSealed -> new CoordinatorClient.SealResult(isSealed, sequencer.getEpochId()))
-                        : new CompletableFuture<>());
-        // The commit keeps a deposed leader from answering with an old seal.
-        messenger.register(
-                CoordinatorClient.GET_SEAL,
-                (_, _) -> topologyLoader.getAsBoolean()
-                        ? offerSeal(OutputSeal.NONE).thenApply(_ -> getDurableSeal())
-                        : new CompletableFuture<>());
+    CompletableFuture<CoordinatorClient.SealResult> handleSeal(OutputSeal seal) {
+        return sealOutput(seal)
+                .thenApply(isSealed -> new CoordinatorClient.SealResult(isSealed, sequencer.getEpochId()));
+    }
+
+    /** The commit keeps a deposed leader from answering with an old seal. */
+    CompletableFuture<OutputSeal> readSeal() {
+        return offerSeal(OutputSeal.NONE).thenApply(_ -> getDurableSeal());
     }
 
     private CompletableFuture<Boolean> sealOutput(OutputSeal seal) {
@@ -76,7 +69,7 @@ final class OutputSealer {
     }
 
     private OutputSeal getDurableSeal() {
-        byte[] stored = sequencer.getOutputSeal();
+        byte[] stored = sequencer.getOutputSeal(topology.get().pool());
         return topology.get().getSeal().advanceTo(stored.length == 0 ? OutputSeal.NONE : CODEC.decode(stored));
     }
 
@@ -101,7 +94,8 @@ final class OutputSealer {
         nextCommit = new CompletableFuture<>();
         isCommitting = true;
         environment.whenComplete(
-                sequencer.commitOutputSeal(committingSeal.timestamp(), CODEC.encode(committingSeal)),
+                sequencer.commitOutputSeal(
+                        topology.get().pool(), committingSeal.timestamp(), CODEC.encode(committingSeal)),
                 _ -> finishCommit(true),
                 _ -> finishCommit(false));
     }

@@ -178,7 +178,9 @@ public final class ReplicaSupervisor implements ShardSupervisor {
         environment.whenComplete(
                 coordinator.proposeFailure(generation, proposal),
                 verdict -> {
-                    updateTopology(verdict.topology());
+                    if (verdict.topology().pool().equals(topology.pool())) {
+                        updateTopology(verdict.topology());
+                    }
                     if (verdict.isRejected() && proposal.isRequired()) {
                         listener.abandonReplica();
                     }

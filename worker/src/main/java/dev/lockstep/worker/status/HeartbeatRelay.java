@@ -29,7 +29,7 @@ public final class HeartbeatRelay {
     private final Supplier<WorkerStatus> statusSource;
     private final Consumer<Topology> topologyListener;
     private final HeartbeatTable descendants;
-    private Topology topology = Topology.INITIAL;
+    private Topology topology;
     private List<Address> parents = List.of();
     private int unansweredCount;
 
@@ -37,11 +37,13 @@ public final class HeartbeatRelay {
     public HeartbeatRelay(
             Messenger messenger,
             SequencerClient sequencers,
+            String pool,
             Supplier<WorkerStatus> statusSource,
             Consumer<Topology> topologyListener) {
         this.messenger = messenger;
         this.environment = messenger.getEnvironment();
         this.sequencers = sequencers;
+        this.topology = Topology.createEmpty(pool, 0);
         this.statusSource = statusSource;
         this.topologyListener = topologyListener;
         this.descendants = new HeartbeatTable(environment.getClock());
@@ -73,6 +75,10 @@ public final class HeartbeatRelay {
     }
 
     private void handleHeartbeats(Address source, Heartbeats heartbeats) {
+        if (!heartbeats.getPool().equals(topology.pool())) {
+            // The sender's layout lists a former worker with this address.
+            return;
+        }
         descendants.addHeartbeats(heartbeats);
         // A worker that has restarted and knows less than its child cannot keep that child up to date.
         if (topology.version() >= heartbeats.topologyVersion()) {
@@ -86,7 +92,7 @@ public final class HeartbeatRelay {
             unansweredCount = 0;
         }
         Topology received = update.topology();
-        if (received == null || received.version() <= topology.version()) {
+        if (received == null || !received.pool().equals(topology.pool()) || received.version() <= topology.version()) {
             return;
         }
         topology = received;

@@ -16,6 +16,11 @@ public record Heartbeats(long topologyVersion, List<Entry> entries) {
     /** A status that was sent {@code ageMillis} ago. */
     public record Entry(WorkerStatus status, long ageMillis) {}
 
+    /** Returns the pool of all the workers. */
+    public String getPool() {
+        return entries.getLast().status().pool();
+    }
+
     /** Returns the longest interval between a worker's heartbeats. It is short only if the cluster is known to be small. */
     public static long getIntervalMillis(Topology topology) {
         Layout serving = topology.serving();

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record WorkerStatus(
         Address address,
+        String pool,
         String zone,
         String machine,
         int threadCount,

@@ -1,5 +1,6 @@
 package dev.lockstep.worker.topology;
 
+import dev.lockstep.core.Pools;
 import dev.lockstep.dataflow.control.ViewFailure;
 import dev.lockstep.log.BlobId;
 import dev.lockstep.storage.BlobRanges;
@@ -18,7 +19,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The coordinator's decisions, which the sequencers replicate and every worker and gateway follows.
+ * The coordinator's decisions for one pool, which the sequencers replicate and every worker and gateway follows.
  *
  * @param version grows with every change
  * @param serving the layout whose output is published; null until the first workers have joined
@@ -35,6 +36,7 @@ import org.jspecify.annotations.Nullable;
  * @param legacyDeletedBlobs the form of {@code deletedHistory} up to build 2bbc5462
  * @param deletedHistory expired feed history that was deleted from full log disks, although a checkpoint may list it
  * @param evictionVersions by worker, the last version at which its write leases were revoked while it was silent; its earlier replicas must restart
+ * @param pool the name of the pool; empty as stored up to build 2bbc5462
  */
 public record Topology(
         long version,
@@ -53,7 +55,8 @@ public record Topology(
         @Tag(14) @Nullable RescalingBase rescalingBase,
         @Tag(20) Set<BlobId> legacyDeletedBlobs,
         @Tag(21) Map<Address, Long> evictionVersions,
-        @Tag(160) @Nullable BlobRanges deletedHistory) {
+        @Tag(160) @Nullable BlobRanges deletedHistory,
+        @Tag(250) String pool) {
     public static final Topology INITIAL = new Topology(
             0,
             null,
@@ -71,10 +74,23 @@ public record Topology(
             null,
             Set.of(),
             Map.of(),
-            BlobRanges.EMPTY);
+            BlobRanges.EMPTY,
+            Pools.DEFAULT);
 
     /** A failure's id has its generation above these bits, and the versions since that generation began in them. */
     private static final int FAILURE_VERSION_BITS = 30;
+
+    public Topology {
+        pool = pool.isEmpty() ? Pools.DEFAULT : pool;
+    }
+
+    /** Returns the topology of a pool without workers or state. */
+    public static Topology createEmpty(String pool, long version) {
+        return INITIAL.copyWith(draft -> {
+            draft.pool = pool;
+            draft.version = version;
+        });
+    }
 
     /**
      * Returns the failures that apply in {@code generation}: its own and those of earlier ones. A pending layout's own failures
@@ -101,6 +117,10 @@ public record Topology(
     /** Returns whether a worker of the serving layout is draining. */
     public boolean isDraining() {
         return serving != null && serving.getWorkers().stream().anyMatch(drainingWorkers::contains);
+    }
+
+    public boolean hasGeneration(long generation) {
+        return getLayouts().stream().anyMatch(layout -> layout.generation() == generation);
     }
 
     public boolean isServing(long generation) {
@@ -197,6 +217,13 @@ public record Topology(
         return copyWith(draft -> draft.holds.compute(name, (_, _) -> hold));
     }
 
+    public Topology withHolds(Map<String, HistoryHold> newHolds) {
+        return copyWith(draft -> {
+            draft.holds.clear();
+            draft.holds.putAll(newHolds);
+        });
+    }
+
     public Topology withDraining(Address worker, boolean isDraining) {
         return copyWith(
                 isDraining
@@ -224,7 +251,8 @@ public record Topology(
                 draft.rescalingBase,
                 Set.of(),
                 draft.evictionVersions,
-                draft.deletedHistory);
+                draft.deletedHistory,
+                draft.pool);
     }
 
     /** A mutable copy of the components. */
@@ -234,6 +262,7 @@ public record Topology(
         final Set<Address> drainingWorkers = new TreeSet<>(drainingWorkers());
         final Set<OperatorFailure> operatorFailures = new LinkedHashSet<>(operatorFailures());
         final List<ViewFailure> viewFailures = new ArrayList<>(viewFailures());
+        String pool = pool();
         long version = version();
 
         @Nullable

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
+import dev.lockstep.core.Pools;
 import dev.lockstep.log.BlobId;
 import dev.lockstep.storage.BlobRanges;
 import dev.lockstep.storage.LeaseService;
@@ -68,8 +69,10 @@ class CheckpointRetentionTest {
             newest = new Checkpoint(second * 1_000, 1, List.of(BlobId.forWriter(1, 0, second)));
             bases = CheckpointRetention.advanceBases(bases, newest);
             CompleteCheckpoint complete = new CompleteCheckpoint(newest, BlobRanges.EMPTY, BlobRanges.EMPTY, 0, true);
-            LeaseUpdate update = WorkerLeases.leaseCheckpoint(complete, BlobRanges.EMPTY)
-                    .withRemoval(new WorkerLeases(table).findUnusedCheckpoints(newest, bases, leasedTimestamps));
+            LeaseUpdate update = new WorkerLeases(table, Pools.DEFAULT)
+                    .leaseCheckpoint(complete, BlobRanges.EMPTY)
+                    .withRemoval(new WorkerLeases(table, Pools.DEFAULT)
+                            .findUnusedCheckpoints(newest, bases, leasedTimestamps));
             assertThat(table.applyUpdate(update, 0)).isTrue();
         }
     }

@@ -3,6 +3,7 @@ package dev.lockstep.worker.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
+import dev.lockstep.core.Pools;
 import dev.lockstep.dataflow.control.SemanticsVersion;
 import dev.lockstep.dataflow.output.OutputChecksum;
 import dev.lockstep.log.BlobId;
@@ -67,7 +68,16 @@ class CheckpointSchedulerTest {
                 List.of(),
                 Map.of());
         return new Heartbeats.Entry(
-                new WorkerStatus(worker, "", worker.host(), 1, false, false, MemoryStatus.UNKNOWN, List.of(replica)),
+                new WorkerStatus(
+                        worker,
+                        Pools.DEFAULT,
+                        "",
+                        worker.host(),
+                        1,
+                        false,
+                        false,
+                        MemoryStatus.UNKNOWN,
+                        List.of(replica)),
                 0);
     }
 }

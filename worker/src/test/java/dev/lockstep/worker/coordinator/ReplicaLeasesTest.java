@@ -3,6 +3,7 @@ package dev.lockstep.worker.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
+import dev.lockstep.core.Pools;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.Clock;
 import dev.lockstep.worker.status.Heartbeats;
@@ -21,8 +22,8 @@ class ReplicaLeasesTest {
         Layout layout = new Layout(1, 1, List.of(List.of(worker)));
         WorkerHealth health =
                 new WorkerHealth(Reflection.newProxy(Clock.class, (_, _, _) -> 0L), CoordinatorConfiguration.DEFAULT);
-        WorkerStatus status =
-                new WorkerStatus(worker, "", worker.host(), 1, false, false, MemoryStatus.UNKNOWN, List.of());
+        WorkerStatus status = new WorkerStatus(
+                worker, Pools.DEFAULT, "", worker.host(), 1, false, false, MemoryStatus.UNKNOWN, List.of());
         health.addHeartbeats(new Heartbeats(0, List.of(new Heartbeats.Entry(status, 0))));
         health.refresh(Topology.INITIAL.withLayouts(layout, null, null));
 

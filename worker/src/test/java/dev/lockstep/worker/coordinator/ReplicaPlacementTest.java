@@ -2,6 +2,7 @@ package dev.lockstep.worker.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lockstep.core.Pools;
 import dev.lockstep.transport.Address;
 import dev.lockstep.worker.status.MemoryStatus;
 import dev.lockstep.worker.status.WorkerStatus;
@@ -39,6 +40,14 @@ class ReplicaPlacementTest {
 
     private static WorkerStatus createWorker(String zone, String machine, int port, boolean isSpare) {
         return new WorkerStatus(
-                new Address(machine, port), zone, machine, 1, isSpare, false, MemoryStatus.UNKNOWN, List.of());
+                new Address(machine, port),
+                Pools.DEFAULT,
+                zone,
+                machine,
+                1,
+                isSpare,
+                false,
+                MemoryStatus.UNKNOWN,
+                List.of());
     }
 }

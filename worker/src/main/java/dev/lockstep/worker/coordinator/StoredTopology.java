@@ -1,0 +1,30 @@
+package dev.lockstep.worker.coordinator;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import dev.lockstep.transport.rpc.StoredCodec;
+import dev.lockstep.worker.topology.Checkpoint;
+import dev.lockstep.worker.topology.Topology;
+import java.util.List;
+
+/** The value of a pool's register in the sequencers' state. The Raft log checksums its bytes. */
+public record StoredTopology(int formatVersion, Topology topology, List<Checkpoint> replayBases) {
+    private static final int FORMAT_VERSION = 6;
+    private static final int OLDEST_FORMAT_VERSION = 5;
+    private static final StoredCodec<StoredTopology> CODEC = StoredCodec.of(StoredTopology.class);
+
+    public StoredTopology {
+        checkArgument(
+                formatVersion >= OLDEST_FORMAT_VERSION && formatVersion <= FORMAT_VERSION,
+                "topology formatVersion=%s is not supported",
+                formatVersion);
+    }
+
+    public static byte[] encode(Topology topology, List<Checkpoint> replayBases) {
+        return CODEC.encode(new StoredTopology(FORMAT_VERSION, topology, replayBases));
+    }
+
+    public static StoredTopology decode(byte[] value) {
+        return CODEC.decode(value);
+    }
+}
