@@ -14,8 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Serves reads from one replica's shards. A read for a timestamp that is about to complete waits for it. */
@@ -27,7 +25,6 @@ public final class ReadService {
 
     private static final long LOOKUP_EXPIRY_MILLIS = 500;
     private static final long SCAN_EXPIRY_MILLIS = 3_000;
-    private static final int EXPIRY_STEP_COUNT = 3;
 
     private record ReadKey(int shardIndex, ByteBuffer request) {}
 
@@ -35,20 +32,21 @@ public final class ReadService {
     private final Map<ReadKey, CompletableFuture<ReadPage>> pendingReads = new HashMap<>();
     private final List<ShardThread> threads;
     private final TreeMap<Long, CompletableFuture<Long>> awaitedTimestamps = new TreeMap<>();
-    private final AtomicLong stepCount = new AtomicLong();
+    private final List<ReadBacklog> backlogs;
     private long completedTimestamp;
     private @Nullable CompletableFuture<GroupStatistics> statistics;
 
     public ReadService(Clock clock, List<ShardThread> threads, long startTimestamp) {
         this.clock = clock;
         this.threads = threads;
+        this.backlogs = threads.stream().map(_ -> new ReadBacklog(clock)).toList();
         this.completedTimestamp = startTimestamp;
     }
 
     /** Releases the reads that wait for {@code timestamp} or an earlier one. */
     public void completeTimestamp(long timestamp) {
         completedTimestamp = timestamp;
-        stepCount.incrementAndGet();
+        backlogs.forEach(ReadBacklog::countStep);
         while (!awaitedTimestamps.isEmpty() && awaitedTimestamps.firstKey() <= timestamp) {
             awaitedTimestamps.pollFirstEntry().getValue().complete(timestamp);
         }
@@ -56,47 +54,42 @@ public final class ReadService {
 
     /** Reads one key, ahead of any scans. */
     public CompletableFuture<ReadPage> lookUp(ShardRead read) {
-        return submitRead(read, true, createTask(read, LOOKUP_EXPIRY_MILLIS));
+        return submitRead(read, true, LOOKUP_EXPIRY_MILLIS);
     }
 
     public CompletableFuture<ReadPage> scan(ShardRead read) {
-        return submitRead(read, false, createTask(read, SCAN_EXPIRY_MILLIS));
+        return submitRead(read, false, SCAN_EXPIRY_MILLIS);
     }
 
-    /**
-     * A read costs more the further the shard has moved on, so a backlog of them would never clear. A first page that
-     * has been passed over for {@code expiryMillis} is refused instead, and the client asks again at a new timestamp.
-     */
-    private Function<Shard, ReadPage> createTask(ShardRead read, long expiryMillis) {
-        long deadlineMillis = clock.getMonotonicMillis() + expiryMillis;
-        long deadlineStepCount = stepCount.get() + EXPIRY_STEP_COUNT;
-        return shard -> {
+    /** A first page that expires in the {@link ReadBacklog} is refused, and the client asks again at a new timestamp. */
+    private CompletableFuture<ReadPage> queueRead(ShardRead read, boolean isUrgent, long expiryMillis) {
+        int threadIndex = read.shardIndex() % threads.size();
+        ReadBacklog backlog = backlogs.get(threadIndex);
+        ReadBacklog.Deadline deadline = backlog.addRead(expiryMillis);
+        return threads.get(threadIndex).runRead(shard -> {
+            boolean hasExpired = backlog.removeRead(deadline);
             ReadRequest request = ReadRequest.decode(read.request());
-            if (request.position() == ReadRequest.START
-                    && shard.getTimestamp() > read.timestamp()
-                    && stepCount.get() > deadlineStepCount
-                    && clock.getMonotonicMillis() > deadlineMillis) {
+            if (hasExpired && request.position() == ReadRequest.START && shard.getTimestamp() > read.timestamp()) {
                 throw LockstepException.format(
                         ErrorCode.OVERLOADED, "the read waited for over expiryMillis=%d", expiryMillis);
             }
             return shard.read(request);
-        };
+        }, isUrgent);
     }
 
     /** A repeated request shares the pending one's answer, so that resending adds no load to a busy shard. */
-    private CompletableFuture<ReadPage> submitRead(ShardRead read, boolean isUrgent, Function<Shard, ReadPage> task) {
+    private CompletableFuture<ReadPage> submitRead(ShardRead read, boolean isUrgent, long expiryMillis) {
         ReadKey key = new ReadKey(read.shardIndex(), ByteBuffer.wrap(read.request()));
         CompletableFuture<ReadPage> pending = pendingReads.get(key);
         if (pending != null) {
             return pending;
         }
         checkAdmission(read.timestamp());
-        ShardThread thread = threads.get(read.shardIndex() % threads.size());
         CompletableFuture<ReadPage> result = read.timestamp() <= completedTimestamp
-                ? thread.runRead(task, isUrgent)
+                ? queueRead(read, isUrgent, expiryMillis)
                 : awaitedTimestamps
                         .computeIfAbsent(read.timestamp(), _ -> new CompletableFuture<>())
-                        .thenCompose(_ -> thread.runRead(task, isUrgent));
+                        .thenCompose(_ -> queueRead(read, isUrgent, expiryMillis));
         pendingReads.put(key, result);
         return result.whenComplete((_, _) -> pendingReads.remove(key));
     }
