@@ -18,3 +18,11 @@ for the archives of released clusters. Those run last and alone, since any other
 which the cluster crosses at about 10 s a day. So all archive tests now run the cluster under libfaketime, two hours after the archive's last write, with the same assertions.
 That stays, since they would otherwise meet their timeouts within weeks, and long outages have their own tests on a simulated clock. But the test failed again. The cause was in the
 product: [R120](bugs/R120-end-of-outage-shortens-history.md).
+
+**What running side by side cost.** After two passing runs, a third on another machine failed twice.
+
+- `ExpensiveSqlIT` ran during the first minute, beside seven starting suites, and its stalls were five times those of an idle machine. That exposed
+  [R210](bugs/R210-small-read-refused-after-a-stall.md). The suites that run on a simulated clock, or only compute, now have a lower priority than those with real servers.
+- `WorkerMemoryIT` wrote right after a refused `UPDATE` had filled the workers' headroom. The gateway learns the headroom about a second late, so the write could get the documented
+  `overloaded`. The first guess was a slow machine, but three runs on two busy cores passed: it takes a fast one. Repeating the `UPDATE` reproduced it. The refusal is now the
+  class's last test, and also checks that writes resume.

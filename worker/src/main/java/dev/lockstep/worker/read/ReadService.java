@@ -66,15 +66,20 @@ public final class ReadService {
         int threadIndex = read.shardIndex() % threads.size();
         ReadBacklog backlog = backlogs.get(threadIndex);
         ReadBacklog.Deadline deadline = backlog.addRead(expiryMillis);
-        return threads.get(threadIndex).runRead(shard -> {
-            boolean hasExpired = backlog.removeRead(deadline);
-            ReadRequest request = ReadRequest.decode(read.request());
-            if (hasExpired && request.position() == ReadRequest.START && shard.getTimestamp() > read.timestamp()) {
-                throw LockstepException.format(
-                        ErrorCode.OVERLOADED, "the read waited for over expiryMillis=%d", expiryMillis);
-            }
-            return shard.read(request);
-        }, isUrgent);
+        return threads.get(threadIndex)
+                .runRead(
+                        shard -> {
+                            boolean hasExpired = backlog.removeRead(deadline);
+                            ReadRequest request = ReadRequest.decode(read.request());
+                            if (hasExpired
+                                    && request.position() == ReadRequest.START
+                                    && shard.getTimestamp() > read.timestamp()) {
+                                throw LockstepException.format(
+                                        ErrorCode.OVERLOADED, "the read waited for over expiryMillis=%d", expiryMillis);
+                            }
+                            return shard.read(request);
+                        },
+                        isUrgent);
     }
 
     /** A repeated request shares the pending one's answer, so that resending adds no load to a busy shard. */

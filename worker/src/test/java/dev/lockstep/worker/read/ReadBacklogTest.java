@@ -27,7 +27,8 @@ class ReadBacklogTest {
 
     @Test
     void answersAShortQueueAfterAStall() {
-        assertThat(countExpiredReads(MAX_UNEXPIRING_READ_COUNT, 10 * EXPIRY_MILLIS, 10)).isZero();
+        assertThat(countExpiredReads(MAX_UNEXPIRING_READ_COUNT, 10 * EXPIRY_MILLIS, 10))
+                .isZero();
     }
 
     @Test
@@ -42,8 +43,9 @@ class ReadBacklogTest {
     }
 
     private long countExpiredReads(int readCount, long waitMillis, int stepCount) {
-        List<ReadBacklog.Deadline> deadlines =
-                Stream.generate(() -> backlog.addRead(EXPIRY_MILLIS)).limit(readCount).toList();
+        List<ReadBacklog.Deadline> deadlines = Stream.generate(() -> backlog.addRead(EXPIRY_MILLIS))
+                .limit(readCount)
+                .toList();
         elapsed = elapsed.plusMillis(waitMillis);
         for (int step = 0; step < stepCount; step++) {
             backlog.countStep();
