@@ -28,7 +28,6 @@ public final class ReadService {
 
     private record ReadKey(int shardIndex, ByteBuffer request) {}
 
-    private final Clock clock;
     private final Map<ReadKey, CompletableFuture<ReadPage>> pendingReads = new HashMap<>();
     private final List<ShardThread> threads;
     private final TreeMap<Long, CompletableFuture<Long>> awaitedTimestamps = new TreeMap<>();
@@ -37,7 +36,6 @@ public final class ReadService {
     private @Nullable CompletableFuture<GroupStatistics> statistics;
 
     public ReadService(Clock clock, List<ShardThread> threads, long startTimestamp) {
-        this.clock = clock;
         this.threads = threads;
         this.backlogs = threads.stream().map(_ -> new ReadBacklog(clock)).toList();
         this.completedTimestamp = startTimestamp;
