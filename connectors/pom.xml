@@ -22,6 +22,10 @@
       <groupId>org.apache.kafka</groupId>
       <artifactId>kafka-clients</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.fasterxml.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
+    </dependency>
     <!-- The compiler warns about pgjdbc's annotations without their classes. -->
     <dependency>
       <groupId>org.checkerframework</groupId>

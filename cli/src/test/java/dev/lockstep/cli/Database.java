@@ -42,6 +42,15 @@ record Database(ConnectionFactory factory) {
         }
     }
 
+    /** Runs a statement of a background load, which may or may not apply during a fault. */
+    void tryExecute(String sql) {
+        try {
+            execute(sql);
+        } catch (SQLException _) {
+            // The load continues with its next statement.
+        }
+    }
+
     /** Returns each row as its values, separated by {@code |}. */
     List<String> queryRows(String query) throws SQLException {
         try (Connection connection = factory.connect();

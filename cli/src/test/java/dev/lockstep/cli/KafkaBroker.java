@@ -2,10 +2,13 @@ package dev.lockstep.cli;
 
 import static dev.lockstep.cli.Database.waitUntil;
 
+import dev.lockstep.testing.DelayingProxy;
 import dev.lockstep.testing.ReservedPorts;
+import dev.lockstep.transport.tls.ClusterCertificates;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -20,7 +23,7 @@ import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 
-/** One Kafka broker and controller in a process of its own, on reserved loopback ports. One of them requires SASL. */
+/** One Kafka broker and controller in a process of its own, on reserved loopback ports. One requires SASL, one a client certificate, and one is behind a proxy. */
 final class KafkaBroker {
     static final String PASSWORD = "broker \"password\"";
 
@@ -28,6 +31,11 @@ final class KafkaBroker {
     private final Path configurationFile;
     private final int port;
     private final int saslPort = ReservedPorts.reservePort();
+    private final int tlsPort = ReservedPorts.reservePort();
+    private final int proxiedPort = ReservedPorts.reservePort();
+    private final int proxyPort = ReservedPorts.reservePort();
+    private final Path certificateDirectory =
+            Files.createTempDirectory(Path.of("target").toAbsolutePath(), "kafka-tls");
     private Process process;
 
     KafkaBroker(Path directory) throws Exception {
@@ -38,13 +46,24 @@ final class KafkaBroker {
     KafkaBroker(Path directory, int port, int controllerPort) throws Exception {
         this.port = port;
         this.directory = directory;
+        ClusterCertificates.create(certificateDirectory, List.of());
+        Files.writeString(
+                certificateDirectory.resolve("keystore.pem"),
+                Files.readString(certificateDirectory.resolve(ClusterCertificates.KEY_FILE))
+                        + Files.readString(certificateDirectory.resolve(ClusterCertificates.CERTIFICATE_FILE)));
         configurationFile = Files.writeString(directory.resolve("server.properties"), """
                 process.roles=broker,controller
                 node.id=1
                 controller.quorum.voters=1@127.0.0.1:%2$d
-                listeners=PLAINTEXT://127.0.0.1:%1$d,CONTROLLER://127.0.0.1:%2$d,SASL_PLAINTEXT://127.0.0.1:%3$d
+                listeners=PLAINTEXT://127.0.0.1:%1$d,CONTROLLER://127.0.0.1:%2$d,SASL_PLAINTEXT://127.0.0.1:%3$d,SSL://127.0.0.1:%6$d,PROXIED://127.0.0.1:%7$d
+                advertised.listeners=PLAINTEXT://127.0.0.1:%1$d,SASL_PLAINTEXT://127.0.0.1:%3$d,SSL://127.0.0.1:%6$d,PROXIED://127.0.0.1:%8$d
+                ssl.client.auth=required
+                ssl.keystore.type=PEM
+                ssl.keystore.location=%9$s/keystore.pem
+                ssl.truststore.type=PEM
+                ssl.truststore.location=%9$s/%10$s
                 controller.listener.names=CONTROLLER
-                listener.security.protocol.map=PLAINTEXT:PLAINTEXT,CONTROLLER:PLAINTEXT,SASL_PLAINTEXT:SASL_PLAINTEXT
+                listener.security.protocol.map=PLAINTEXT:PLAINTEXT,CONTROLLER:PLAINTEXT,SASL_PLAINTEXT:SASL_PLAINTEXT,SSL:SSL,PROXIED:PLAINTEXT
                 sasl.enabled.mechanisms=PLAIN
                 listener.name.sasl_plaintext.plain.sasl.jaas.config=org.apache.kafka.common.security.plain.PlainLoginModule required user_reader='%5$s';
                 log.dirs=%4$s
@@ -57,7 +76,16 @@ final class KafkaBroker {
                 transaction.state.log.min.isr=1
                 transaction.state.log.num.partitions=1
                 """.formatted(
-                        port, controllerPort, saslPort, directory, PASSWORD));
+                        port,
+                        controllerPort,
+                        saslPort,
+                        directory,
+                        PASSWORD,
+                        tlsPort,
+                        proxiedPort,
+                        proxyPort,
+                        certificateDirectory,
+                        ClusterCertificates.AUTHORITY_FILE));
         if (!Files.exists(directory.resolve("meta.properties"))) {
             LockstepCommand.runProgram(createCommand(
                     "kafka.tools.StorageTool",
@@ -74,6 +102,24 @@ final class KafkaBroker {
 
     String getSaslAddress() {
         return "127.0.0.1:" + saslPort;
+    }
+
+    /** Returns a connector's options for the port that requires a client certificate, without one. */
+    String getTlsOptions() {
+        return "bootstrap_servers = '127.0.0.1:%d', sslrootcert = '%s'"
+                .formatted(tlsPort, certificateDirectory.resolve(ClusterCertificates.AUTHORITY_FILE));
+    }
+
+    String getClientCertificateOptions() {
+        return "sslcert = '%s', sslkey = '%s'"
+                .formatted(
+                        certificateDirectory.resolve(ClusterCertificates.CERTIFICATE_FILE),
+                        certificateDirectory.resolve(ClusterCertificates.KEY_FILE));
+    }
+
+    /** Starts a proxy whose address the broker advertises to the proxy's clients. */
+    DelayingProxy startProxy(Duration roundTripTime) throws IOException {
+        return new DelayingProxy(proxyPort, proxiedPort, roundTripTime);
     }
 
     void startProcess() throws IOException {

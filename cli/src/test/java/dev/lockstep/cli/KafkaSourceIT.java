@@ -23,35 +23,12 @@ import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.function.Executable;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-@Timeout(600)
-final class KafkaSourceIT {
-    private static RunningCluster cluster;
-    private static KafkaBroker broker;
-    private static Database lockstep;
-
-    @BeforeAll
-    static void startServers(@TempDir Path clusterDirectory, @TempDir Path brokerDirectory) throws Exception {
-        broker = new KafkaBroker(brokerDirectory);
-        cluster = new RunningCluster(clusterDirectory);
-        lockstep = cluster.getDatabase();
-    }
-
-    @AfterAll
-    static void stopServers() throws Exception {
-        broker.killProcess();
-        cluster.stopNodes();
-        assertThat(cluster.readLogs()).doesNotContain(KafkaBroker.PASSWORD);
-    }
-
+final class KafkaSourceIT extends KafkaFixture {
     @Test
     void stopsAtAMalformedRecordAndResumesAtGivenOffsets() throws Exception {
         createTopicAndTable("strict");
@@ -466,10 +443,5 @@ final class KafkaSourceIT {
                         .get();
             }
         }
-    }
-
-    private static void waitForError(String name, String expectedError) throws InterruptedException {
-        waitUntil(
-                () -> assertThat(cluster.getConnectorStatus(name, "last_error")).contains(expectedError));
     }
 }

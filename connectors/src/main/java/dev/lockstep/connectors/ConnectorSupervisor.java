@@ -1,6 +1,7 @@
 package dev.lockstep.connectors;
 
 import dev.lockstep.connectors.kafka.KafkaSource;
+import dev.lockstep.connectors.kafka.sink.TopicWriter;
 import dev.lockstep.connectors.postgres.sink.SinkWriter;
 import dev.lockstep.connectors.postgres.source.PostgresSource;
 import dev.lockstep.connectors.postgres.source.SlotRemover;
@@ -165,7 +166,7 @@ public final class ConnectorSupervisor {
         return connector.isPaused(cluster.gateway().getIncarnationId());
     }
 
-    /** Returns whether a sink's last status may describe another database than the one that its options name. */
+    /** Returns whether a sink's last status may describe another target than the one that its options name. */
     private static boolean mayHaveNewTarget(CatalogConnector connector, @Nullable ConnectorTask previousTask) {
         if (connector.direction() != CatalogConnector.Direction.SINK) {
             return false;
@@ -175,7 +176,7 @@ public final class ConnectorSupervisor {
                     .anyMatch(request -> connector.getRevision(request) > 0);
         }
         Map<String, String> previousOptions = previousTask.getDefinition().options();
-        return Stream.of("host", "port", "database", "schema")
+        return Stream.of("host", "port", "database", "schema", "bootstrap_servers", "topic")
                 .anyMatch(name -> !Objects.equals(
                         previousOptions.get(name), connector.options().get(name)));
     }
@@ -184,7 +185,8 @@ public final class ConnectorSupervisor {
         ConnectorContext context = new ConnectorContext(cluster, definition, initialStatus);
         Connector connector;
         if (definition.direction() == CatalogConnector.Direction.SINK) {
-            connector = new Sink(context, SinkWriter::openTarget);
+            connector = new Sink(
+                    context, definition.system().equals("kafka") ? TopicWriter::openTarget : SinkWriter::openTarget);
         } else if (definition.isTombstone()) {
             connector = new SlotRemover(context);
         } else {

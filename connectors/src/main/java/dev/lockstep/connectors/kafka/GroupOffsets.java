@@ -51,7 +51,7 @@ final class GroupOffsets {
     /** Returns the partition's offset as of the first call, or -1 if it had none. */
     long fetchInitialOffset(TopicPartition partition) {
         if (initialOffsets == null) {
-            initialOffsets = metadata.awaitResult(
+            initialOffsets = KafkaFutures.awaitResult(
                     metadata.admin().listConsumerGroupOffsets(groupId).partitionsToOffsetAndMetadata());
         }
         OffsetAndMetadata offset = initialOffsets.get(partition);
@@ -93,7 +93,7 @@ final class GroupOffsets {
 
     private void completeCommit(Commit commit) {
         try {
-            metadata.awaitResult(commit.result);
+            KafkaFutures.awaitResult(commit.result);
             acknowledgedOffsets.putAll(commit.offsets);
             retryTimer = new IntervalTimer(Duration.ZERO);
         } catch (KafkaException failure) {

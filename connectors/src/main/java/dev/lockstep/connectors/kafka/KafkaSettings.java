@@ -2,6 +2,7 @@ package dev.lockstep.connectors.kafka;
 
 import com.google.common.base.Splitter;
 import dev.lockstep.connectors.runtime.ConnectorContext;
+import dev.lockstep.connectors.runtime.ConnectorException;
 import dev.lockstep.connectors.runtime.Hosts;
 import java.util.HashMap;
 import java.util.Locale;
@@ -14,13 +15,13 @@ import org.apache.kafka.common.network.Selectable;
 import org.apache.kafka.common.security.plain.PlainLoginModule;
 import org.apache.kafka.common.security.scram.ScramLoginModule;
 
-/** Translates a source's options to the settings of its Kafka clients. */
-final class KafkaSettings {
+/** Translates a connector's options to the settings of its Kafka clients. */
+public final class KafkaSettings {
     private static final int TIMEOUT_MILLIS = 10_000;
 
     private KafkaSettings() {}
 
-    static Map<String, Object> createClientSettings(ConnectorContext context, String bootstrapServers) {
+    public static Map<String, Object> createClientSettings(ConnectorContext context, String bootstrapServers) {
         Map<String, Object> settings = new HashMap<>();
         settings.put(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG, bootstrapServers);
         settings.put(CommonClientConfigs.DEFAULT_API_TIMEOUT_MS_CONFIG, TIMEOUT_MILLIS);
@@ -32,6 +33,11 @@ final class KafkaSettings {
         if (!context.getOption("sslrootcert").isEmpty()) {
             settings.put(SslConfigs.SSL_TRUSTSTORE_TYPE_CONFIG, "PEM");
             settings.put(SslConfigs.SSL_TRUSTSTORE_LOCATION_CONFIG, context.getOption("sslrootcert"));
+        }
+        if (hasClientCertificate(context)) {
+            settings.put(SslConfigs.SSL_KEYSTORE_TYPE_CONFIG, "PEM");
+            settings.put(SslConfigs.SSL_KEYSTORE_CERTIFICATE_CHAIN_CONFIG, context.readOptionFile("sslcert"));
+            settings.put(SslConfigs.SSL_KEYSTORE_KEY_CONFIG, readPrivateKey(context));
         }
         if (protocol.startsWith("sasl")) {
             String mechanism = context.getOption("sasl_mechanism");
@@ -48,7 +54,7 @@ final class KafkaSettings {
         return settings;
     }
 
-    /** Returns the security protocol. {@code auto} is plaintext only for loopback servers without a root certificate. */
+    /** Returns the security protocol. {@code auto} is plaintext only for loopback servers without a certificate. */
     static String resolveProtocol(ConnectorContext context) {
         String protocol = context.getOption("security_protocol");
         if (!protocol.equals("auto")) {
@@ -58,16 +64,32 @@ final class KafkaSettings {
                 .trimResults()
                 .splitToStream(context.getOption("bootstrap_servers"))
                 .allMatch(server -> Hosts.isLoopback(server.substring(0, server.lastIndexOf(':'))));
-        return isLocal && context.getOption("sslrootcert").isEmpty() ? "plaintext" : "ssl";
+        return isLocal && context.getOption("sslrootcert").isEmpty() && !hasClientCertificate(context)
+                ? "plaintext"
+                : "ssl";
     }
 
     /** Returns timeout with a hint if TLS was not requested, since a plaintext broker only closes such connections. */
-    static TimeoutException explainTimeout(ConnectorContext context, TimeoutException timeout) {
+    public static TimeoutException explainTimeout(ConnectorContext context, TimeoutException timeout) {
         return context.getOption("security_protocol").equals("auto")
                         && resolveProtocol(context).equals("ssl")
                 ? new TimeoutException(
                         "no broker answers over TLS; set security_protocol = plaintext for brokers without it", timeout)
                 : timeout;
+    }
+
+    private static boolean hasClientCertificate(ConnectorContext context) {
+        return !context.getOption("sslcert", "").isEmpty();
+    }
+
+    private static String readPrivateKey(ConnectorContext context) {
+        String key = context.readOptionFile("sslkey");
+        if (!key.contains("BEGIN PRIVATE KEY")) {
+            throw ConnectorException.createPermanent(
+                    "sslkey=%s has no unencrypted PKCS #8 key in PEM format; convert it with openssl pkcs8 -topk8 -nocrypt",
+                    context.getOption("sslkey"));
+        }
+        return key;
     }
 
     private static String quoteValue(String value) {

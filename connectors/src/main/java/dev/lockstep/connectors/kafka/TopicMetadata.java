@@ -10,13 +10,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
-import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.TopicPartitionInfo;
@@ -45,8 +42,8 @@ record TopicMetadata(Admin admin, String topic) {
     }
 
     Description fetchDescription() {
-        TopicDescription description =
-                requireNonNull(awaitResult(admin.describeTopics(List.of(topic)).allTopicNames())
+        TopicDescription description = requireNonNull(
+                KafkaFutures.awaitResult(admin.describeTopics(List.of(topic)).allTopicNames())
                         .get(topic));
         Map<TopicPartition, Node> leaders = new HashMap<>();
         Set<Node> followers = new HashSet<>();
@@ -66,17 +63,7 @@ record TopicMetadata(Admin admin, String topic) {
 
     /** The latest offsets come with the epochs of the leaders that have answered. */
     Map<TopicPartition, ListOffsetsResultInfo> fetchOffsets(Collection<TopicPartition> partitions, OffsetSpec spec) {
-        return awaitResult(admin.listOffsets(Maps.toMap(partitions, _ -> spec)).all());
-    }
-
-    <T> T awaitResult(KafkaFuture<T> future) {
-        try {
-            return future.get();
-        } catch (ExecutionException failure) {
-            throw failure.getCause() instanceof KafkaException cause ? cause : new KafkaException(failure);
-        } catch (InterruptedException _) {
-            Thread.currentThread().interrupt();
-            throw ConnectorException.createTransient("interrupted while describing topic \"%s\"", topic);
-        }
+        return KafkaFutures.awaitResult(
+                admin.listOffsets(Maps.toMap(partitions, _ -> spec)).all());
     }
 }

@@ -77,17 +77,27 @@ public final class ConnectorContext {
         return requireNonNull(definition.options().get(name), name);
     }
 
+    /** Returns an option that the connectors of earlier releases lack. */
+    public String getOption(String name, String defaultValue) {
+        return definition.options().getOrDefault(name, defaultValue);
+    }
+
+    /** Returns the content of the file that an option names, without a byte-order mark or a final line break, or "" if it names none. */
+    public String readOptionFile(String name) {
+        String file = getOption(name, "");
+        try {
+            return file.isEmpty() ? "" : CharMatcher.anyOf("\uFEFF\r\n").trimFrom(Files.readString(Path.of(file)));
+        } catch (IOException failure) {
+            throw ConnectorException.createPermanent("cannot read %s=%s: %s", name, file, failure);
+        }
+    }
+
     private String loadPassword() {
         String encrypted = definition.options().get(CatalogConnector.ENCRYPTED_PASSWORD);
         if (encrypted != null) {
             return cluster.gateway().getSecretCipher().decryptPassword(encrypted);
         }
-        String file = definition.options().getOrDefault(CatalogConnector.PASSWORD_FILE, "");
-        try {
-            return file.isEmpty() ? "" : CharMatcher.anyOf("\uFEFF\r\n").trimFrom(Files.readString(Path.of(file)));
-        } catch (IOException failure) {
-            throw ConnectorException.createPermanent("cannot read password_file=%s: %s", file, failure);
-        }
+        return readOptionFile(CatalogConnector.PASSWORD_FILE);
     }
 
     /** Returns the tables of a source, or the views of a sink. */

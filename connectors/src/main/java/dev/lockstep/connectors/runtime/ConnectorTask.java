@@ -11,7 +11,10 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.stream.Collectors;
+import org.apache.kafka.common.errors.ApplicationRecoverableException;
+import org.apache.kafka.common.errors.InvalidTxnStateException;
 import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.errors.TransactionAbortableException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -127,8 +130,16 @@ public final class ConnectorTask {
             case ConnectorException exception -> exception.isTransient();
             case LockstepException exception -> exception.getCode().isRetryable();
             case SQLException _ -> hasSqlState(failure, TRANSIENT_SQL_STATES);
-            default -> failure instanceof RetriableException;
+            default -> Throwables.getCausalChain(failure).stream().anyMatch(ConnectorTask::isTransientInKafka);
         };
+    }
+
+    /** Includes the failures of a producer that was fenced, or whose transaction was aborted. */
+    private static boolean isTransientInKafka(Throwable failure) {
+        return failure instanceof RetriableException
+                || failure instanceof ApplicationRecoverableException
+                || failure instanceof InvalidTxnStateException
+                || failure instanceof TransactionAbortableException;
     }
 
     private static boolean hasSqlState(Exception failure, String pattern) {

@@ -36,7 +36,7 @@ public final class JsonOutput {
         writer.writeByte(']');
     }
 
-    private static void writeValue(long word, DataType type, SqlTimeZone zone, ValuePool pool, ByteWriter writer) {
+    public static void writeValue(long word, DataType type, SqlTimeZone zone, ValuePool pool, ByteWriter writer) {
         if (word == Words.NULL) {
             TextOutput.writeAscii("null", writer);
         } else if (type.kind() == TypeKind.BOOLEAN) {

@@ -1,8 +1,10 @@
 package dev.lockstep.plan.catalog;
 
+import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableMap;
 import dev.lockstep.core.ByteReader;
 import dev.lockstep.core.ByteWriter;
+import dev.lockstep.core.Column;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import java.util.List;
@@ -114,6 +116,29 @@ public record CatalogConnector(
         newOptions.put(DROPPED_SOURCE_NAME, name);
         return new CatalogConnector(
                 catalog.getNextId(), tombstoneName, direction, system, List.of(), Map.copyOf(newOptions));
+    }
+
+    /** Returns the elements of an option that is a list with commas. */
+    public List<String> getListOption(String optionName) {
+        return Splitter.on(',').trimResults().omitEmptyStrings().splitToList(options.getOrDefault(optionName, ""));
+    }
+
+    /** Returns the indexes of a Kafka sink's {@code key_columns} in view. Throws UNDEFINED_COLUMN if view lacks one. */
+    public int[] findKeyIndexes(CatalogView view) {
+        List<String> names = view.columns().stream().map(Column::name).toList();
+        return getListOption("key_columns").stream()
+                .distinct()
+                .mapToInt(keyName -> {
+                    if (!names.contains(keyName)) {
+                        throw LockstepException.format(
+                                ErrorCode.UNDEFINED_COLUMN,
+                                "key_columns names \"%s\", which is not a column of view \"%s\"",
+                                keyName,
+                                view.name());
+                    }
+                    return names.indexOf(keyName);
+                })
+                .toArray();
     }
 
     /** Returns the revision of the last ALTER that made request, or 0. */

@@ -8,6 +8,7 @@ import dev.lockstep.plan.catalog.CatalogConnector;
 import dev.lockstep.plan.catalog.CatalogConnector.Direction;
 import dev.lockstep.plan.catalog.CatalogConnector.Request;
 import dev.lockstep.plan.catalog.CatalogTable;
+import dev.lockstep.plan.catalog.CatalogView;
 import dev.lockstep.plan.catalog.ConnectorActivation;
 import dev.lockstep.plan.catalog.ConnectorTable;
 import dev.lockstep.plan.catalog.TableRetention;
@@ -27,7 +28,7 @@ final class ConnectorBinder {
     static Catalog.Builder createConnector(Catalog catalog, CreateConnector create) {
         Direction direction = getDirection(create.kind());
         boolean isSource = direction == Direction.SOURCE;
-        if (!create.system().equals("postgres") && !(isSource && create.system().equals("kafka"))) {
+        if (!create.system().equals("postgres") && !create.system().equals("kafka")) {
             throw SqlErrors.createUnsupported("CREATE %s for the system \"%s\"".formatted(direction, create.system()));
         }
         List<Integer> relationIds = create.relationNames().stream()
@@ -56,6 +57,7 @@ final class ConnectorBinder {
                         other.name());
             }
         }
+        checkRelations(catalog, connector);
         return extended.buildNextVersion().putConnector(ConnectorActivation.CREATE.markConnector(connector));
     }
 
@@ -69,13 +71,15 @@ final class ConnectorBinder {
                     Ascii.toLowerCase(change.kind().getKeywords()),
                     change.name());
         }
-        if (alter.request() == Request.ACCEPT_GAP && !connector.system().equals("kafka")) {
+        boolean isKafkaSource =
+                connector.direction() == Direction.SOURCE && connector.system().equals("kafka");
+        if (alter.request() == Request.ACCEPT_GAP && !isKafkaSource) {
             throw LockstepException.format(
                     ErrorCode.WRONG_OBJECT_TYPE,
                     "ACCEPT GAP applies only to Kafka sources; use RESNAPSHOT for \"%s\"",
                     change.name());
         }
-        if (alter.request() == Request.RESNAPSHOT && connector.system().equals("kafka")) {
+        if (alter.request() == Request.RESNAPSHOT && isKafkaSource) {
             throw LockstepException.format(
                     ErrorCode.WRONG_OBJECT_TYPE,
                     "Kafka source \"%s\" has no snapshot; to read its topic again, drop it, truncate its tables and create it",
@@ -90,6 +94,7 @@ final class ConnectorBinder {
             altered = altered.withOption(
                     CatalogConnector.ACCEPTED_OFFSETS, ConnectorOptions.checkAcceptedOffsets(alter.acceptedOffsets()));
         }
+        checkRelations(catalog, altered);
         return ConnectorTable.addMissingTables(catalog).buildNextVersion().putConnector(altered);
     }
 
@@ -105,6 +110,15 @@ final class ConnectorBinder {
             CatalogConnector.findMirror(catalog, altered.id())
                     .ifPresent(
                             source -> next.putConnector(source.withNextRevision(CatalogConnector.RETENTION_REVISION)));
+        }
+    }
+
+    /** Throws unless the options of connector fit its tables or views. */
+    private static void checkRelations(Catalog catalog, CatalogConnector connector) {
+        for (int id : connector.relationIds()) {
+            if (catalog.getRelation(id) instanceof CatalogView view) {
+                connector.findKeyIndexes(view);
+            }
         }
     }
 

@@ -64,7 +64,7 @@ final class ConnectorOptions {
         ConnectorOptions binder = new ConnectorOptions(given);
         binder.values.putAll(internal);
         if (system.equals("kafka")) {
-            binder.bindKafkaOptions();
+            binder.bindKafkaOptions(direction);
         } else {
             binder.bindPostgresOptions(direction);
         }
@@ -106,9 +106,11 @@ final class ConnectorOptions {
 
     /** Throws if given names a certificate that the Kafka protocol in values would ignore. */
     private static void checkCertificateIsUsed(Map<String, String> given, Map<String, String> values) {
-        if (!given.getOrDefault("sslrootcert", "").isEmpty()
-                && values.getOrDefault("security_protocol", "").endsWith("plaintext")) {
-            throw Options.createInvalidValue("sslrootcert", "needs security_protocol ssl or sasl_ssl");
+        for (String name : List.of("sslrootcert", "sslcert")) {
+            if (!given.getOrDefault(name, "").isEmpty()
+                    && values.getOrDefault("security_protocol", "").endsWith("plaintext")) {
+                throw Options.createInvalidValue(name, "needs security_protocol ssl or sasl_ssl");
+            }
         }
     }
 
@@ -136,23 +138,36 @@ final class ConnectorOptions {
         values.put(name, Long.toString(port));
     }
 
-    private void bindKafkaOptions() {
+    private void bindKafkaOptions(Direction direction) {
         takeMatching(
                 "bootstrap_servers",
                 null,
                 "%1$s:\\d{1,5}(,\\s*+%1$s:\\d{1,5})*+".formatted(HOST),
                 "a list of host:port");
-        takeMatching("topic", null, "[\\w.-]{1,249}", "a Kafka topic name");
-        takeMatching("start_offsets", "", OFFSET_LIST, "a list of partition:offset");
-        takeChoice("on_error", "stop", "reject");
-        takeChoice("allow_compaction", "false", "true");
+        if (direction == Direction.SOURCE) {
+            bindKafkaSourceOptions();
+        } else {
+            takeMatching("topic", null, "[\\w.-]{1,240}", "a Kafka topic name of at most 240 characters");
+            takeText("key_columns", "");
+            takeMatching("transaction_timeout_ms", "600000", "[1-9]\\d{3,8}", "an integer in [1000, 999999999]");
+        }
         takeText("sslrootcert", "");
+        if (takeText("sslcert", "").isEmpty() != takeText("sslkey", "").isEmpty()) {
+            throw Options.createInvalidValue("sslcert", "and sslkey must be given together");
+        }
         if (takeChoice("security_protocol", "auto", "plaintext", "ssl", "sasl_plaintext", "sasl_ssl")
                 .startsWith("sasl")) {
             takeChoice("sasl_mechanism", "scram-sha-256", "scram-sha-512", "plain");
             takeText("user", null);
             takePassword(true);
         }
+    }
+
+    private void bindKafkaSourceOptions() {
+        takeMatching("topic", null, "[\\w.-]{1,249}", "a Kafka topic name");
+        takeMatching("start_offsets", "", OFFSET_LIST, "a list of partition:offset");
+        takeChoice("on_error", "stop", "reject");
+        takeChoice("allow_compaction", "false", "true");
     }
 
     private void takePassword(boolean isRequired) {

@@ -1,0 +1,145 @@
+package dev.lockstep.connectors.kafka.sink;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
+import dev.lockstep.connectors.kafka.KafkaFutures;
+import dev.lockstep.connectors.runtime.ConnectorException;
+import dev.lockstep.connectors.runtime.IntervalTimer;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TopicExistsException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.jspecify.annotations.Nullable;
+
+/** Creates and reads a sink's two topics while it connects. */
+final class SinkTopics implements AutoCloseable {
+    private static final Duration POLL_TIMEOUT = Duration.ofMillis(50);
+    private static final Duration TIMEOUT = Duration.ofSeconds(20);
+    private static final int INITIAL_OFFSET_COUNT = 16;
+
+    private final Admin admin;
+    private final KafkaConsumer<byte[], byte[]> consumer;
+    private final String dataTopic;
+    private final TopicPartition progressPartition;
+
+    SinkTopics(Map<String, Object> clientSettings, String dataTopic) {
+        this.dataTopic = dataTopic;
+        progressPartition = new TopicPartition(getProgressTopic(dataTopic), 0);
+        Map<String, Object> settings = new HashMap<>(clientSettings);
+        settings.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_committed");
+        settings.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "earliest");
+        settings.put(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);
+        settings.put(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, (int) POLL_TIMEOUT.toMillis());
+        consumer = new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+        consumer.assign(List.of(progressPartition));
+        admin = Admin.create(clientSettings);
+    }
+
+    static String getProgressTopic(String dataTopic) {
+        return dataTopic + ".progress";
+    }
+
+    /** Creates the missing topics with the brokers' defaults, and describes the data topic. */
+    TopicDescription createTopics() {
+        createTopic(progressPartition.topic(), Optional.of(1));
+        return createTopic(dataTopic, Optional.empty());
+    }
+
+    /** Returns whether each partition of the data topic has reached its element of endOffsets. */
+    boolean hasOffsets(long[] endOffsets) {
+        List<TopicPartition> partitions = IntStream.range(0, endOffsets.length)
+                .mapToObj(index -> new TopicPartition(dataTopic, index))
+                .toList();
+        return KafkaFutures.awaitResult(admin.listOffsets(Maps.toMap(partitions, _ -> OffsetSpec.latest()))
+                        .all())
+                .entrySet()
+                .stream()
+                .allMatch(entry ->
+                        entry.getValue().offset() >= endOffsets[entry.getKey().partition()]);
+    }
+
+    /** Returns a recent progress record. A later one may be committing. */
+    @Nullable
+    Progress readRecentProgress() {
+        return readProgressBefore(
+                requireNonNull(consumer.endOffsets(List.of(progressPartition)).get(progressPartition)));
+    }
+
+    /** Returns the last committed progress record before endOffset, or null if there is none. */
+    @Nullable
+    Progress readProgressBefore(long endOffset) {
+        long firstOffset = requireNonNull(
+                consumer.beginningOffsets(List.of(progressPartition)).get(progressPartition));
+        long upperOffset = endOffset;
+        for (long offsetCount = INITIAL_OFFSET_COUNT; upperOffset > firstOffset; offsetCount *= 8) {
+            long lowerOffset = Math.max(firstOffset, upperOffset - offsetCount);
+            ConsumerRecord<byte[], byte[]> last = readLastRecord(lowerOffset, upperOffset);
+            if (last != null) {
+                return Progress.parseRecord(last);
+            }
+            upperOffset = lowerOffset;
+        }
+        return null;
+    }
+
+    @Override
+    public void close() {
+        try (consumer) {
+            admin.close(Duration.ZERO);
+        }
+    }
+
+    private @Nullable ConsumerRecord<byte[], byte[]> readLastRecord(long lowerOffset, long upperOffset) {
+        ConsumerRecord<byte[], byte[]> last = null;
+        IntervalTimer timer = new IntervalTimer(TIMEOUT);
+        consumer.seek(progressPartition, lowerOffset);
+        while (consumer.position(progressPartition) < upperOffset) {
+            if (timer.restartIfElapsed()) {
+                throw ConnectorException.createTransient(
+                        "partition=%s has not returned the records before offset=%d within %d s",
+                        progressPartition, upperOffset, TIMEOUT.toSeconds());
+            }
+            for (ConsumerRecord<byte[], byte[]> record : consumer.poll(POLL_TIMEOUT)) {
+                last = record.offset() < upperOffset ? record : last;
+            }
+        }
+        return last;
+    }
+
+    /** Describes first, so that existing topics need no permission to create them. A broker learns of a new topic with a delay. */
+    private TopicDescription createTopic(String name, Optional<Integer> partitionCount) {
+        IntervalTimer timer = new IntervalTimer(TIMEOUT);
+        while (true) {
+            try {
+                return KafkaFutures.awaitResult(requireNonNull(
+                        admin.describeTopics(List.of(name)).topicNameValues().get(name)));
+            } catch (UnknownTopicOrPartitionException failure) {
+                if (timer.restartIfElapsed()) {
+                    throw failure;
+                }
+            }
+            try {
+                KafkaFutures.awaitResult(
+                        admin.createTopics(List.of(new NewTopic(name, partitionCount, Optional.empty())))
+                                .all());
+            } catch (TopicExistsException _) {
+                LockSupport.parkNanos(POLL_TIMEOUT.toNanos());
+            }
+        }
+    }
+}
