@@ -20,13 +20,20 @@ public final class Handles {
     public static long sumByteCounts(Batch rows, ValuePool pool) {
         long sizeBytes = 0;
         for (long[] words : rows.getColumns()) {
-            if (areInline(words, 0, rows.getRowCount())) {
-                continue;
-            }
-            pool.prefetchHandles(words, 0, rows.getRowCount());
-            for (int row = 0; row < rows.getRowCount(); row++) {
-                sizeBytes += Words.isHandle(words[row]) ? pool.getByteCount(words[row]) : 0;
-            }
+            sizeBytes += sumByteCounts(words, rows.getRowCount(), pool);
+        }
+        return sizeBytes;
+    }
+
+    /** Returns the bytes that the handles among the first {@code count} words refer to. */
+    public static long sumByteCounts(long[] words, int count, ValuePool pool) {
+        if (areInline(words, 0, count)) {
+            return 0;
+        }
+        pool.prefetchHandles(words, 0, count);
+        long sizeBytes = 0;
+        for (int row = 0; row < count; row++) {
+            sizeBytes += Words.isHandle(words[row]) ? pool.getByteCount(words[row]) : 0;
         }
         return sizeBytes;
     }

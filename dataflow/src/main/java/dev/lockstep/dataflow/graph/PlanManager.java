@@ -181,7 +181,7 @@ public final class PlanManager {
         TableFeed feed = active.getFeeds().get(delta.getTableId());
         if (feed != null) {
             feed.pushToJoins(delta, shard.scratch());
-            feed.pushToScans(delta);
+            feed.pushToScans(delta, shard.scratch());
         }
         if (pending != null) {
             pending.backfill().pushTableDelta(delta);

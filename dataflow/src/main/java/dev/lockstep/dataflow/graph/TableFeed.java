@@ -1,5 +1,6 @@
 package dev.lockstep.dataflow.graph;
 
+import dev.lockstep.dataflow.runtime.UpdateBatch;
 import com.google.common.primitives.Ints;
 import dev.lockstep.core.Batch;
 import dev.lockstep.dataflow.join.LookupJoin;
@@ -60,12 +61,22 @@ final class TableFeed {
         }
     }
 
-    void pushToScans(TableDelta delta) {
+    void pushToScans(TableDelta delta, Scratch scratch) {
+        if (!hasScans()) {
+            return;
+        }
+        long mark = scratch.getMark();
+        UpdateBatch updates = UpdateBatch.extractUpdates(
+                delta.getRows(),
+                scratch,
+                rows -> scans.values().forEach(scan -> pushRows(scan, ScanOperator.ALL_ROWS_CHANGED, rows)));
         for (Subscriber scan : scans.values()) {
-            if (delta.affects(scan.columns())) {
-                pushRows(scan, delta.updatesOnly(scan.columns()) ? ScanOperator.ALL_ROWS_CHANGED : 0, delta.getRows());
+            if (updates.isAnyChanged(scan.columns())) {
+                queue.addVertex(scan.vertex());
+                scan.vertex().operator.pushUpdates(delta.updatesOnly(scan.columns()) ? ScanOperator.ALL_ROWS_CHANGED : 0, updates);
             }
         }
+        scratch.release(mark);
     }
 
     void pushToScans(Batch rows) {

@@ -1,5 +1,7 @@
 package dev.lockstep.dataflow.operator;
 
+import dev.lockstep.dataflow.runtime.UpdateBatch;
+import java.util.Arrays;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.Words;
@@ -25,7 +27,7 @@ import java.util.function.Consumer;
  * summed on the heap first, so a hot group costs one probe of the state.
  */
 public final class AggregateOperator extends StreamOperator implements GroupSource, AccumulatingOperator {
-    private static final int MAX_GROUPS_PER_CHUNK = Scratch.CHUNK_ROWS / 2;
+    
 
     private final int keyCount;
     private final int[] keyColumns;
@@ -69,20 +71,23 @@ public final class AggregateOperator extends StreamOperator implements GroupSour
 
     /** Turns stored rows into output rows, in place. An error in a key replaces the count and the sums. */
     public void finishSums(Batch rows) {
-        for (int measure = 0; measure < measureTypes.size(); measure++) {
-            long[] sums = rows.getColumn(keyCount + 1 + measure);
-            DataType type = measureTypes.get(measure);
-            if (!areFinished(sums, rows.getRowCount(), type)) {
-                for (int row = 0; row < rows.getRowCount(); row++) {
-                    sums[row] = Measures.finishSum(sums[row], type, pool);
-                }
-            }
+        for (int column = keyCount + 1; column < layout.getWidth(); column++) {
+            finishColumn(column, rows.getColumn(column), rows.getRowCount());
         }
         Batches.removeErrorRows(rows, keyColumns, scratch, (error, row) -> {
             for (int column = keyCount; column < rows.getColumnCount(); column++) {
                 rows.getColumn(column)[row] = error;
             }
         });
+    }
+
+    private void finishColumn(int column, long[] sums, int count) {
+        DataType type = measureTypes.get(column - keyCount - 1);
+        if (!areFinished(sums, count, type)) {
+            for (int row = 0; row < count; row++) {
+                sums[row] = Measures.finishSum(sums[row], type, pool);
+            }
+        }
     }
 
     /** An inline fixed-point measure is its own sum if it is in the type's range. */
@@ -114,14 +119,14 @@ public final class AggregateOperator extends StreamOperator implements GroupSour
         if (keyCount == 0) {
             flushGlobalGroup();
         } else if (!delta.isEmpty()) {
-            delta.drain(MAX_GROUPS_PER_CHUNK, chunkApplier);
+            delta.drain(chunkApplier);
         }
     }
 
     /** The only group exists even without rows, so its first output has no old row to retract. */
     private void flushGlobalGroup() {
         if (table.getRowCount() > 0) {
-            delta.drain(changes -> emitRows(updateGroups(changes, scratch.allocateIndexes())));
+            delta.drain(changes -> emitStoredUpdates(updateGroups(changes, scratch.allocateIndexes())));
         } else if (context.getShard().ownsEmptyKey()) {
             int[] rows = {table.findOrInsert(new long[0])};
             delta.drain(changes -> updateGroups(changes, rows));
@@ -131,59 +136,43 @@ public final class AggregateOperator extends StreamOperator implements GroupSour
         }
     }
 
-    /** Emits the updates apart from the new and the removed groups, because a chunk of only updates is faster to process. */
     private void applyChunk(Batch changes) {
         int[] rows = scratch.allocateIndexes();
-        Batch updates = updateGroups(changes, rows);
-        long[] counts = updates.getColumn(keyCount);
-        if (!Sums.containsZero(counts, updates.getRowCount())) {
-            emitRows(updates);
-            return;
-        }
-        int[] updateRows = scratch.allocateIndexes();
-        int[] otherRows = scratch.allocateIndexes();
-        int updateCount = 0;
-        int otherCount = 0;
-        for (int oldRow = 0; oldRow < updates.getRowCount(); oldRow += 2) {
-            int hasOldRow = Long.signum(counts[oldRow]) & 1;
-            int hasNewRow = Long.signum(counts[oldRow + 1]) & 1;
-            updateRows[updateCount] = oldRow;
-            updateRows[updateCount + 1] = oldRow + 1;
-            updateCount += 2 * (hasOldRow & hasNewRow);
-            otherRows[otherCount] = oldRow + hasNewRow;
-            otherCount += hasOldRow ^ hasNewRow;
-            if (hasNewRow == 0) {
-                table.remove(rows[oldRow / 2]);
+        UpdateBatch updates = updateGroups(changes, rows);
+        long[] newCounts = updates.newColumns()[keyCount];
+        if (Sums.containsZero(newCounts, updates.count())) {
+            int emptyCount = 0;
+            for (int index = 0; index < updates.count(); index++) {
+                rows[emptyCount] = rows[index];
+                emptyCount += newCounts[index] == 0 ? 1 : 0;
             }
+            table.removeAll(rows, emptyCount);
         }
-        emitRows(scratch.gatherRows(updates, updateRows, 0, updateCount));
-        emitRows(scratch.gatherRows(updates, otherRows, 0, otherCount));
+        emitStoredUpdates(updates.filterRows(updates.oldColumns()[keyCount], newCounts, scratch, this::emitRows));
     }
 
     /** Adds the changes to the groups, whose row ids it sets, and returns each group's old and new stored row. */
-    private Batch updateGroups(Batch changes, int[] rows) {
+    private UpdateBatch updateGroups(Batch changes, int[] rows) {
         int count = changes.getRowCount();
         table.findOrInsertAll(changes.getColumns(), count, rows);
         long[] addresses = scratch.allocateColumn();
         table.getAddresses(rows, count, addresses);
-        long[][] updates = new long[layout.getWidth()][];
-        for (int column = 0; column < keyCount; column++) {
-            updates[column] =
-                    Updates.interleaveWords(changes.getColumn(column), changes.getColumn(column), count, scratch);
-        }
-        long[] oldWords = scratch.allocateColumn();
-        long[] newWords = scratch.allocateColumn();
-        for (int column = keyCount; column < updates.length; column++) {
+        long[][] oldColumns = Arrays.copyOf(changes.getColumns(), layout.getWidth());
+        long[][] newColumns = oldColumns.clone();
+        for (int column = keyCount; column < oldColumns.length; column++) {
+            long[] oldWords = scratch.allocateColumn();
             Memory.gatherWords(addresses, count, column, oldWords, 0);
             long[] addends = column == keyCount ? changes.getWeights() : changes.getColumn(column - 1);
-            boolean isChanged = !Sums.areZero(addends, count);
-            if (isChanged) {
+            long[] newWords = oldWords;
+            if (!Sums.areZero(addends, count)) {
+                newWords = scratch.allocateColumn();
                 addWords(column, oldWords, addends, count, newWords);
                 table.setAll(rows, addresses, count, column, oldWords, newWords);
             }
-            updates[column] = Updates.interleaveWords(oldWords, isChanged ? newWords : oldWords, count, scratch);
+            oldColumns[column] = oldWords;
+            newColumns[column] = newWords;
         }
-        return Updates.createBatch(updates, count);
+        return new UpdateBatch(oldColumns, newColumns, count);
     }
 
     private void addWords(int column, long[] oldWords, long[] addends, int count, long[] sums) {
@@ -199,5 +188,19 @@ public final class AggregateOperator extends StreamOperator implements GroupSour
     private void emitRows(Batch storedRows) {
         finishSums(storedRows);
         emit(storedRows);
+    }
+
+    private void emitStoredUpdates(UpdateBatch stored) {
+        if (stored.containsError(keyColumns)) {
+            stored.forEachChunk(scratch, this::emitRows);
+            return;
+        }
+        for (int column = keyCount + 1; column < stored.getColumnCount(); column++) {
+            finishColumn(column, stored.newColumns()[column], stored.count());
+            if (stored.isChanged(column)) {
+                finishColumn(column, stored.oldColumns()[column], stored.count());
+            }
+        }
+        emitUpdates(stored);
     }
 }

@@ -1,5 +1,6 @@
 package dev.lockstep.dataflow.operator;
 
+import dev.lockstep.dataflow.runtime.UpdateBatch;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.Words;
@@ -32,6 +33,7 @@ public final class CombineOperator extends StreamOperator implements Accumulatin
     private static final int BYPASS_STEP_COUNT = 50;
 
     private final int keyCount;
+    private final int[] keyColumns;
     private final int inputValueCount;
     private final List<Measure> measures;
     /** The keys, then each measure's condition and value. */
@@ -50,6 +52,7 @@ public final class CombineOperator extends StreamOperator implements Accumulatin
         super(context);
         this.mergesAdjacentRows = mergesAdjacentRows;
         keyCount = combine.keys().size();
+        keyColumns = Batches.listRange(0, keyCount);
         inputValueCount = context.getInput(0).valueTypes().size();
         measures = combine.measures();
         List<Expression> expressions = new ArrayList<>(combine.keys());
@@ -90,8 +93,44 @@ public final class CombineOperator extends StreamOperator implements Accumulatin
 
     @Override
     protected void accept(int inputIndex, Batch rows) {
-        Batch combined = combineRows(rows);
-        if (isHashed && bypassStepCount == 0) {
+        sumOrEmit(combineRows(rows));
+    }
+
+    /** An update that keeps its keys becomes one row of weight 0, with the differences of its measures. */
+    @Override
+    protected void acceptUpdates(int inputIndex, UpdateBatch updates) {
+        UpdateBatch evaluated = evaluator.evaluate(updates).removeKeyChanges(keyColumns, scratch, this::passKeyChanges);
+        if (measures.isEmpty() || evaluated.isEmpty()) {
+            return;
+        }
+        int count = evaluated.count();
+        Batch oldRows = computeMeasures(evaluated.oldColumns(), evaluated.getOldRows());
+        long[][] columns = computeMeasures(evaluated.newColumns(), evaluated.getNewRows()).getColumns();
+        for (int column = keyCount; column < columns.length; column++) {
+            long[] differences = scratch.allocateColumn();
+            Sums.addMeasures(oldRows.getColumn(column), columns[column], count, differences, pool);
+            columns[column] = differences;
+        }
+        sumOrEmit(Sums.dropZeroRows(new Batch(columns, Sums.ZEROS, count), keyCount, scratch));
+    }
+
+    private void passKeyChanges(UpdateBatch evaluated) {
+        if (!measures.isEmpty()) {
+            sumOrEmit(computeMeasures(evaluated.oldColumns(), evaluated.getOldRows()));
+            sumOrEmit(computeMeasures(evaluated.newColumns(), evaluated.getNewRows()));
+        } else if (isSumming()) {
+            evaluated.forEachChunk(scratch, this::sumOrEmit);
+        } else {
+            emitUpdates(evaluated);
+        }
+    }
+
+    private boolean isSumming() {
+        return isHashed && bypassStepCount == 0;
+    }
+
+    private void sumOrEmit(Batch combined) {
+        if (isSumming()) {
             summedRowCount += combined.getRowCount();
             sums.addRows(combined);
         } else {
@@ -124,7 +163,11 @@ public final class CombineOperator extends StreamOperator implements Accumulatin
 
     /** Returns the keys and measures of each row of a chunk, without adding up any rows. */
     public Batch evaluateRows(Batch rows) {
-        long[][] evaluated = evaluator.evaluate(rows);
+        return computeMeasures(evaluator.evaluate(rows), rows);
+    }
+
+    /** @param rows supplies the weights and the input's measures */
+    private Batch computeMeasures(long[][] evaluated, Batch rows) {
         long[][] columns = Arrays.copyOf(evaluated, keyCount + measures.size());
         int next = keyCount;
         for (int index = 0; index < measures.size(); index++) {

@@ -1,5 +1,6 @@
 package dev.lockstep.dataflow.operator;
 
+import dev.lockstep.dataflow.runtime.UpdateBatch;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.Handles;
 import dev.lockstep.core.Words;
@@ -41,6 +42,17 @@ public final class FilterOperator extends StreamOperator {
 
         if (count > 0) {
             emit(count == rows.getRowCount() ? rows : gatherReadColumns(rows, selection, count));
+        }
+    }
+
+    @Override
+    protected void acceptUpdates(int inputIndex, UpdateBatch updates) {
+        UpdateBatch results = predicate.evaluate(updates);
+        if (results.isInline(0)) {
+            emitUpdates(updates.retainColumns(this::isColumnRead)
+                    .filterRows(results.oldColumns()[0], results.newColumns()[0], scratch, this::emit));
+        } else {
+            super.acceptUpdates(inputIndex, updates);
         }
     }
 

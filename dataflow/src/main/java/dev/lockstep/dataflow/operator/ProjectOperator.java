@@ -1,5 +1,6 @@
 package dev.lockstep.dataflow.operator;
 
+import dev.lockstep.dataflow.runtime.UpdateBatch;
 import dev.lockstep.core.Batch;
 import dev.lockstep.dataflow.runtime.ColumnEvaluator;
 import dev.lockstep.dataflow.runtime.OperatorContext;
@@ -24,5 +25,10 @@ public final class ProjectOperator extends StreamOperator {
         long[][] columns = Arrays.copyOf(values, values.length + measureCount);
         System.arraycopy(rows.getColumns(), rows.getColumnCount() - measureCount, columns, values.length, measureCount);
         emit(new Batch(columns, rows.getWeights(), rows.getRowCount()));
+    }
+
+    @Override
+    protected void acceptUpdates(int inputIndex, UpdateBatch updates) {
+        emitUpdates(evaluator.evaluate(updates));
     }
 }

@@ -1,5 +1,6 @@
 package dev.lockstep.dataflow.operator;
 
+import dev.lockstep.dataflow.runtime.UpdateBatch;
 import com.google.common.primitives.Ints;
 import dev.lockstep.core.Batch;
 import dev.lockstep.dataflow.runtime.Batches;
@@ -24,5 +25,11 @@ public final class ScanOperator extends StreamOperator {
     protected void accept(int inputIndex, Batch rows) {
         Batch projected = Batches.projectColumns(rows, columns);
         emit(inputIndex == ALL_ROWS_CHANGED ? projected : Updates.dropUnchanged(projected, scratch));
+    }
+
+    @Override
+    protected void acceptUpdates(int inputIndex, UpdateBatch updates) {
+        UpdateBatch projected = updates.projectColumns(columns);
+        emitUpdates(inputIndex == ALL_ROWS_CHANGED ? projected : projected.dropUnchanged(scratch));
     }
 }

@@ -1,5 +1,7 @@
 package dev.lockstep.dataflow.order;
 
+import dev.lockstep.dataflow.runtime.UpdateBatch;
+import dev.lockstep.dataflow.runtime.RepeatedKeys;
 import dev.lockstep.core.Batch;
 import dev.lockstep.dataflow.runtime.Arrangement;
 import dev.lockstep.dataflow.runtime.Batches;
@@ -52,7 +54,7 @@ abstract class PartitionOperator<S> extends StreamOperator {
     private final int[] partitionColumns;
     private final Arrangement state;
     private final RowAccumulator input;
-    private final KeyTable partitionKeys;
+    
     private final RowAccumulator output;
     private final Map<Partition.Key, S> cache = new HashMap<>();
     private final HeapLedger.Charge cacheCharge = scratch.getHeap().openCharge(cache::clear);
@@ -67,7 +69,7 @@ abstract class PartitionOperator<S> extends StreamOperator {
         state = new Arrangement(context, "rows", shape, partitionColumns, false);
         delta = new Batch(width);
         input = context.createAccumulator(shape);
-        partitionKeys = new KeyTable(partitionColumns.length, 0, scratch);
+        
         output = context.createAccumulator(context.getNode().valueTypes().size(), 0);
     }
 
@@ -79,6 +81,11 @@ abstract class PartitionOperator<S> extends StreamOperator {
 
     /** Applies a partition's changes, which are now stored, to its summary, and calls {@link #addOutput}. */
     abstract void updateSummary(Partition partition, S summary);
+
+    /** Returns a range that excludes only rows which change neither {@code summary} nor the output. */
+    WordRange getRelevantRange(S summary) {
+        return WordRange.ALL;
+    }
 
     /** Returns about the heap that the summary of a partition with {@code rowCount} rows takes. */
     long estimateSummaryBytes(long rowCount) {
@@ -100,6 +107,10 @@ abstract class PartitionOperator<S> extends StreamOperator {
 
     final void addInput(Batch rows) {
         input.addRows(rows);
+    }
+
+    final void addInput(UpdateBatch updates) {
+        input.addUpdates(updates);
     }
 
     /** Adds a row to the timestamp's output, which is consolidated before it is emitted. */
@@ -182,14 +193,48 @@ abstract class PartitionOperator<S> extends StreamOperator {
         if (input.isEmpty()) {
             return;
         }
-        input.drain(rows -> {
-            // A row is in the growing delta, and then also in a summary.
-            deltaCharge.addBytes(2 * getRowBytes() * rows.getRowCount());
-            delta.appendAll(rows);
-        });
-        collectOutput(this::updateAllPartitions);
-        discardDelta();
-        deltaCharge.releaseAll();
+        input.drain(this::storeIrrelevantUpdates, this::appendToDelta);
+        if (!delta.isEmpty()) {
+            collectOutput(this::updateAllPartitions);
+            discardDelta();
+            deltaCharge.releaseAll();
+        }
+    }
+
+    private void appendToDelta(Batch rows) {
+        // A row is in the growing delta, and then also in a summary.
+        deltaCharge.addBytes(2 * getRowBytes() * rows.getRowCount());
+        delta.appendAll(rows);
+    }
+
+    /** Stores the updates that their partition's cached summary excludes, and appends the others to the delta. */
+    private void storeIrrelevantUpdates(UpdateBatch chunk) {
+        Consumer<UpdateBatch> appender = relevant -> relevant.forEachChunk(scratch, this::appendToDelta);
+        if (cache.isEmpty()) {
+            appender.accept(chunk);
+            return;
+        }
+        UpdateBatch updates = chunk.removeKeyChanges(partitionColumns, scratch, appender);
+        state.addUpdates(updates.removeUpdates(markRelevantUpdates(updates), scratch, appender));
+    }
+
+    /** Returns a scratch column that is 0 for the updates whose two rows are outside the {@link #getRelevantRange}. */
+    private long[] markRelevantUpdates(UpdateBatch updates) {
+        Batch keys = Batches.projectColumns(updates.getNewRows(), partitionColumns);
+        WordRange[] ranges = new WordRange[updates.count()];
+        long[] marks = scratch.allocateColumn();
+        try (RepeatedKeys partitions = new RepeatedKeys(keys.getColumns(), updates.count(), scratch)) {
+            int[] firstUpdates = partitions.listFirstRows();
+            for (int index = 0; index < partitions.getKeyCount(); index++) {
+                S summary = cache.get(new Partition.Key(keys.copyRow(firstUpdates[index])));
+                ranges[firstUpdates[index]] = summary == null ? WordRange.ALL : getRelevantRange(summary);
+            }
+            for (int update = 0; update < updates.count(); update++) {
+                WordRange range = ranges[partitions.getFirstRows()[update]];
+                marks[update] = range.excludes(updates.oldColumns(), update) && range.excludes(updates.newColumns(), update) ? 0 : 1;
+            }
+        }
+        return marks;
     }
 
     private void updateAllPartitions() {
@@ -211,16 +256,12 @@ abstract class PartitionOperator<S> extends StreamOperator {
 
     /** Fills {@code rows} with the delta's row indexes, ordered by partition, and returns where each partition ends. */
     private int[] sortByPartition(int[] rows) {
-        IntArrayList groups = new IntArrayList(rows.length);
-        scratch.forEachChunk(Batches.projectColumns(delta, partitionColumns), chunk -> {
-            int[] chunkGroups = scratch.allocateIndexes();
-            partitionKeys.numberKeys(chunk, chunkGroups);
-            groups.addElements(groups.size(), chunkGroups, 0, chunk.getRowCount());
-        });
-        int[] ends = new int[partitionKeys.getSize()];
-        partitionKeys.clear();
-        CountingSort.sortIndexes(groups.elements(), rows.length, ends, rows);
-        return ends;
+        try (RepeatedKeys keys =
+                new RepeatedKeys(Batches.projectColumns(delta.getColumns(), partitionColumns), rows.length, scratch)) {
+            int[] ends = new int[keys.getKeyCount()];
+            CountingSort.sortIndexes(keys.numberKeys(), rows.length, ends, rows);
+            return ends;
+        }
     }
 
     /** Updates consecutive partitions, whose changes are the delta's rows from {@code rows[firstIndex]} on. */

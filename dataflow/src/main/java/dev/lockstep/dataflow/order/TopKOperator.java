@@ -1,5 +1,6 @@
 package dev.lockstep.dataflow.order;
 
+import dev.lockstep.dataflow.runtime.UpdateBatch;
 import com.google.common.primitives.Ints;
 import dev.lockstep.core.Batch;
 import dev.lockstep.dataflow.runtime.Batches;
@@ -64,6 +65,21 @@ public sealed class TopKOperator extends PartitionOperator<TopKOperator.Prefixes
         } else if (topK.limit() > 0) {
             addInput(orderable);
         }
+    }
+
+    @Override
+    protected void acceptUpdates(int inputIndex, UpdateBatch updates) {
+        if (candidates == null && topK.limit() > 0 && !updates.containsError(sortColumns)) {
+            addInput(updates);
+        } else {
+            super.acceptUpdates(inputIndex, updates);
+        }
+    }
+
+    /** With an offset, either prefix may hold more rows than the other, because their reserves differ. */
+    @Override
+    WordRange getRelevantRange(Prefixes prefixes) {
+        return prefixes.skipped() == null && prefixes.included() != null ? prefixes.included().getHeldRange() : WordRange.ALL;
     }
 
     @Override

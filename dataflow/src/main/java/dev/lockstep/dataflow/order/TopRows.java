@@ -61,7 +61,7 @@ final class TopRows {
 
     /** Adds a chunk of insertions. */
     void addRows(Batch rows) {
-        WordRange range = ordering.getRangeUpTo(bound);
+        WordRange range = getHeldRange();
         for (int row = 0; row < rows.getRowCount(); row++) {
             if (!range.excludes(rows.getColumns(), row)) {
                 addChange(rows.copyRow(row), rows.getWeight(row), TopRows::ignoreChange);
@@ -72,6 +72,11 @@ final class TopRows {
 
     void forEachSelectedRow(ObjLongConsumer<long[]> visitor) {
         selection.forEachRow(visitor);
+    }
+
+    /** Returns a range that excludes only rows beyond the bound. */
+    WordRange getHeldRange() {
+        return ordering.getRangeUpTo(bound);
     }
 
     /** Returns the heap of the reserve's capacity beyond {@link #INITIAL_RESERVE}, which the owner must charge. */
@@ -85,7 +90,7 @@ final class TopRows {
 
     /** Applies the partition's changes, which are already stored, and reports each change of the selection. */
     void applyChanges(Partition partition, HeapLedger heap, ObjLongConsumer<long[]> listener) {
-        partition.forEachChange(ordering.getRangeUpTo(bound), (words, weight) -> addChange(words, weight, listener));
+        partition.forEachChange(getHeldRange(), (words, weight) -> addChange(words, weight, listener));
         finishChanges(partition, heap, listener);
     }
 

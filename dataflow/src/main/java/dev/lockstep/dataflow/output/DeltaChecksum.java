@@ -1,5 +1,7 @@
 package dev.lockstep.dataflow.output;
 
+import dev.lockstep.dataflow.runtime.UpdateBatch;
+import dev.lockstep.dataflow.runtime.Scratch;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.Handles;
 import dev.lockstep.core.Hashing;
@@ -32,6 +34,29 @@ public final class DeltaChecksum {
         for (int row = 0; row < count; row++) {
             checksums[row] = weights[row] * Hashing.combine(Hashing.SEED, checksums[row]);
         }
+    }
+
+    /** Returns a scratch column with each update's part of the checksum. The columns before the first changed one are hashed once. */
+    public static long[] computeByUpdate(UpdateBatch updates, ValuePool pool, Scratch scratch) {
+        int count = updates.count();
+        long[] newHashes = scratch.allocateZeros(count);
+        int column = 0;
+        for (; column < updates.getColumnCount() && !updates.isChanged(column); column++) {
+            addColumn(updates.newColumns()[column], count, pool, newHashes);
+        }
+        long[] oldHashes = scratch.allocateColumn();
+        System.arraycopy(newHashes, 0, oldHashes, 0, count);
+        for (; column < updates.getColumnCount(); column++) {
+            addColumn(updates.newColumns()[column], count, pool, newHashes);
+            addColumn(updates.oldColumns()[column], count, pool, oldHashes);
+        }
+        for (int update = 0; update < count; update++) {
+            newHashes[update] = Hashing.combine(Hashing.SEED, newHashes[update]);
+        }
+        for (int update = 0; update < count; update++) {
+            newHashes[update] -= Hashing.combine(Hashing.SEED, oldHashes[update]);
+        }
+        return newHashes;
     }
 
     private static void addColumn(long[] words, int count, ValuePool pool, long[] hashes) {

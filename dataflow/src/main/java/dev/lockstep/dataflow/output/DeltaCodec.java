@@ -1,5 +1,6 @@
 package dev.lockstep.dataflow.output;
 
+import java.util.Arrays;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.ByteReader;
 import dev.lockstep.core.ByteWriter;
@@ -29,6 +30,7 @@ public final class DeltaCodec {
     private int[] otherRows = new int[0];
     private long[] oldWords = new long[0];
     private long[] newWords = new long[0];
+    private long[] differences = new long[0];
 
     /** Returns the rows of a delta, with the two rows of each update adjacent. */
     public static Batch decode(byte[] bytes, ValuePool pool) {
@@ -85,6 +87,17 @@ public final class DeltaCodec {
         }
     }
 
+    /** Appends the updates from {@code from} up to {@code to}, at least one, as one block. */
+    public void encodeUpdates(
+            long[][] oldColumns, long[][] newColumns, int from, int to, ValuePool pool, ByteWriter writer) {
+        reserveScratch(to);
+        writer.writeVarint(oldColumns.length).writeVarint(to - from);
+        for (int column = 0; column < oldColumns.length; column++) {
+            encodeChanges(oldColumns[column], newColumns[column], from, to, pool, writer);
+        }
+        writer.writeVarint(0);
+    }
+
     private void encodeOtherColumn(long[] column, int count, ValuePool pool, ByteWriter writer) {
         for (int index = 0; index < count; index++) {
             oldWords[index] = column[otherRows[index]];
@@ -93,37 +106,33 @@ public final class DeltaCodec {
     }
 
     private void encodeUpdateColumn(long[] column, int count, ValuePool pool, ByteWriter writer) {
-        long changedBits = 0;
         for (int index = 0; index < count; index++) {
-            int row = updateRows[index];
-            long difference = column[row + 1] - column[row];
-            oldWords[index] = column[row];
-            newWords[index] = difference;
-            changedBits |= difference;
+            oldWords[index] = column[updateRows[index]];
+            newWords[index] = column[updateRows[index] + 1];
         }
-        columnCodec.encode(oldWords, 0, count, pool, writer);
-        if (changedBits == 0) {
-            writer.writeByte(UNCHANGED);
-            return;
-        }
-        if (areDifferencesInline(count)) {
-            writer.writeByte(DIFFERENCES);
-        } else {
-            writer.writeByte(REPLACEMENTS);
-            for (int index = 0; index < count; index++) {
-                newWords[index] += oldWords[index];
-            }
-        }
-        columnCodec.encode(newWords, 0, count, pool, writer);
+        encodeChanges(oldWords, newWords, 0, count, pool, writer);
     }
 
-    /** A difference from or to a handle would depend on the pool. */
-    private boolean areDifferencesInline(int count) {
+    private void encodeChanges(long[] oldColumn, long[] newColumn, int from, int to, ValuePool pool, ByteWriter writer) {
+        columnCodec.encode(oldColumn, from, to - from, pool, writer);
+        if (oldColumn == newColumn || Arrays.equals(oldColumn, from, to, newColumn, from, to)) {
+            writer.writeByte(UNCHANGED);
+        } else if (trySubtractWords(oldColumn, newColumn, from, to)) {
+            columnCodec.encode(differences, from, to - from, pool, writer.writeByte(DIFFERENCES));
+        } else {
+            columnCodec.encode(newColumn, from, to - from, pool, writer.writeByte(REPLACEMENTS));
+        }
+    }
+
+    /** Fills {@link #differences}, and returns whether all words are inline. A difference from or to a handle would depend on the pool. */
+    private boolean trySubtractWords(long[] oldColumn, long[] newColumn, int from, int to) {
+        long[] results = differences;
         long signs = 0;
-        for (int index = 0; index < count; index++) {
-            signs |= Words.getSpecialSign(oldWords[index])
-                    | Words.getSpecialSign(newWords[index])
-                    | Words.getSpecialSign(oldWords[index] + newWords[index]);
+        for (int index = from; index < to; index++) {
+            long oldWord = oldColumn[index];
+            long newWord = newColumn[index];
+            results[index] = newWord - oldWord;
+            signs |= Words.getSpecialSign(oldWord) | Words.getSpecialSign(newWord) | Words.getSpecialSign(newWord - oldWord);
         }
         return signs >= 0;
     }
@@ -175,6 +184,7 @@ public final class DeltaCodec {
             otherRows = new int[capacity];
             oldWords = new long[capacity];
             newWords = new long[capacity];
+            differences = new long[capacity];
         }
     }
 }

@@ -140,6 +140,15 @@ public final class Arrangement {
         addRows(delta, null);
     }
 
+    /** Adds updates, which must be part of a consolidated delta if the stream has a unique key. */
+    public void addUpdates(UpdateBatch updates) {
+        if (uniqueRows == null) {
+            updates.forEachChunk(scratch, this::addRows);
+        } else {
+            uniqueRows.addUpdates(updates);
+        }
+    }
+
     /**
      * Adds a chunk, and sets each row's counter to its element of {@code counters}. If the stream has a unique key, the
      * chunk must be part of a consolidated delta.

@@ -17,11 +17,15 @@ public final class Batches {
 
     /** Returns the given columns of {@code rows} without copying them. */
     public static Batch projectColumns(Batch rows, int[] columnIndexes) {
-        long[][] columns = new long[columnIndexes.length][];
-        for (int index = 0; index < columns.length; index++) {
-            columns[index] = rows.getColumn(columnIndexes[index]);
+        return new Batch(projectColumns(rows.getColumns(), columnIndexes), rows.getWeights(), rows.getRowCount());
+    }
+
+    public static long[][] projectColumns(long[][] columns, int[] columnIndexes) {
+        long[][] projected = new long[columnIndexes.length][];
+        for (int index = 0; index < projected.length; index++) {
+            projected[index] = columns[columnIndexes[index]];
         }
-        return new Batch(columns, rows.getWeights(), rows.getRowCount());
+        return projected;
     }
 
     /** Appends {@code count} rows of {@code source}, starting at {@code from}. */

@@ -30,6 +30,9 @@ public final class ColumnEvaluator {
     /** By output column, the index of its expression among the distinct ones. */
     private final int[] distinctIndexes;
 
+    /** By distinct expression, the input columns that it refers to. */
+    private final int[][] referencedColumns;
+
     private final RowKernel otherExpressions;
     private final RowKernel allExpressions;
 
@@ -45,6 +48,7 @@ public final class ColumnEvaluator {
             expressions = Arrays.stream(indexes).mapToObj(distinct::get).toList();
         }
 
+        /** Sets those of its elements of {@code columns} that are null. */
         void computeColumns(Batch rows, long[][] columns) {
             if (indexes.length > 0) {
                 Batch output = scratch.allocateBatch(indexes.length);
@@ -57,7 +61,9 @@ public final class ColumnEvaluator {
                     pool.freeTemporaryValues(output);
                 }
                 for (int index = 0; index < indexes.length; index++) {
-                    columns[indexes[index]] = output.getColumn(index);
+                    if (columns[indexes[index]] == null) {
+                        columns[indexes[index]] = output.getColumn(index);
+                    }
                 }
             }
         }
@@ -88,28 +94,48 @@ public final class ColumnEvaluator {
             functions[index] = VectorFunction.tryCreate(
                     distinct.get(index), context.getShard().getPool());
         }
+        referencedColumns = distinct.stream()
+                .map(expression -> Expressions.getReferencedColumns(expression).stream().toArray())
+                .toArray(int[][]::new);
         otherExpressions = new RowKernel(distinct, index -> functions[index] == null);
         allExpressions = new RowKernel(distinct, index -> !(distinct.get(index) instanceof Expression.ColumnReference));
     }
 
     /** Returns the columns, which are those of {@code rows} or scratch arrays. */
     public long[][] evaluate(Batch rows) {
+        return completeResults(rows, new long[functions.length][]);
+    }
+
+    /** Returns the old and the new columns. An expression of unchanged columns is unchanged. */
+    public UpdateBatch evaluate(UpdateBatch updates) {
         long[][] results = new long[functions.length][];
-        boolean hasGivenUp = false;
-        for (int index = 0; index < functions.length; index++) {
-            VectorFunction function = functions[index];
-            long[] words = function == null ? null : function.tryEvaluate(rows, scratch);
-            if (words != null) {
-                results[index] = words;
-            } else {
-                hasGivenUp |= function != null;
+        long[][] newColumns = completeResults(updates.getNewRows(), results);
+        long[][] unchangedResults = new long[functions.length][];
+        for (int index = 0; index < results.length; index++) {
+            if (!updates.isAnyChanged(referencedColumns[index])) {
+                unchangedResults[index] = results[index];
             }
         }
-        (hasGivenUp ? allExpressions : otherExpressions).computeColumns(rows, results);
-        long[][] columns = new long[distinctIndexes.length][];
-        for (int column = 0; column < columns.length; column++) {
-            columns[column] = results[distinctIndexes[column]];
+        return new UpdateBatch(completeResults(updates.getOldRows(), unchangedResults), newColumns, updates.count());
+    }
+
+    /** Computes the distinct expressions whose element of {@code results} is null, and returns the output columns. */
+    private long[][] completeResults(Batch rows, long[][] results) {
+        RowKernel kernel = null;
+        for (int index = 0; index < functions.length; index++) {
+            VectorFunction function = functions[index];
+            long[] words = results[index] != null || function == null ? results[index] : function.tryEvaluate(rows, scratch);
+            if (words != null) {
+                results[index] = words;
+            } else if (function != null) {
+                kernel = allExpressions;
+            } else if (kernel == null) {
+                kernel = otherExpressions;
+            }
         }
-        return columns;
+        if (kernel != null) {
+            kernel.computeColumns(rows, results);
+        }
+        return Batches.projectColumns(results, distinctIndexes);
     }
 }

@@ -2,8 +2,10 @@ package dev.lockstep.dataflow.runtime;
 
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.ValuePool;
+import dev.lockstep.expression.value.Measures;
 import java.util.Arrays;
 import java.util.function.Consumer;
+import java.util.function.LongBinaryOperator;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -11,155 +13,187 @@ import org.jspecify.annotations.Nullable;
  * Consolidates the rows of one timestamp: rows with equal keys add up their weights and measures. Handles are not
  * retained, so the accumulator must be drained before the pool's next sweep.
  *
- * <p>Chunks pass through dozens of accumulators in turn, and together their tables would not fit the cache. So unless it
- * had few keys last time, an accumulator only appends its input, and builds its table in one go when it is drained.
- * Beyond {@link #MAX_TABLE_KEY_COUNT} keys, as in the fan-out of one dimension row, it uses {@link OverflowPartitions}.
+ * <p>Chunks pass through dozens of accumulators in turn, and together their hash tables would not fit the cache. So an accumulator only
+ * appends its input, and sums it in place when it is drained or has grown severalfold. Beyond {@link #MAX_KEY_COUNT} keys, as in the
+ * fan-out of one dimension row, it uses {@link OverflowPartitions}.
  */
 public final class RowAccumulator {
-    private static final int MAX_EAGER_KEY_COUNT = 2500;
-    private static final int MAX_DEFERRED_ROWS = 1 << 17;
-
-    /** Leaves room for the deferred rows below a power of two. */
-    private static final int MAX_TABLE_KEY_COUNT = 380_000;
+    private static final int MIN_ROW_LIMIT = 4096;
+    private static final int MAX_ROW_LIMIT = 1 << 19;
+    private static final int ROW_LIMIT_PER_KEY = 4;
+    private static final int MAX_KEY_COUNT = 380_000;
+    private static final int MAX_UPDATE_COUNT = 1 << 18;
 
     private final int keyCount;
     private final int width;
-    private final ValuePool pool;
     private final Scratch scratch;
+    private final LongBinaryOperator measureAdder;
 
-    /** The values of a key are its measures and its weight. Keys stay in order, so the two rows of an update stay adjacent. */
-    private final KeyTable table;
+    /** The keys, the measures and the weight. Keys stay in order, so the two rows of an update stay adjacent. */
+    private final RowBuffer rows;
 
-    private final ChunkBuffer deferredRows;
-    private final Consumer<Batch> deferredAdder = this::sumRows;
-
-    private @Nullable DistinctUpdates distinctUpdates;
+    private final Consumer<Batch> appender = this::appendOrOverflow;
+    private @Nullable UpdateBuffer updates;
     private @Nullable OverflowPartitions overflow;
     private int[] partitionColumns;
+
+    /** The number of leading rows whose keys are distinct. */
+    private int summedCount;
+
+    private int drainedKeyCount;
 
     public RowAccumulator(int keyCount, int measureCount, ValuePool pool, Scratch scratch) {
         this.keyCount = keyCount;
         this.width = keyCount + measureCount;
-        this.pool = pool;
         this.scratch = scratch;
-        table = new KeyTable(keyCount, measureCount + 1, scratch);
-        deferredRows = new ChunkBuffer(width, scratch);
+        measureAdder = (left, right) -> Measures.add(left, right, pool);
+        rows = new RowBuffer(width + 1, scratch);
         partitionColumns = Batches.listRange(0, keyCount);
     }
 
-    /** Names columns that usually identify a row, so that a timestamp of only updates of different rows needs no summing. */
+    /** Names columns that usually identify a row, so that the only update of a row needs no summing. */
     public void expectUpdates(int[] identifyingColumns) {
-        distinctUpdates = new DistinctUpdates(width, identifyingColumns, scratch);
+        updates = new UpdateBuffer(width, identifyingColumns, scratch);
         partitionColumns = identifyingColumns;
     }
 
     public boolean isEmpty() {
-        return !hasRowsToSum() && (distinctUpdates == null || distinctUpdates.isEmpty());
+        return rows.getRowCount() == 0 && overflow == null && (updates == null || updates.getUpdateCount() == 0);
     }
 
     /** Returns the number of distinct keys at the last drain, including those whose sums were 0. */
     public int getDrainedKeyCount() {
-        return table.getPreviousSize();
+        return drainedKeyCount;
     }
 
     /** Adds a chunk whose columns are the keys followed by the measures. */
-    public void addRows(Batch rows) {
-        if (distinctUpdates != null && !hasRowsToSum()) {
-            if (distinctUpdates.getUpdateCount() < MAX_TABLE_KEY_COUNT && distinctUpdates.tryAddRows(rows)) {
-                return;
-            }
-            distinctUpdates.drain(this::addRowsToSum);
+    public void addRows(Batch chunk) {
+        if (updates == null || overflow != null) {
+            appendOrOverflow(chunk);
+        } else {
+            addUpdates(UpdateBatch.extractUpdates(chunk, scratch, appender));
         }
-        addRowsToSum(rows);
     }
 
-    /** Passes each key and measure to {@code visitor}. Returns false instead if some rows are outside the table. */
+    public void addUpdates(UpdateBatch chunk) {
+        if (updates == null || overflow != null) {
+            chunk.forEachChunk(scratch, appender);
+        } else if (!chunk.isEmpty()) {
+            if (updates.getUpdateCount() + chunk.count() > MAX_UPDATE_COUNT) {
+                updates.drainRows(appender);
+            }
+            updates.addUpdates(chunk, appender);
+        }
+    }
+
+    /** Passes each distinct key and its measures to {@code visitor}. Returns false instead if some rows are held elsewhere. */
     public boolean tryVisitWords(LongConsumer visitor) {
-        if (overflow != null || distinctUpdates != null || !deferredRows.isEmpty()) {
+        if (overflow != null || updates != null) {
             return false;
         }
+        sumRows();
         for (int column = 0; column < width; column++) {
-            Arrays.stream(table.getColumn(column), 0, table.getSize()).forEach(visitor);
+            Arrays.stream(rows.getColumns()[column], 0, rows.getRowCount()).forEach(visitor);
         }
         return true;
     }
 
-    private boolean hasRowsToSum() {
-        return table.getSize() > 0 || !deferredRows.isEmpty() || overflow != null;
-    }
-
-    private void addRowsToSum(Batch rows) {
-        if (table.getPreviousSize() <= MAX_EAGER_KEY_COUNT) {
-            sumRows(rows);
-        } else {
-            deferredRows.appendRows(rows, 0, rows.getRowCount());
-            if (deferredRows.getRowCount() >= MAX_DEFERRED_ROWS) {
-                deferredRows.drain(deferredAdder);
-            }
-        }
-        if (table.getSize() >= MAX_TABLE_KEY_COUNT) {
-            if (overflow == null) {
-                overflow = new OverflowPartitions(width, partitionColumns, scratch);
-            }
-            drainTable(Scratch.CHUNK_ROWS, overflow::addRows);
-        }
-    }
-
     /** Passes the rows with a nonzero weight or measure to {@code consumer} in chunks, and removes all rows. */
     public void drain(Consumer<Batch> consumer) {
-        if (distinctUpdates != null) {
-            distinctUpdates.drain(consumer);
-        }
-        drain(Scratch.CHUNK_ROWS, consumer);
+        drain(chunk -> chunk.forEachChunk(scratch, consumer), consumer);
     }
 
-    /** Like {@link #drain(Consumer)}, for an accumulator that does not {@link #expectUpdates}. */
-    public void drain(int maxChunkRows, Consumer<Batch> consumer) {
-        if (!hasRowsToSum()) {
-            return;
+    /** Like {@link #drain(Consumer)}, but first passes the updates that needed no summing to {@code updateConsumer}. */
+    public void drain(Consumer<UpdateBatch> updateConsumer, Consumer<Batch> consumer) {
+        if (updates != null && overflow == null && updates.getUpdateCount() + rows.getRowCount() <= MAX_UPDATE_COUNT) {
+            updates.drainUpdates(rows, updateConsumer, appender);
+        } else if (updates != null) {
+            updates.drainRows(appender);
         }
-        deferredRows.drain(deferredAdder);
         OverflowPartitions partitions = overflow;
         overflow = null;
         if (partitions == null) {
-            drainTable(maxChunkRows, consumer);
+            drainRows(consumer);
         } else {
-            drainTable(Scratch.CHUNK_ROWS, partitions::addRows);
-            partitions.drain(deferredAdder, () -> drainTable(maxChunkRows, consumer));
+            drainRows(partitions::addRows);
+            partitions.drain(this::appendRows, () -> drainRows(consumer));
         }
     }
 
-    private void drainTable(int maxChunkRows, Consumer<Batch> consumer) {
-        table.releaseSlots();
+    private void appendOrOverflow(Batch chunk) {
+        appendRows(chunk);
+        if (summedCount >= MAX_KEY_COUNT) {
+            if (overflow == null) {
+                overflow = new OverflowPartitions(width, partitionColumns, scratch);
+            }
+            drainRows(overflow::addRows);
+        }
+    }
+
+    private void appendRows(Batch chunk) {
+        int count = chunk.getRowCount();
+        int offset = rows.addRows(count);
+        long[][] columns = rows.getColumns();
+        for (int column = 0; column < width; column++) {
+            System.arraycopy(chunk.getColumn(column), 0, columns[column], offset, count);
+        }
+        System.arraycopy(chunk.getWeights(), 0, columns[width], offset, count);
+        if (rows.getRowCount() + Scratch.CHUNK_ROWS > getRowLimit()) {
+            sumRows();
+        }
+    }
+
+    /** Only an overflow partition can have so many keys that the limit exceeds {@link #MAX_ROW_LIMIT}. */
+    private int getRowLimit() {
+        long expectedKeyCount = Math.max(summedCount, drainedKeyCount);
+        return Math.max(
+                Math.clamp(ROW_LIMIT_PER_KEY * expectedKeyCount, MIN_ROW_LIMIT, MAX_ROW_LIMIT),
+                summedCount + summedCount / 4);
+    }
+
+    private void sumRows() {
+        int count = rows.getRowCount();
+        if (count == summedCount) {
+            return;
+        }
+        scratch.chargeRows(count - summedCount);
+        long[][] columns = rows.getColumns();
+        try (RepeatedKeys keys = new RepeatedKeys(Arrays.copyOf(columns, keyCount), count, scratch)) {
+            if (keys.getRepeatedCount() > 0) {
+                for (int column = keyCount; column <= width; column++) {
+                    if (!Sums.areZero(columns[column], count)) {
+                        Sums.addRepeatedRows(columns[column], keys, column < width ? measureAdder : Math::addExact);
+                    }
+                }
+                rows.retainRows(keys.listFirstRows(), keys.getKeyCount());
+            }
+        }
+        summedCount = rows.getRowCount();
+    }
+
+    private void drainRows(Consumer<Batch> consumer) {
+        if (rows.getRowCount() == 0) {
+            return;
+        }
+        sumRows();
         long mark = scratch.getMark();
-        for (int from = 0, to; from < table.getSize(); from = to) {
-            to = Math.min(table.getSize(), from + maxChunkRows);
+        for (int from = 0, to; from < summedCount; from = to) {
+            to = Math.min(summedCount, from + Scratch.CHUNK_ROWS);
             // A retraction that ends a full chunk moves to the next one, which may start with its insertion.
-            to -= to < table.getSize() && table.getColumn(width)[to - 1] < 0 ? 1 : 0;
-            long[][] columns = table.copyColumns(width + 1, from, to - from);
+            to -= to < summedCount && rows.getColumns()[width][to - 1] < 0 ? 1 : 0;
+            long[][] columns = new long[width][];
+            for (int column = 0; column < width; column++) {
+                columns[column] = rows.readChunk(column, from, to - from);
+            }
             Batch chunk = Sums.dropZeroRows(
-                    new Batch(Arrays.copyOf(columns, width), columns[width], to - from), keyCount, scratch);
+                    new Batch(columns, rows.readChunk(width, from, to - from), to - from), keyCount, scratch);
             if (!chunk.isEmpty()) {
                 consumer.accept(chunk);
             }
             scratch.release(mark);
         }
-        table.clear();
-    }
-
-    private void sumRows(Batch rows) {
-        int count = rows.getRowCount();
-        if (count == 0) {
-            return;
-        }
-        scratch.chargeRows(count);
-        long mark = scratch.getMark();
-        int[] groups = scratch.allocateIndexes();
-        table.numberKeys(rows, groups);
-        for (int column = keyCount; column < width; column++) {
-            Sums.addMeasures(rows.getColumn(column), groups, count, table.getColumn(column), pool);
-        }
-        Sums.addWeights(rows.getWeights(), groups, count, table.getColumn(width));
-        scratch.release(mark);
+        drainedKeyCount = summedCount;
+        summedCount = 0;
+        rows.clear();
     }
 }

@@ -109,7 +109,10 @@ public final class Scratch {
 
     /** Sets the first {@code count} elements of {@code selection} to their own indexes. */
     public static void listAllRows(int[] selection, int count) {
-        System.arraycopy(ALL_ROWS, 0, selection, 0, count);
+        System.arraycopy(ALL_ROWS, 0, selection, 0, Math.min(count, CHUNK_ROWS));
+        for (int row = CHUNK_ROWS; row < count; row++) {
+            selection[row] = row;
+        }
     }
 
     /** Charges rows to the current {@link WorkBudget}, in batches, because finding that costs as much as a small chunk. */
@@ -172,6 +175,16 @@ public final class Scratch {
             gathered[index] = words[indexes[from + index]];
         }
         return gathered;
+    }
+
+    /** Returns an array that starts with {@code count} words from index {@code from} on: {@code words} itself or a copy. */
+    public long[] sliceWords(long[] words, int from, int count) {
+        if (from == 0) {
+            return words;
+        }
+        long[] slice = allocateColumn();
+        System.arraycopy(words, from, slice, 0, count);
+        return slice;
     }
 
     /** Passes a batch of any size to {@code consumer} in chunks. */

@@ -50,6 +50,11 @@ public abstract class StreamOperator {
     /** Processes a nonempty chunk. Scratch arrays allocated here are released on return. */
     protected abstract void accept(int inputIndex, Batch rows);
 
+    /** Like {@link #accept}, for a nonempty chunk of updates. An operator overrides this to process unchanged columns once. */
+    protected void acceptUpdates(int inputIndex, UpdateBatch updates) {
+        updates.forEachChunk(scratch, rows -> accept(inputIndex, rows));
+    }
+
     /** Emits the rest of the timestamp's output, once all input has arrived. */
     protected void flush() {}
 
@@ -66,6 +71,13 @@ public abstract class StreamOperator {
         countRows(rows.getRowCount());
         for (Edge edge : consumers) {
             edge.operator().push(edge.inputIndex(), rows);
+        }
+    }
+
+    protected final void emitUpdates(UpdateBatch updates) {
+        countRows(2 * updates.count());
+        for (Edge edge : consumers) {
+            edge.operator().pushUpdates(edge.inputIndex(), updates);
         }
     }
 
@@ -88,26 +100,36 @@ public abstract class StreamOperator {
         if (failure == null && !rows.isEmpty()) {
 
             inputRowCount += rows.getRowCount();
-            runOperator(inputIndex, rows);
+            runOperator(inputIndex, rows, null);
+        }
+    }
+
+    public final void pushUpdates(int inputIndex, UpdateBatch updates) {
+        if (failure == null && !updates.isEmpty()) {
+            inputRowCount += 2L * updates.count();
+            runOperator(inputIndex, null, updates);
         }
     }
 
     public final void finishInput() {
         if (failure == null) {
-            runOperator(0, null);
+            runOperator(0, null, null);
         }
     }
 
-    /** Accepts {@code rows}, or flushes if they are null. After an unexpected exception the timer still names the operator. */
-    private void runOperator(int inputIndex, @Nullable Batch rows) {
+    /** Accepts {@code rows} or {@code updates}, or flushes if both are null. After an unexpected exception the timer still names the operator. */
+    private void runOperator(int inputIndex, @Nullable Batch rows, @Nullable UpdateBatch updates) {
         long mark = scratch.getMark();
         StreamOperator caller = timer.enterOperator(this);
         try {
-            if (rows == null) {
-                flush();
-            } else {
+            if (rows != null) {
                 countRows(rows.getRowCount());
                 accept(inputIndex, rows);
+            } else if (updates != null) {
+                countRows(2 * updates.count());
+                acceptUpdates(inputIndex, updates);
+            } else {
+                flush();
             }
         } catch (ResourceLimitException limit) {
             context.getShard().failures().reportFailure(this, requireNonNull(limit.getMessage()));

@@ -1,5 +1,6 @@
 package dev.lockstep.dataflow.runtime;
 
+import java.util.function.LongBinaryOperator;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.ValuePool;
@@ -17,13 +18,22 @@ public final class Sums {
     private static final int SMALL_BITS = 62;
 
     private static final long SMALL_BIAS = 1L << (SMALL_BITS - 1);
-    private static final long[] ZEROS = new long[Scratch.CHUNK_ROWS];
+    
+    /** A column of zeros, which must not be modified. */
+    @SuppressWarnings("MutablePublicArray")
+    public static final long[] ZEROS = new long[Scratch.CHUNK_ROWS];
 
     private Sums() {}
 
-    /** Returns whether the first {@code count} words of a chunk's column are all 0. */
+    /** Returns whether the first {@code count} words are all 0. */
     public static boolean areZero(long[] words, int count) {
-        return Arrays.equals(words, 0, count, ZEROS, 0, count);
+        for (int from = 0; from < count; from += ZEROS.length) {
+            int length = Math.min(ZEROS.length, count - from);
+            if (!Arrays.equals(words, from, from + length, ZEROS, 0, length)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** Returns whether one of the first {@code count} words is 0. */
@@ -51,6 +61,33 @@ public final class Sums {
                 sums[groups[row]] = Math.addExact(sums[groups[row]], weights[row]);
             }
         }
+    }
+
+    /** Adds the word of each repeated row to that of its key's first row, with {@code exactAdder} unless both are small. */
+    static void addRepeatedRows(long[] words, RepeatedKeys keys, LongBinaryOperator exactAdder) {
+        int[] repeatedRows = keys.getRepeatedRows();
+        int[] firstRows = keys.getFirstRows();
+        int count = keys.getRepeatedCount();
+        for (int index = addSmallRows(words, repeatedRows, firstRows, 0, count);
+                index < count;
+                index = addSmallRows(words, repeatedRows, firstRows, index + 1, count)) {
+            int row = repeatedRows[index];
+            words[firstRows[row]] = exactAdder.applyAsLong(words[firstRows[row]], words[row]);
+        }
+    }
+
+    /** Adds {@code repeatedRows[from..to)} to their first rows while the operands are small, and returns the next index. */
+    private static int addSmallRows(long[] words, int[] repeatedRows, int[] firstRows, int from, int to) {
+        for (int index = from; index < to; index++) {
+            int first = firstRows[repeatedRows[index]];
+            long term = words[repeatedRows[index]];
+            long sum = words[first];
+            if (!isSmall((sum + SMALL_BIAS) | (term + SMALL_BIAS))) {
+                return index;
+            }
+            words[first] = sum + term;
+        }
+        return to;
     }
 
     /** Sets {@code sums} to the sums of two columns of measures. */
@@ -105,6 +142,9 @@ public final class Sums {
     public static Batch dropZeroRows(Batch rows, int keyCount, Scratch scratch) {
         int rowCount = rows.getRowCount();
         if (!containsZero(rows.getWeights(), rowCount)) {
+            return rows;
+        }
+        if (keyCount < rows.getColumnCount() && !containsZero(rows.getColumn(rows.getColumnCount() - 1), rowCount)) {
             return rows;
         }
         long[] bits = scratch.allocateColumn();

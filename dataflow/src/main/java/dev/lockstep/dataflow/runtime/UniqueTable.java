@@ -48,10 +48,18 @@ public final class UniqueTable {
         long mark = scratch.getMark();
         Batch changes = Batches.projectColumns(delta, storedColumns);
         if (Updates.areUpdates(changes, keyColumns.length)) {
-            applyUpdates(changes);
+            applyUpdates(UpdateBatch.extractUpdates(changes, scratch, this::applyChanges));
         } else {
             applyChanges(dropOverwrittenRows(changes));
         }
+        scratch.release(mark);
+    }
+
+    /** Applies updates of a consolidated delta. */
+    public void addUpdates(UpdateBatch updates) {
+        long mark = scratch.getMark();
+        applyUpdates(updates.removeKeyChanges(keyColumns, scratch, moved -> moved.forEachChunk(scratch, this::addRows))
+                .projectColumns(storedColumns));
         scratch.release(mark);
     }
 
@@ -96,25 +104,17 @@ public final class UniqueTable {
     }
 
     /** Writes only the columns that change. In a consolidated delta, an update's old row is the stored one. */
-    private void applyUpdates(Batch updates) {
-        int count = updates.getRowCount() / 2;
-        long[][] keys = Updates.selectNewKeys(updates, keyColumns.length, scratch);
-
+    private void applyUpdates(UpdateBatch updates) {
+        int count = updates.count();
         int[] rows = scratch.allocateIndexes();
         long[] addresses = scratch.allocateColumn();
         long[] oldWords = scratch.allocateColumn();
-        table.findOrInsertAll(keys, count, rows);
+        table.findOrInsertAll(updates.newColumns(), count, rows);
         table.getAddresses(rows, count, addresses);
-        for (int column = keys.length; column < storedColumns.length; column++) {
-            if (!Updates.isUnchanged(updates.getColumn(column), count)) {
+        for (int column = keyColumns.length; column < storedColumns.length; column++) {
+            if (updates.isChanged(column)) {
                 Memory.gatherWords(addresses, count, column, oldWords, 0);
-                table.setAll(
-                        rows,
-                        addresses,
-                        count,
-                        column,
-                        oldWords,
-                        Updates.selectNewWords(updates.getColumn(column), count, scratch));
+                table.setAll(rows, addresses, count, column, oldWords, updates.newColumns()[column]);
             }
         }
     }

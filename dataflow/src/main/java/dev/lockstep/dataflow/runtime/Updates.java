@@ -1,5 +1,6 @@
 package dev.lockstep.dataflow.runtime;
 
+import java.util.function.Consumer;
 import dev.lockstep.core.Batch;
 import java.util.Arrays;
 import java.util.stream.LongStream;
@@ -30,14 +31,29 @@ public final class Updates {
         return true;
     }
 
-    /** Returns a scratch column with each old word followed by its new word. */
-    public static long[] interleaveWords(long[] oldWords, long[] newWords, int updateCount, Scratch scratch) {
-        long[] words = scratch.allocateColumn();
-        for (int update = 0; update < updateCount; update++) {
-            words[2 * update] = oldWords[update];
-            words[2 * update + 1] = newWords[update];
+    /** Returns the updates of a chunk, and passes its other rows to {@code otherRows}, if there are any. */
+    static Batch selectUpdates(Batch rows, Scratch scratch, Consumer<Batch> otherRows) {
+        if (areUpdates(rows, 0)) {
+            return rows;
         }
-        return words;
+        if (!Batches.containsRetraction(rows)) {
+            otherRows.accept(rows);
+            return createBatch(rows.getColumns(), 0);
+        }
+        long[] weights = rows.getWeights();
+        int[] paired = scratch.allocateIndexes();
+        int[] others = scratch.allocateIndexes();
+        int pairedCount = 0;
+        for (int row = 0; row < rows.getRowCount(); row++) {
+            if (weights[row] == -1 && row + 1 < rows.getRowCount() && weights[row + 1] == 1) {
+                paired[pairedCount++] = row++;
+                paired[pairedCount++] = row;
+            } else {
+                others[row - pairedCount] = row;
+            }
+        }
+        otherRows.accept(scratch.selectRows(rows, others, rows.getRowCount() - pairedCount));
+        return scratch.gatherRows(rows, paired, 0, pairedCount);
     }
 
     /** Returns the leading columns of a chunk of updates with one word per update, in scratch arrays. */

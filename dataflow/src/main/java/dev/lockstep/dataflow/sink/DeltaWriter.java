@@ -1,5 +1,6 @@
 package dev.lockstep.dataflow.sink;
 
+import dev.lockstep.dataflow.runtime.UpdateBatch;
 import com.google.common.primitives.Bytes;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.ByteWriter;
@@ -30,6 +31,11 @@ final class DeltaWriter {
     @SuppressWarnings("ArrayRecordComponent")
     private record Block(int route, int rowCount, long checksum, byte[] bytes) {}
 
+    private interface BlockEncoder {
+        /** Appends the changes from {@code from} up to {@code to} as one block, and returns its row count. */
+        int encodeBlock(int from, int to, ByteWriter writer);
+    }
+
     /** @param viewIds by route index */
     DeltaWriter(int[] viewIds, DeltaCodec codec, ValuePool pool, Scratch scratch) {
         this.viewIds = viewIds;
@@ -46,23 +52,54 @@ final class DeltaWriter {
      * @param ends by route, where its rows end in {@code sortedRows}
      */
     void addRows(Batch rows, int[] sortedRows, int[] ends) {
-        long valueBytes = Handles.sumByteCounts(rows, pool);
+        long[] checksums = scratch.allocateColumn();
+        DeltaChecksum.computeByRow(rows, pool, checksums);
+        addBlocks(
+                Handles.sumByteCounts(rows, pool),
+                ends.length == 1 ? checksums : scratch.gatherWords(checksums, sortedRows, 0, rows.getRowCount()),
+                ends,
+                (from, to, writer) -> {
+                    codec.encode(rows, sortedRows, from, to, pool, writer);
+                    return to - from;
+                });
+    }
+
+    /** Adds updates that are ordered by route; {@code ends} has the end of each route's. */
+    void addUpdates(UpdateBatch updates, int[] ends) {
+        long valueBytes = Handles.sumByteCounts(updates.getNewRows(), pool);
+        for (int column = 0; column < updates.getColumnCount(); column++) {
+            if (updates.isChanged(column)) {
+                valueBytes += Handles.sumByteCounts(updates.oldColumns()[column], updates.count(), pool);
+            }
+        }
+        addBlocks(valueBytes, DeltaChecksum.computeByUpdate(updates, pool, scratch), ends, (from, to, writer) -> {
+            codec.encodeUpdates(updates.oldColumns(), updates.newColumns(), from, to, pool, writer);
+            return 2 * (to - from);
+        });
+    }
+
+    /**
+     * Adds a block for each route that has changes.
+     *
+     * @param valueBytes the size of the values that the changes' handles refer to
+     * @param checksums of the changes, in the order of their routes
+     */
+    private void addBlocks(long valueBytes, long[] checksums, int[] ends, BlockEncoder encoder) {
         if (!charge.tryAddEncodedBytes(valueBytes)) {
             return;
         }
         areBlocksSorted = blocks.isEmpty();
         long encodedBytes = 0;
-        long[] rowChecksums = scratch.allocateColumn();
-        DeltaChecksum.computeByRow(rows, pool, rowChecksums);
         for (int route = 0, from = 0; route < ends.length; from = ends[route++]) {
-            if (from < ends[route]) {
+            int to = ends[route];
+            if (from < to) {
                 long checksum = 0;
-                for (int index = from; index < ends[route]; index++) {
-                    checksum += rowChecksums[sortedRows[index]];
+                for (int index = from; index < to; index++) {
+                    checksum += checksums[index];
                 }
                 ByteWriter writer = scratch.getEmptyWriter();
-                codec.encode(rows, sortedRows, from, ends[route], pool, writer);
-                blocks.add(new Block(route, ends[route] - from, checksum, writer.toByteArray()));
+                int rowCount = encoder.encodeBlock(from, to, writer);
+                blocks.add(new Block(route, rowCount, checksum, writer.toByteArray()));
                 encodedBytes += writer.getSize();
             }
         }

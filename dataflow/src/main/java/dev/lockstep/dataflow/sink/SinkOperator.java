@@ -1,5 +1,6 @@
 package dev.lockstep.dataflow.sink;
 
+import dev.lockstep.dataflow.runtime.UpdateBatch;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
@@ -163,6 +164,19 @@ public final class SinkOperator extends StreamOperator implements ViewMapper.Rec
     }
 
     @Override
+    protected void acceptUpdates(int inputIndex, UpdateBatch updates) {
+        UpdateBatch routed = mapper.mapUpdates(updates, this);
+        if (routed.isEmpty()) {
+            return;
+        }
+        if (pendingRows == null) {
+            publishUpdates(routed.dropUnchanged(scratch));
+        } else {
+            pendingRows.addUpdates(routed);
+        }
+    }
+
+    @Override
     public void acceptRows(Batch routedRows) {
         if (pendingRows == null) {
             publishRows(Updates.dropUnchanged(routedRows, scratch));
@@ -179,7 +193,7 @@ public final class SinkOperator extends StreamOperator implements ViewMapper.Rec
     @Override
     protected void flush() {
         if (pendingRows != null && !pendingRows.isEmpty()) {
-            pendingRows.drain(this::publishRows);
+            pendingRows.drain(this::publishUpdates, this::publishRows);
         }
     }
 
@@ -199,6 +213,28 @@ public final class SinkOperator extends StreamOperator implements ViewMapper.Rec
             collector.accept(Batches.projectColumns(routedRows, viewColumns));
         } else if (isPublishing) {
             writer.addRows(Batches.projectColumns(routedRows, viewColumns), sortedRows, ends);
+        }
+    }
+
+    /** Like {@link #publishRows}, for updates whose route is unchanged. */
+    private void publishUpdates(UpdateBatch routed) {
+        if (collector != null) {
+            routed.forEachChunk(scratch, this::publishRows);
+            return;
+        }
+        int[] ends = new int[routeCount];
+        int[] order = sortByRoute(routed.getNewRows(), ends);
+        UpdateBatch unsorted = routed.projectColumns(storedColumns);
+        UpdateBatch sorted = routeCount == 1 ? unsorted : unsorted.gatherUpdates(order, routed.count(), scratch);
+        for (int route = 0, from = 0; route < storedViews.size(); from = ends[route++]) {
+            if (from < ends[route]) {
+                long mark = scratch.getMark();
+                storedViews.get(route).addUpdates(sorted.sliceUpdates(from, ends[route], scratch));
+                scratch.release(mark);
+            }
+        }
+        if (isPublishing) {
+            writer.addUpdates(sorted.projectColumns(viewColumns), ends);
         }
     }
 

@@ -1,5 +1,7 @@
 package dev.lockstep.dataflow.sink;
 
+import dev.lockstep.dataflow.runtime.UpdateBatch;
+import java.util.function.Consumer;
 import com.google.common.collect.ObjectArrays;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.Words;
@@ -51,7 +53,7 @@ final class ViewMapper {
             applyPredicate(predicate.evaluate(rows)[0], rows, routes, receiver);
         }
         long[][] columns = ObjectArrays.concat(projection.evaluate(rows), routes);
-        Batch routed = dropUnroutedRows(new Batch(columns, rows.getWeights(), rows.getRowCount()), routes);
+        Batch routed = scratch.selectNonzeroRows(new Batch(columns, rows.getWeights(), rows.getRowCount()), markRoutedRows(routes, rows.getRowCount()));
         long[] keptRoutes = routed.getColumn(columns.length - 1);
         Batch valid = Batches.removeErrorRows(
                 routed,
@@ -61,6 +63,29 @@ final class ViewMapper {
         if (!valid.isEmpty()) {
             receiver.acceptRows(valid);
         }
+    }
+
+    /**
+     * Returns the updates that stay in one view, followed by a column with their route index. The other rows, and all rows of a chunk
+     * with an error, go to {@code receiver}.
+     */
+    UpdateBatch mapUpdates(UpdateBatch input, Receiver receiver) {
+        Consumer<Batch> rowMapper = rows -> mapRows(rows, receiver);
+        UpdateBatch updates = input.removeKeyChanges(routeTable.getColumns(), scratch, moved -> moved.forEachChunk(scratch, rowMapper));
+        UpdateBatch results = predicate == null ? null : predicate.evaluate(updates);
+        if (!updates.containsError(routeTable.getColumns()) && (results == null || results.isInline(0))) {
+            if (results != null) {
+                updates = updates.filterRows(results.oldColumns()[0], results.newColumns()[0], scratch, rowMapper);
+            }
+            UpdateBatch projected = projection.evaluate(updates);
+            if (!projected.containsError(viewColumns)) {
+                long[] routes = routeTable.findRoutes(updates.getNewRows());
+                long[] conditions = markRoutedRows(routes, updates.count());
+                return projected.appendColumns(routes).filterRows(conditions, conditions, scratch, _ -> {});
+            }
+        }
+        updates.forEachChunk(scratch, rowMapper);
+        return updates.sliceUpdates(0, 0, scratch);
     }
 
     /** Raises the error of a route column for each view that the row's other route columns and the predicate allow. */
@@ -94,12 +119,13 @@ final class ViewMapper {
         }
     }
 
-    private Batch dropUnroutedRows(Batch rows, long[] routes) {
+    /** Returns a scratch column that is 0 for the rows without a route. */
+    private long[] markRoutedRows(long[] routes, int count) {
         long[] conditions = scratch.allocateColumn();
         long noRoute = routeCount;
-        for (int row = 0; row < rows.getRowCount(); row++) {
+        for (int row = 0; row < count; row++) {
             conditions[row] = routes[row] ^ noRoute;
         }
-        return scratch.selectNonzeroRows(rows, conditions);
+        return conditions;
     }
 }

@@ -1,5 +1,6 @@
 package dev.lockstep.dataflow.sink;
 
+import dev.lockstep.dataflow.runtime.UpdateBatch;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.DataType;
 import dev.lockstep.dataflow.read.ViewSource;
@@ -58,6 +59,15 @@ final class ViewRows {
             } else {
                 table.set(rows[index], width, weight);
             }
+        }
+    }
+
+    /** Applies updates of a consolidated delta. */
+    void addUpdates(UpdateBatch updates) {
+        if (uniqueRows == null) {
+            updates.forEachChunk(scratch, this::addRows);
+        } else {
+            uniqueRows.addUpdates(updates);
         }
     }
 
