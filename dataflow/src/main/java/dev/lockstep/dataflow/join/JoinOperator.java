@@ -1,5 +1,6 @@
 package dev.lockstep.dataflow.join;
 
+import dev.lockstep.dataflow.runtime.UpdateBatch;
 import com.google.common.primitives.Ints;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.Words;
@@ -139,6 +140,11 @@ abstract class JoinOperator extends StreamOperator {
         if (count > 0) {
             emit(scratch.selectRows(Batches.projectColumns(pairs, outputColumns), selection, count));
         }
+    }
+
+    /** Like {@link #emitPairs}, for updates of pairs. */
+    final void emitPairUpdates(UpdateBatch pairs, int[] selection, int count) {
+        emitUpdates(pairs.projectColumns(outputColumns).selectUpdates(selection, count, scratch));
     }
 
     /** Returns a scratch array whose first {@code count} elements are their own indexes. */

@@ -1,5 +1,10 @@
 package dev.lockstep.dataflow.join;
 
+import com.google.common.primitives.Ints;
+import java.util.Arrays;
+import dev.lockstep.dataflow.runtime.Updates;
+import dev.lockstep.dataflow.runtime.Sums;
+import dev.lockstep.dataflow.runtime.UpdateBatch;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.core.Batch;
@@ -104,8 +109,39 @@ public final class LookupJoin extends JoinOperator {
         } else if (inputIndex == LEFT_INPUT) {
             joinLeftChunk(passErrorKeys(rows));
         } else {
-            joinRightChunk(rows);
+            joinRightChunk(dropUnusedUpdates(rows));
         }
+    }
+
+    /** An inner join that stores no left rows looks up an update's unchanged key once. */
+    @Override
+    protected void acceptUpdates(int inputIndex, UpdateBatch input) {
+        if (inputIndex != LEFT_INPUT || input.containsError(leftKeys)) {
+            super.acceptUpdates(inputIndex, input);
+        } else if (leftDelta != null) {
+            leftDelta.addUpdates(input);
+        } else if (left instanceof DerivedSide && kind == JoinKind.INNER && !hasResidual()) {
+            joinLeftUpdates(input.removeKeyChanges(leftKeys, scratch, moved -> super.acceptUpdates(inputIndex, moved)));
+        } else {
+            super.acceptUpdates(inputIndex, input);
+        }
+    }
+
+    private void joinLeftUpdates(UpdateBatch updates) {
+        long[][] rightColumns = scratch.allocateColumns(rightCount);
+        int[] matches = scratch.allocateIndexes();
+        int matchCount = readRightRows(updates.getNewRows(), rightColumns, matches);
+        emitPairUpdates(updates.appendColumns(rightColumns), matches, matchCount);
+    }
+
+    /** Drops the right updates that change only columns of other joins, because finding their left rows is costly. */
+    private Batch dropUnusedUpdates(Batch rows) {
+        long[][] columns = new long[rightCount][];
+        Arrays.fill(columns, Sums.ZEROS);
+        for (int column : Ints.concat(rightKeys, neededRightColumns)) {
+            columns[column] = rows.getColumn(column);
+        }
+        return Updates.dropUnchanged(new Batch(columns, rows.getWeights(), rows.getRowCount()), scratch);
     }
 
     @Override
@@ -176,6 +212,9 @@ public final class LookupJoin extends JoinOperator {
     }
 
     private void joinRightChunk(Batch rows) {
+ if (rows.isEmpty()) {
+return;
+}
         left.forEachAffectedPair(rows, rightKeys, (leftChunk, _, rightIndexes) -> {
             int count = leftChunk.getRowCount();
             Batch rightChunk = scratch.gatherRows(rows, rightIndexes, 0, count);

@@ -4,7 +4,7 @@ import dev.lockstep.core.Batch;
 import dev.lockstep.dataflow.runtime.Arrangement;
 import dev.lockstep.dataflow.runtime.Batches;
 import dev.lockstep.dataflow.runtime.ColumnEvaluator;
-import dev.lockstep.dataflow.runtime.KeyTable;
+import dev.lockstep.dataflow.runtime.RepeatedKeys;
 import dev.lockstep.dataflow.runtime.OperatorContext;
 import dev.lockstep.dataflow.runtime.ResourceLimitException;
 import dev.lockstep.dataflow.runtime.ResourceLimits;
@@ -170,14 +170,10 @@ public final class MultimapJoin extends JoinOperator {
         rightSide.addRows(rows, null);
         markNonemptyGroups(rows, rightKeys, changes);
         Batch keys = Batches.projectColumns(rows, rightKeys);
-        int[] groups = scratch.allocateIndexes();
-        KeyTable distinctKeys = new KeyTable(rightKeys.length, 0, scratch);
-        distinctKeys.numberKeys(keys, groups);
-        distinctKeys.clear();
-        for (int row = 0, groupCount = 0; row < count; row++) {
-            boolean isFirstOfKey = groups[row] == groupCount;
-            groupCount += isFirstOfKey ? 1 : 0;
-            changes[row] = isFirstOfKey ? changes[row] - before[row] : 0;
+        try (RepeatedKeys repeated = new RepeatedKeys(keys.getColumns(), count, scratch)) {
+            for (int row = 0; row < count; row++) {
+                changes[row] = repeated.getFirstRows()[row] == row ? changes[row] - before[row] : 0;
+            }
         }
         changedKeys.addRows(new Batch(keys.getColumns(), changes, count));
     }

@@ -7,7 +7,6 @@ import dev.lockstep.dataflow.runtime.Arrangement;
 import dev.lockstep.dataflow.runtime.Batches;
 import dev.lockstep.dataflow.runtime.CountingSort;
 import dev.lockstep.dataflow.runtime.HeapLedger;
-import dev.lockstep.dataflow.runtime.KeyTable;
 import dev.lockstep.dataflow.runtime.OperatorContext;
 import dev.lockstep.dataflow.runtime.RowAccumulator;
 import dev.lockstep.dataflow.runtime.Scratch;

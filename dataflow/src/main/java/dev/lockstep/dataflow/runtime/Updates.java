@@ -58,23 +58,20 @@ public final class Updates {
 
     /** Returns the leading columns of a chunk of updates with one word per update, in scratch arrays. */
     public static long[][] selectNewKeys(Batch updates, int keyCount, Scratch scratch) {
-        long[][] keys = new long[keyCount][];
+        long[][] keys = scratch.allocateColumns(keyCount);
         for (int column = 0; column < keyCount; column++) {
-            keys[column] = selectNewWords(updates.getColumn(column), updates.getRowCount() / 2, scratch);
+            long[] words = updates.getColumn(column);
+            long[] newWords = keys[column];
+            for (int update = 0; update < updates.getRowCount() / 2; update++) {
+                newWords[update] = words[2 * update + 1];
+            }
         }
         return keys;
     }
 
-    /** Returns a scratch column with the new word of each update. */
-    static long[] selectNewWords(long[] words, int updateCount, Scratch scratch) {
-        long[] newWords = scratch.allocateColumn();
-        for (int update = 0; update < updateCount; update++) {
-            newWords[update] = words[2 * update + 1];
-        }
-        return newWords;
-    }
 
-    static boolean isUnchanged(long[] words, int updateCount) {
+
+    private static boolean isUnchanged(long[] words, int updateCount) {
         long difference = 0;
         for (int update = 0; update < updateCount; update++) {
             difference |= words[2 * update] ^ words[2 * update + 1];
