@@ -26,13 +26,13 @@ public final class ColumnCodec {
     private static final int TAG_INLINE = 2;
 
     private static final int MAX_DICTIONARY_SIZE = 64;
-    private static final int DICTIONARY_SLOT_BITS = 9;
+    private static final int DICTIONARY_SLOT_BITS = 11;
     private static final long DICTIONARY_MULTIPLIER = 0x9E3779B97F4A7C15L;
     private static final int MIN_DICTIONARY_ROW_COUNT = 16;
     private static final long MIN_DICTIONARY_RANGE = 1L << 40;
 
     private long[] dictionary = new long[0];
-    /** The dictionary index plus 1, or 0 for an empty slot. */
+    /** The dictionary index plus 1, or 0 for an empty slot. All slots are empty between calls. */
     private byte[] dictionarySlots = new byte[0];
 
     private final InternBatch pendingValues = new InternBatch();
@@ -180,7 +180,6 @@ public final class ColumnCodec {
     private void allocateDictionary() {
         if (dictionary.length == 0) {
             dictionary = new long[1 << Byte.SIZE];
-            dictionarySlots = new byte[1 << DICTIONARY_SLOT_BITS];
         }
     }
 
@@ -189,25 +188,14 @@ public final class ColumnCodec {
             codes = new byte[count + count / 2];
         }
         allocateDictionary();
-        Arrays.fill(dictionarySlots, (byte) 0);
+        if (dictionarySlots.length == 0) {
+            dictionarySlots = new byte[1 << DICTIONARY_SLOT_BITS];
+        }
         int maxSize = Math.min(MAX_DICTIONARY_SIZE, count / 2 + 4);
-        int size = 0;
-        for (int index = 0; index < count; index++) {
-            long word = words[offset + index];
-            int slot = (int) (((word ^ (word >>> 29)) * DICTIONARY_MULTIPLIER) >>> (Long.SIZE - DICTIONARY_SLOT_BITS));
-            int code;
-            while ((code = dictionarySlots[slot] - 1) >= 0 && dictionary[code] != word) {
-                slot = (slot + 1) & (dictionarySlots.length - 1);
-            }
-            if (code < 0) {
-                if (size == maxSize) {
-                    return false;
-                }
-                code = size++;
-                dictionary[code] = word;
-                dictionarySlots[slot] = (byte) size;
-            }
-            codes[index] = (byte) code;
+        int size = assignCodes(words, offset, count, maxSize);
+        Arrays.fill(dictionarySlots, (byte) 0);
+        if (size > maxSize) {
+            return false;
         }
         writer.writeByte(DICTIONARY).writeByte(size);
         for (int code = 0; code < size; code++) {
@@ -215,6 +203,34 @@ public final class ColumnCodec {
         }
         writer.writeRaw(codes, 0, count);
         return true;
+    }
+
+    /**
+     * Fills the dictionary and the codes, and returns the dictionary's size, or stops once that exceeds {@code maxSize}. Each word is first
+     * written as a new entry, which an empty slot then refers to, so only a collision takes a branch.
+     */
+    private int assignCodes(long[] words, int offset, int count, int maxSize) {
+        long[] entries = dictionary;
+        byte[] slots = dictionarySlots;
+        byte[] wordCodes = codes;
+        int size = 0;
+        for (int index = 0; index < count; index++) {
+            long word = words[offset + index];
+            int slot = (int) (((word ^ (word >>> 29)) * DICTIONARY_MULTIPLIER) >>> (Long.SIZE - DICTIONARY_SLOT_BITS));
+            entries[size] = word;
+            int code = Math.min((slots[slot] - 1) & 0xFF, size);
+            while (entries[code] != word) {
+                slot = (slot + 1) & (slots.length - 1);
+                code = Math.min((slots[slot] - 1) & 0xFF, size);
+            }
+            slots[slot] = (byte) (code + 1);
+            wordCodes[index] = (byte) code;
+            size = Math.max(size, code + 1);
+            if (size > maxSize) {
+                break;
+            }
+        }
+        return size;
     }
 
     private void decodeDictionary(ByteReader reader, long[] words, int offset, int count, ValuePool pool) {

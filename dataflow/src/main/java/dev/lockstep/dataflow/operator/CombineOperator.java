@@ -29,7 +29,7 @@ import java.util.List;
  */
 public final class CombineOperator extends StreamOperator implements AccumulatingOperator {
     private static final int MIN_SAMPLE_ROWS = 64;
-    private static final double MAX_DISTINCT_FRACTION = 0.75;
+    private static final double MAX_DISTINCT_FRACTION = 0.55;
     private static final int BYPASS_STEP_COUNT = 50;
 
     private final int keyCount;

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class TopRows {
     static final int INITIAL_RESERVE = 8;
-    private static final int ROWS_PER_RESERVED_ROW = 8;
+    private static final int ROWS_PER_RESERVED_ROW = 32;
     private static final int MAX_ROWS_PER_RESERVED_ROW = 1024;
 
     /** One reserve takes at most one part in this many of the heap's room for caches. */
