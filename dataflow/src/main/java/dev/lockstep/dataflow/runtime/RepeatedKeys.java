@@ -14,8 +14,8 @@ import java.util.Arrays;
 public final class RepeatedKeys implements AutoCloseable {
     private static final int SLOTS_PER_ROW = 2;
 
-    /** The size of the hashes, the slots and three arrays of indexes. */
-    static final int BYTES_PER_ROW = Long.BYTES + (SLOTS_PER_ROW + 3) * Integer.BYTES;
+    /** The size of the hashes, the slots and four arrays of indexes. */
+    static final int BYTES_PER_ROW = Long.BYTES + (SLOTS_PER_ROW + 4) * Integer.BYTES;
 
     private static final int MIN_CAPACITY = 4096;
     private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
@@ -24,6 +24,7 @@ public final class RepeatedKeys implements AutoCloseable {
     private final int rowCount;
     private final int[] firstRows;
     private final int[] repeatedRows;
+    private final int[] originalRows;
 
     /** The rows of the next round, and later the result of {@link #listFirstRows}. */
     private final int[] selection;
@@ -37,6 +38,7 @@ public final class RepeatedKeys implements AutoCloseable {
         int capacity = IntMath.ceilingPowerOfTwo(Math.max(MIN_CAPACITY, rowCount));
         firstRows = scratch.getSlotArrays().takeArray(capacity);
         repeatedRows = scratch.getSlotArrays().takeArray(capacity);
+        originalRows = scratch.getSlotArrays().takeArray(capacity);
         selection = scratch.getSlotArrays().takeArray(capacity);
         if (keyColumns.length == 1) {
             matchHashes(keyColumns[0]);
@@ -63,6 +65,11 @@ public final class RepeatedKeys implements AutoCloseable {
     /** Returns an array that starts with the repeated rows, in no particular order. */
     public int[] getRepeatedRows() {
         return repeatedRows;
+    }
+
+    /** Returns, for each of the {@link #getRepeatedRows}, the first row with its key. */
+    public int[] getOriginalRows() {
+        return originalRows;
     }
 
     /** Returns, for each row, the first row with its key. */
@@ -97,6 +104,7 @@ public final class RepeatedKeys implements AutoCloseable {
     @Override
     public void close() {
         scratch.getSlotArrays().returnArray(selection, selection.length);
+        scratch.getSlotArrays().returnArray(originalRows, originalRows.length);
         scratch.getSlotArrays().returnArray(repeatedRows, repeatedRows.length);
         scratch.getSlotArrays().returnArray(firstRows, firstRows.length);
     }
@@ -163,11 +171,14 @@ public final class RepeatedKeys implements AutoCloseable {
             laterCount += (first - row) >>> (Integer.SIZE - 1);
         }
         int[] repeated = repeatedRows;
+        int[] originals = originalRows;
         int offset = repeatedCount;
         int collisionCount = 0;
         for (int index = 0; index < laterCount; index++) {
             int row = rows[index];
-            long difference = hashes[row] ^ hashes[firsts[row]];
+            int first = firsts[row];
+            long difference = hashes[row] ^ hashes[first];
+            originals[offset + index - collisionCount] = first;
             rows[collisionCount] = row;
             repeated[offset + index - collisionCount] = row;
             collisionCount += (int) ((difference | -difference) >>> (Long.SIZE - 1));
@@ -176,13 +187,15 @@ public final class RepeatedKeys implements AutoCloseable {
         return collisionCount;
     }
 
+    /** Given the other columns, a hash determines the last one. */
     private boolean haveEqualKeys(long[][] keyColumns) {
         int[] repeated = repeatedRows;
-        int[] firsts = firstRows;
+        int[] originals = originalRows;
         long difference = 0;
-        for (long[] words : keyColumns) {
+        for (int column = 0; column < keyColumns.length - 1; column++) {
+            long[] words = keyColumns[column];
             for (int index = 0; index < repeatedCount; index++) {
-                difference |= words[repeated[index]] ^ words[firsts[repeated[index]]];
+                difference |= words[repeated[index]] ^ words[originals[index]];
             }
         }
         return difference == 0;

@@ -161,9 +161,7 @@ public final class RowAccumulator {
         try (RepeatedKeys keys = new RepeatedKeys(Arrays.copyOf(columns, keyCount), count, scratch)) {
             if (keys.getRepeatedCount() > 0) {
                 for (int column = keyCount; column <= width; column++) {
-                    if (!Sums.areZero(columns[column], count)) {
-                        Sums.addRepeatedRows(columns[column], keys, column < width ? measureAdder : Math::addExact);
-                    }
+                    Sums.addRepeatedRows(columns[column], count, keys, column < width ? measureAdder : Math::addExact);
                 }
                 rows.retainRows(keys.listFirstRows(), keys.getKeyCount());
             }

@@ -25,15 +25,9 @@ public final class Sums {
 
     private Sums() {}
 
-    /** Returns whether the first {@code count} words are all 0. */
+    /** Returns whether the first {@code count} words of a chunk's column are all 0. */
     public static boolean areZero(long[] words, int count) {
-        for (int from = 0; from < count; from += ZEROS.length) {
-            int length = Math.min(ZEROS.length, count - from);
-            if (!Arrays.equals(words, from, from + length, ZEROS, 0, length)) {
-                return false;
-            }
-        }
-        return true;
+        return Arrays.equals(words, 0, count, ZEROS, 0, count);
     }
 
     /** Returns whether one of the first {@code count} words is 0. */
@@ -63,31 +57,28 @@ public final class Sums {
         }
     }
 
-    /** Adds the word of each repeated row to that of its key's first row, with {@code exactAdder} unless both are small. */
-    static void addRepeatedRows(long[] words, RepeatedKeys keys, LongBinaryOperator exactAdder) {
+    /** Adds the word of each repeated row to that of its key's first row, with {@code exactAdder} if a sum might not be small. */
+    static void addRepeatedRows(long[] words, int count, RepeatedKeys keys, LongBinaryOperator exactAdder) {
+        long bits = 0;
+        for (int row = 0; row < count; row++) {
+            bits |= words[row] ^ (words[row] << 1);
+        }
         int[] repeatedRows = keys.getRepeatedRows();
-        int[] firstRows = keys.getFirstRows();
-        int count = keys.getRepeatedCount();
-        for (int index = addSmallRows(words, repeatedRows, firstRows, 0, count);
-                index < count;
-                index = addSmallRows(words, repeatedRows, firstRows, index + 1, count)) {
-            int row = repeatedRows[index];
-            words[firstRows[row]] = exactAdder.applyAsLong(words[firstRows[row]], words[row]);
+        int[] originalRows = keys.getOriginalRows();
+        int repeatedCount = bits == 0 ? 0 : keys.getRepeatedCount();
+        if (countBits(bits) + countBits(count) <= SMALL_BITS) {
+            for (int index = 0; index < repeatedCount; index++) {
+                words[originalRows[index]] += words[repeatedRows[index]];
+            }
+            return;
+        }
+        for (int index = 0; index < repeatedCount; index++) {
+            words[originalRows[index]] = exactAdder.applyAsLong(words[originalRows[index]], words[repeatedRows[index]]);
         }
     }
 
-    /** Adds {@code repeatedRows[from..to)} to their first rows while the operands are small, and returns the next index. */
-    private static int addSmallRows(long[] words, int[] repeatedRows, int[] firstRows, int from, int to) {
-        for (int index = from; index < to; index++) {
-            int first = firstRows[repeatedRows[index]];
-            long term = words[repeatedRows[index]];
-            long sum = words[first];
-            if (!isSmall((sum + SMALL_BIAS) | (term + SMALL_BIAS))) {
-                return index;
-            }
-            words[first] = sum + term;
-        }
-        return to;
+    private static int countBits(long word) {
+        return Long.SIZE - Long.numberOfLeadingZeros(word);
     }
 
     /** Sets {@code sums} to the sums of two columns of measures. */

@@ -89,9 +89,8 @@ final class UpdateBuffer {
         try (RepeatedKeys keys =
                 new RepeatedKeys(Batches.projectColumns(columns, identifyingColumns), buffer.getRowCount(), scratch)) {
             for (int index = 0; index < keys.getRepeatedCount(); index++) {
-                int row = keys.getRepeatedRows()[index];
-                marks[row] = 1;
-                marks[keys.getFirstRows()[row]] = 1;
+                marks[keys.getRepeatedRows()[index]] = 1;
+                marks[keys.getOriginalRows()[index]] = 1;
             }
         }
     }

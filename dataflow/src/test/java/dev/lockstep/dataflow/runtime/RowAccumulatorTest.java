@@ -73,7 +73,10 @@ class RowAccumulatorTest {
         Batch rows = new Batch(1);
         IntStream.range(0, 9).forEach(_ -> rows.appendRow(new long[] {7}, 1L << 60));
 
-        assertThatThrownBy(() -> new RowAccumulator(1, 0, pool, scratch).addRows(rows))
+        RowAccumulator accumulator = new RowAccumulator(1, 0, pool, scratch);
+        accumulator.addRows(rows);
+
+        assertThatThrownBy(() -> drainRows(accumulator, 1))
                 .isInstanceOf(ArithmeticException.class);
     }
 
