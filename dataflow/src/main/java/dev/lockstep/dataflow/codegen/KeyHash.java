@@ -20,8 +20,6 @@ public final class KeyHash {
         return (int) (((sum ^ (sum >>> Integer.SIZE)) * MULTIPLIER) >>> Integer.SIZE);
     }
 
-
-
     /** Returns the source of a key's hash, given a format that prints the word of a column. */
     static String formatHash(String wordFormat, int keyCount) {
         return IntStream.range(0, keyCount)

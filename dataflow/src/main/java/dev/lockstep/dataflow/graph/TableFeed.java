@@ -1,12 +1,12 @@
 package dev.lockstep.dataflow.graph;
 
-import dev.lockstep.dataflow.runtime.UpdateBatch;
 import com.google.common.primitives.Ints;
 import dev.lockstep.core.Batch;
 import dev.lockstep.dataflow.join.LookupJoin;
 import dev.lockstep.dataflow.operator.ScanOperator;
 import dev.lockstep.dataflow.runtime.Batches;
 import dev.lockstep.dataflow.runtime.Scratch;
+import dev.lockstep.dataflow.runtime.UpdateBatch;
 import dev.lockstep.dataflow.runtime.Updates;
 import dev.lockstep.dataflow.table.TableDelta;
 import dev.lockstep.plan.physical.Operator;
@@ -73,7 +73,9 @@ final class TableFeed {
         for (Subscriber scan : scans.values()) {
             if (updates.isAnyChanged(scan.columns())) {
                 queue.addVertex(scan.vertex());
-                scan.vertex().operator.pushUpdates(delta.updatesOnly(scan.columns()) ? ScanOperator.ALL_ROWS_CHANGED : 0, updates);
+                scan.vertex()
+                        .operator
+                        .pushUpdates(delta.updatesOnly(scan.columns()) ? ScanOperator.ALL_ROWS_CHANGED : 0, updates);
             }
         }
         scratch.release(mark);

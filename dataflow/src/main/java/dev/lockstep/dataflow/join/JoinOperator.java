@@ -1,6 +1,5 @@
 package dev.lockstep.dataflow.join;
 
-import dev.lockstep.dataflow.runtime.UpdateBatch;
 import com.google.common.primitives.Ints;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.Words;
@@ -9,6 +8,7 @@ import dev.lockstep.dataflow.runtime.ColumnEvaluator;
 import dev.lockstep.dataflow.runtime.OperatorContext;
 import dev.lockstep.dataflow.runtime.Scratch;
 import dev.lockstep.dataflow.runtime.StreamOperator;
+import dev.lockstep.dataflow.runtime.UpdateBatch;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.expression.value.Measures;
 import dev.lockstep.plan.logical.JoinKind;

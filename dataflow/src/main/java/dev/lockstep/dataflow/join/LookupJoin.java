@@ -1,12 +1,8 @@
 package dev.lockstep.dataflow.join;
 
-import com.google.common.primitives.Ints;
-import java.util.Arrays;
-import dev.lockstep.dataflow.runtime.Updates;
-import dev.lockstep.dataflow.runtime.Sums;
-import dev.lockstep.dataflow.runtime.UpdateBatch;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Ints;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.Words;
 import dev.lockstep.dataflow.runtime.AppendedRows;
@@ -17,11 +13,15 @@ import dev.lockstep.dataflow.runtime.RowAccumulator;
 import dev.lockstep.dataflow.runtime.Scratch;
 import dev.lockstep.dataflow.runtime.StreamOperator;
 import dev.lockstep.dataflow.runtime.StreamShape;
+import dev.lockstep.dataflow.runtime.Sums;
+import dev.lockstep.dataflow.runtime.UpdateBatch;
+import dev.lockstep.dataflow.runtime.Updates;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.plan.logical.JoinKind;
 import dev.lockstep.plan.physical.Operator;
 import dev.lockstep.plan.physical.PhysicalPlan;
 import dev.lockstep.state.RowTable;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -212,9 +212,9 @@ public final class LookupJoin extends JoinOperator {
     }
 
     private void joinRightChunk(Batch rows) {
- if (rows.isEmpty()) {
-return;
-}
+        if (rows.isEmpty()) {
+            return;
+        }
         left.forEachAffectedPair(rows, rightKeys, (leftChunk, _, rightIndexes) -> {
             int count = leftChunk.getRowCount();
             Batch rightChunk = scratch.gatherRows(rows, rightIndexes, 0, count);

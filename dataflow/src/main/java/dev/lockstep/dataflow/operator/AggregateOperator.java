@@ -1,7 +1,5 @@
 package dev.lockstep.dataflow.operator;
 
-import dev.lockstep.dataflow.runtime.UpdateBatch;
-import java.util.Arrays;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.Words;
@@ -9,15 +7,15 @@ import dev.lockstep.dataflow.runtime.AccumulatingOperator;
 import dev.lockstep.dataflow.runtime.Batches;
 import dev.lockstep.dataflow.runtime.OperatorContext;
 import dev.lockstep.dataflow.runtime.RowAccumulator;
-import dev.lockstep.dataflow.runtime.Scratch;
 import dev.lockstep.dataflow.runtime.StreamOperator;
 import dev.lockstep.dataflow.runtime.Sums;
-import dev.lockstep.dataflow.runtime.Updates;
+import dev.lockstep.dataflow.runtime.UpdateBatch;
 import dev.lockstep.expression.value.Measures;
 import dev.lockstep.plan.physical.PhysicalNode;
 import dev.lockstep.state.RowTable;
 import dev.lockstep.state.TableLayout;
 import dev.lockstep.state.memory.Memory;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -27,7 +25,6 @@ import java.util.function.Consumer;
  * summed on the heap first, so a hot group costs one probe of the state.
  */
 public final class AggregateOperator extends StreamOperator implements GroupSource, AccumulatingOperator {
-    
 
     private final int keyCount;
     private final int[] keyColumns;

@@ -1,6 +1,5 @@
 package dev.lockstep.dataflow.operator;
 
-import dev.lockstep.dataflow.runtime.UpdateBatch;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.Words;
@@ -11,6 +10,7 @@ import dev.lockstep.dataflow.runtime.OperatorContext;
 import dev.lockstep.dataflow.runtime.RowAccumulator;
 import dev.lockstep.dataflow.runtime.StreamOperator;
 import dev.lockstep.dataflow.runtime.Sums;
+import dev.lockstep.dataflow.runtime.UpdateBatch;
 import dev.lockstep.dataflow.runtime.Updates;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expressions;
@@ -105,7 +105,8 @@ public final class CombineOperator extends StreamOperator implements Accumulatin
         }
         int count = evaluated.count();
         Batch oldRows = computeMeasures(evaluated.oldColumns(), evaluated.getOldRows());
-        long[][] columns = computeMeasures(evaluated.newColumns(), evaluated.getNewRows()).getColumns();
+        long[][] columns =
+                computeMeasures(evaluated.newColumns(), evaluated.getNewRows()).getColumns();
         for (int column = keyCount; column < columns.length; column++) {
             long[] differences = scratch.allocateColumn();
             Sums.addMeasures(oldRows.getColumn(column), columns[column], count, differences, pool);

@@ -1,6 +1,5 @@
 package dev.lockstep.dataflow.operator;
 
-import dev.lockstep.dataflow.runtime.UpdateBatch;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.Handles;
 import dev.lockstep.core.Words;
@@ -9,6 +8,7 @@ import dev.lockstep.dataflow.runtime.OperatorContext;
 import dev.lockstep.dataflow.runtime.Scratch;
 import dev.lockstep.dataflow.runtime.StreamOperator;
 import dev.lockstep.dataflow.runtime.Sums;
+import dev.lockstep.dataflow.runtime.UpdateBatch;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.plan.physical.Operator;
 import java.util.List;

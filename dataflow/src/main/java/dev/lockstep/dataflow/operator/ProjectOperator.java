@@ -1,10 +1,10 @@
 package dev.lockstep.dataflow.operator;
 
-import dev.lockstep.dataflow.runtime.UpdateBatch;
 import dev.lockstep.core.Batch;
 import dev.lockstep.dataflow.runtime.ColumnEvaluator;
 import dev.lockstep.dataflow.runtime.OperatorContext;
 import dev.lockstep.dataflow.runtime.StreamOperator;
+import dev.lockstep.dataflow.runtime.UpdateBatch;
 import dev.lockstep.plan.physical.Operator;
 import java.util.Arrays;
 

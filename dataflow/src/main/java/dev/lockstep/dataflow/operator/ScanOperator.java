@@ -1,11 +1,11 @@
 package dev.lockstep.dataflow.operator;
 
-import dev.lockstep.dataflow.runtime.UpdateBatch;
 import com.google.common.primitives.Ints;
 import dev.lockstep.core.Batch;
 import dev.lockstep.dataflow.runtime.Batches;
 import dev.lockstep.dataflow.runtime.OperatorContext;
 import dev.lockstep.dataflow.runtime.StreamOperator;
+import dev.lockstep.dataflow.runtime.UpdateBatch;
 import dev.lockstep.dataflow.runtime.Updates;
 import dev.lockstep.plan.physical.Operator;
 

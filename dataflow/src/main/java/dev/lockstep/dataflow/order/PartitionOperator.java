@@ -1,19 +1,18 @@
 package dev.lockstep.dataflow.order;
 
-import dev.lockstep.dataflow.runtime.UpdateBatch;
-import dev.lockstep.dataflow.runtime.RepeatedKeys;
 import dev.lockstep.core.Batch;
 import dev.lockstep.dataflow.runtime.Arrangement;
 import dev.lockstep.dataflow.runtime.Batches;
 import dev.lockstep.dataflow.runtime.CountingSort;
 import dev.lockstep.dataflow.runtime.HeapLedger;
 import dev.lockstep.dataflow.runtime.OperatorContext;
+import dev.lockstep.dataflow.runtime.RepeatedKeys;
 import dev.lockstep.dataflow.runtime.RowAccumulator;
 import dev.lockstep.dataflow.runtime.Scratch;
 import dev.lockstep.dataflow.runtime.StreamOperator;
 import dev.lockstep.dataflow.runtime.StreamShape;
+import dev.lockstep.dataflow.runtime.UpdateBatch;
 import dev.lockstep.state.RowTable;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -53,7 +52,7 @@ abstract class PartitionOperator<S> extends StreamOperator {
     private final int[] partitionColumns;
     private final Arrangement state;
     private final RowAccumulator input;
-    
+
     private final RowAccumulator output;
     private final Map<Partition.Key, S> cache = new HashMap<>();
     private final HeapLedger.Charge cacheCharge = scratch.getHeap().openCharge(cache::clear);
@@ -68,7 +67,7 @@ abstract class PartitionOperator<S> extends StreamOperator {
         state = new Arrangement(context, "rows", shape, partitionColumns, false);
         delta = new Batch(width);
         input = context.createAccumulator(shape);
-        
+
         output = context.createAccumulator(context.getNode().valueTypes().size(), 0);
     }
 
@@ -230,7 +229,10 @@ abstract class PartitionOperator<S> extends StreamOperator {
             }
             for (int update = 0; update < updates.count(); update++) {
                 WordRange range = ranges[partitions.getFirstRows()[update]];
-                marks[update] = range.excludes(updates.oldColumns(), update) && range.excludes(updates.newColumns(), update) ? 0 : 1;
+                marks[update] =
+                        range.excludes(updates.oldColumns(), update) && range.excludes(updates.newColumns(), update)
+                                ? 0
+                                : 1;
             }
         }
         return marks;

@@ -1,10 +1,10 @@
 package dev.lockstep.dataflow.order;
 
-import dev.lockstep.dataflow.runtime.UpdateBatch;
 import com.google.common.primitives.Ints;
 import dev.lockstep.core.Batch;
 import dev.lockstep.dataflow.runtime.Batches;
 import dev.lockstep.dataflow.runtime.OperatorContext;
+import dev.lockstep.dataflow.runtime.UpdateBatch;
 import dev.lockstep.plan.physical.Operator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -79,7 +79,9 @@ public sealed class TopKOperator extends PartitionOperator<TopKOperator.Prefixes
     /** With an offset, either prefix may hold more rows than the other, because their reserves differ. */
     @Override
     WordRange getRelevantRange(Prefixes prefixes) {
-        return prefixes.skipped() == null && prefixes.included() != null ? prefixes.included().getHeldRange() : WordRange.ALL;
+        return prefixes.skipped() == null && prefixes.included() != null
+                ? prefixes.included().getHeldRange()
+                : WordRange.ALL;
     }
 
     @Override

@@ -1,11 +1,11 @@
 package dev.lockstep.dataflow.output;
 
-import dev.lockstep.dataflow.runtime.UpdateBatch;
-import dev.lockstep.dataflow.runtime.Scratch;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.Handles;
 import dev.lockstep.core.Hashing;
 import dev.lockstep.core.ValuePool;
+import dev.lockstep.dataflow.runtime.Scratch;
+import dev.lockstep.dataflow.runtime.UpdateBatch;
 import java.util.Arrays;
 
 /**

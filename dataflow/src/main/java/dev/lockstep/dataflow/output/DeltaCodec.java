@@ -1,12 +1,12 @@
 package dev.lockstep.dataflow.output;
 
-import java.util.Arrays;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.ByteReader;
 import dev.lockstep.core.ByteWriter;
 import dev.lockstep.core.ColumnCodec;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Words;
+import java.util.Arrays;
 import java.util.stream.IntStream;
 
 /**
@@ -113,7 +113,8 @@ public final class DeltaCodec {
         encodeChanges(oldWords, newWords, 0, count, pool, writer);
     }
 
-    private void encodeChanges(long[] oldColumn, long[] newColumn, int from, int to, ValuePool pool, ByteWriter writer) {
+    private void encodeChanges(
+            long[] oldColumn, long[] newColumn, int from, int to, ValuePool pool, ByteWriter writer) {
         columnCodec.encode(oldColumn, from, to - from, pool, writer);
         if (oldColumn == newColumn || Arrays.equals(oldColumn, from, to, newColumn, from, to)) {
             writer.writeByte(UNCHANGED);
@@ -132,7 +133,9 @@ public final class DeltaCodec {
             long oldWord = oldColumn[index];
             long newWord = newColumn[index];
             results[index] = newWord - oldWord;
-            signs |= Words.getSpecialSign(oldWord) | Words.getSpecialSign(newWord) | Words.getSpecialSign(newWord - oldWord);
+            signs |= Words.getSpecialSign(oldWord)
+                    | Words.getSpecialSign(newWord)
+                    | Words.getSpecialSign(newWord - oldWord);
         }
         return signs >= 0;
     }

@@ -95,7 +95,8 @@ public final class ColumnEvaluator {
                     distinct.get(index), context.getShard().getPool());
         }
         referencedColumns = distinct.stream()
-                .map(expression -> Expressions.getReferencedColumns(expression).stream().toArray())
+                .map(expression ->
+                        Expressions.getReferencedColumns(expression).stream().toArray())
                 .toArray(int[][]::new);
         otherExpressions = new RowKernel(distinct, index -> functions[index] == null);
         allExpressions = new RowKernel(distinct, index -> !(distinct.get(index) instanceof Expression.ColumnReference));
@@ -124,7 +125,8 @@ public final class ColumnEvaluator {
         RowKernel kernel = null;
         for (int index = 0; index < functions.length; index++) {
             VectorFunction function = functions[index];
-            long[] words = results[index] != null || function == null ? results[index] : function.tryEvaluate(rows, scratch);
+            long[] words =
+                    results[index] != null || function == null ? results[index] : function.tryEvaluate(rows, scratch);
             if (words != null) {
                 results[index] = words;
             } else if (function != null) {

@@ -4,7 +4,6 @@ import dev.lockstep.core.Batch;
 import dev.lockstep.core.ByteWriter;
 import dev.lockstep.core.ColumnCodec;
 import dev.lockstep.core.WorkBudget;
-import dev.lockstep.state.memory.Prefetcher;
 import java.util.Arrays;
 import java.util.function.Consumer;
 
@@ -25,7 +24,7 @@ public final class Scratch {
     private final ArrayPool<long[]> wordArrays = new ArrayPool<>(long[]::new);
     private final ArrayPool<int[]> slotArrays = new ArrayPool<>(int[]::new);
     private final HeapLedger heap = new HeapLedger();
-    private final Prefetcher prefetcher = new Prefetcher();
+
     private final ColumnCodec codec = new ColumnCodec();
     private ByteWriter writer = new ByteWriter();
     private long[][] columns = new long[0][];
@@ -93,10 +92,6 @@ public final class Scratch {
 
     public HeapLedger getHeap() {
         return heap;
-    }
-
-    Prefetcher getPrefetcher() {
-        return prefetcher;
     }
 
     ArrayPool<long[]> getWordArrays() {

@@ -1,6 +1,5 @@
 package dev.lockstep.dataflow.runtime;
 
-import java.util.function.LongBinaryOperator;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.ValuePool;
@@ -8,6 +7,7 @@ import dev.lockstep.core.Words;
 import dev.lockstep.expression.value.Measures;
 import dev.lockstep.plan.physical.Measure;
 import java.util.Arrays;
+import java.util.function.LongBinaryOperator;
 
 /**
  * Exact arithmetic on columns of measures and of weights. Each operation first computes with plain longs in a loop without
@@ -18,7 +18,7 @@ public final class Sums {
     private static final int SMALL_BITS = 62;
 
     private static final long SMALL_BIAS = 1L << (SMALL_BITS - 1);
-    
+
     /** A column of zeros, which must not be modified. */
     @SuppressWarnings("MutablePublicArray")
     public static final long[] ZEROS = new long[Scratch.CHUNK_ROWS];

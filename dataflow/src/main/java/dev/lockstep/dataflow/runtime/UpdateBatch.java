@@ -1,9 +1,9 @@
 package dev.lockstep.dataflow.runtime;
 
 import com.google.common.collect.ObjectArrays;
+import dev.lockstep.core.Batch;
 import dev.lockstep.core.Handles;
 import dev.lockstep.core.Words;
-import dev.lockstep.core.Batch;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;

@@ -1,10 +1,10 @@
 package dev.lockstep.dataflow.runtime;
 
-import java.util.function.ObjIntConsumer;
-import java.util.Arrays;
 import dev.lockstep.core.Batch;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 
 /**
  * The updates of a {@link RowAccumulator}, none of which changes the identifying columns. An update whose words in those columns occur

@@ -1,8 +1,8 @@
 package dev.lockstep.dataflow.runtime;
 
-import java.util.function.Consumer;
 import dev.lockstep.core.Batch;
 import java.util.Arrays;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 
 /** An update is a row of weight -1 followed by a row of weight 1. Operators keep such pairs adjacent where they can. */
@@ -68,8 +68,6 @@ public final class Updates {
         }
         return keys;
     }
-
-
 
     private static boolean isUnchanged(long[] words, int updateCount) {
         long difference = 0;

@@ -1,6 +1,5 @@
 package dev.lockstep.dataflow.sink;
 
-import dev.lockstep.dataflow.runtime.UpdateBatch;
 import com.google.common.primitives.Bytes;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.ByteWriter;
@@ -11,6 +10,7 @@ import dev.lockstep.dataflow.output.DeltaCodec;
 import dev.lockstep.dataflow.output.ViewDelta;
 import dev.lockstep.dataflow.runtime.HeapLedger;
 import dev.lockstep.dataflow.runtime.Scratch;
+import dev.lockstep.dataflow.runtime.UpdateBatch;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

@@ -1,6 +1,5 @@
 package dev.lockstep.dataflow.sink;
 
-import dev.lockstep.dataflow.runtime.UpdateBatch;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
@@ -17,6 +16,7 @@ import dev.lockstep.dataflow.runtime.RowAccumulator;
 import dev.lockstep.dataflow.runtime.Scratch;
 import dev.lockstep.dataflow.runtime.StreamOperator;
 import dev.lockstep.dataflow.runtime.StreamShape;
+import dev.lockstep.dataflow.runtime.UpdateBatch;
 import dev.lockstep.dataflow.runtime.Updates;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.plan.physical.Distribution;

@@ -1,7 +1,5 @@
 package dev.lockstep.dataflow.sink;
 
-import dev.lockstep.dataflow.runtime.UpdateBatch;
-import java.util.function.Consumer;
 import com.google.common.collect.ObjectArrays;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.Words;
@@ -9,10 +7,12 @@ import dev.lockstep.dataflow.runtime.Batches;
 import dev.lockstep.dataflow.runtime.ColumnEvaluator;
 import dev.lockstep.dataflow.runtime.OperatorContext;
 import dev.lockstep.dataflow.runtime.Scratch;
+import dev.lockstep.dataflow.runtime.UpdateBatch;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.plan.physical.Operator;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Routes, filters and projects a sink's input. The same steps turn an aggregate's stored rows into a view's rows. */
@@ -53,7 +53,8 @@ final class ViewMapper {
             applyPredicate(predicate.evaluate(rows)[0], rows, routes, receiver);
         }
         long[][] columns = ObjectArrays.concat(projection.evaluate(rows), routes);
-        Batch routed = scratch.selectNonzeroRows(new Batch(columns, rows.getWeights(), rows.getRowCount()), markRoutedRows(routes, rows.getRowCount()));
+        Batch routed = scratch.selectNonzeroRows(
+                new Batch(columns, rows.getWeights(), rows.getRowCount()), markRoutedRows(routes, rows.getRowCount()));
         long[] keptRoutes = routed.getColumn(columns.length - 1);
         Batch valid = Batches.removeErrorRows(
                 routed,
@@ -71,7 +72,8 @@ final class ViewMapper {
      */
     UpdateBatch mapUpdates(UpdateBatch input, Receiver receiver) {
         Consumer<Batch> rowMapper = rows -> mapRows(rows, receiver);
-        UpdateBatch updates = input.removeKeyChanges(routeTable.getColumns(), scratch, moved -> moved.forEachChunk(scratch, rowMapper));
+        UpdateBatch updates = input.removeKeyChanges(
+                routeTable.getColumns(), scratch, moved -> moved.forEachChunk(scratch, rowMapper));
         UpdateBatch results = predicate == null ? null : predicate.evaluate(updates);
         if (!updates.containsError(routeTable.getColumns()) && (results == null || results.isInline(0))) {
             if (results != null) {

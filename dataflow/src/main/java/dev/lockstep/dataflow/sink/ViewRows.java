@@ -1,6 +1,5 @@
 package dev.lockstep.dataflow.sink;
 
-import dev.lockstep.dataflow.runtime.UpdateBatch;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.DataType;
 import dev.lockstep.dataflow.read.ViewSource;
@@ -9,6 +8,7 @@ import dev.lockstep.dataflow.runtime.OperatorContext;
 import dev.lockstep.dataflow.runtime.Scratch;
 import dev.lockstep.dataflow.runtime.StreamShape;
 import dev.lockstep.dataflow.runtime.UniqueTable;
+import dev.lockstep.dataflow.runtime.UpdateBatch;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.state.RowTable;
 import java.util.Arrays;

@@ -23,7 +23,7 @@ class RowAccumulatorTest {
     private final ValuePool pool = new ValuePool();
     private final Scratch scratch = new Scratch();
 
-    /** Among 370,000 keys, about 16 pairs have the same 32-bit hash. More keys overflow the table, and lose their order. */
+    /** More than 380,000 keys overflow the buffer, and lose their order. */
     @ParameterizedTest
     @ValueSource(ints = {3, 3000, 370_000, 900_000})
     void sumsByKeyInTheOrderOfFirstOccurrence(int keyCount) {
@@ -76,8 +76,7 @@ class RowAccumulatorTest {
         RowAccumulator accumulator = new RowAccumulator(1, 0, pool, scratch);
         accumulator.addRows(rows);
 
-        assertThatThrownBy(() -> drainRows(accumulator, 1))
-                .isInstanceOf(ArithmeticException.class);
+        assertThatThrownBy(() -> drainRows(accumulator, 1)).isInstanceOf(ArithmeticException.class);
     }
 
     @Test
@@ -96,6 +95,51 @@ class RowAccumulatorTest {
         accumulator.addRows(createUpdate(1, 13, 14));
         accumulator.addRows(new Batch(new long[][] {{1}, {14}}, new long[] {-1}, 1));
         assertThat(drainWeights(accumulator)).isEqualTo(Map.of(List.of(1L, 13L), -1L));
+    }
+
+    /** The hash of two small words is the first times the multiplier, plus the second. */
+    @Test
+    void separatesKeysWithEqualHashes() {
+        RowAccumulator accumulator = new RowAccumulator(2, 0, pool, scratch);
+        long multiplier = 0x9E3779B97F4A7C15L;
+        accumulator.addRows(new Batch(
+                new long[][] {{1, 0, 1, 0}, {0, multiplier, 0, multiplier}}, new long[] {1, 2, 4, 8}, 4));
+
+        assertThat(drainWeights(accumulator)).isEqualTo(Map.of(List.of(1L, 0L), 5L, List.of(0L, multiplier), 10L));
+    }
+
+    /** The largest count exceeds the buffers for both updates and rows. */
+    @ParameterizedTest
+    @ValueSource(ints = {5, 3000, 600_000})
+    void consolidatesUpdatesThatAreMixedWithOtherRows(int updateCount) {
+        RowAccumulator accumulator = new RowAccumulator(2, 0, pool, scratch);
+        accumulator.expectUpdates(new int[] {0});
+        Random random = new Random(updateCount);
+        int valueCount = 4;
+        long[] remainingWeights = new long[updateCount * valueCount];
+        Batch rows = new Batch(2);
+        for (int update = 0; update < updateCount; update++) {
+            long key = random.nextInt(updateCount);
+            rows.appendRow(new long[] {key, random.nextInt(valueCount)}, random.nextInt(20) == 0 ? 1 : -1);
+            long newKey = random.nextInt(20) == 0 ? random.nextInt(updateCount) : key;
+            rows.appendRow(new long[] {newKey, random.nextInt(valueCount)}, 1);
+        }
+        for (int row = 0; row < rows.getRowCount(); row++) {
+            remainingWeights[(int) (rows.getWord(0, row) * valueCount + rows.getWord(1, row))] += rows.getWeight(row);
+        }
+
+        scratch.forEachChunk(rows, accumulator::addRows);
+
+        Batch sums = drainRows(accumulator, 2);
+        assertThat(sums.getRowCount())
+                .isEqualTo(Arrays.stream(remainingWeights)
+                        .filter(weight -> weight != 0)
+                        .count());
+        for (int row = 0; row < sums.getRowCount(); row++) {
+            remainingWeights[(int) (sums.getWord(0, row) * valueCount + sums.getWord(1, row))] -= sums.getWeight(row);
+        }
+        assertThat(Arrays.stream(remainingWeights).filter(weight -> weight != 0))
+                .isEmpty();
     }
 
     private static Batch createUpdate(long key, long oldValue, long newValue) {
