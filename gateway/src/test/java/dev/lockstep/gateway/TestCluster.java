@@ -110,7 +110,11 @@ final class TestCluster {
         }
     }
 
-    static String createName(String prefix) {
+    static double readGauge(Gateway gateway, String name) {
+return ENVIRONMENTS.get(gateway).getMetrics().get(name).gauge().value();
+}
+
+static String createName(String prefix) {
         return prefix + "_" + NAME_COUNTER.incrementAndGet();
     }
 

@@ -157,7 +157,7 @@ final class Admission {
         List<CompletableFuture<?>> checks = new ArrayList<>();
         indexesByCursor.forEach((cursor, viewIndexes) -> {
             ViewSelection selection =
-                    Interest.createSelection(viewIndexes.stream().map(subscriber.interests::get));
+                    Interest.createSelection(viewIndexes.stream().flatMap(viewIndex -> Interest.listInterests(subscriber.views.get(viewIndex)).stream()));
             checks.add(source.readHistory(selection, cursor, 1).exceptionallyCompose(failure -> {
                 if (cursor == subscriber.cursor || !isExpiry(failure)) {
                     return CompletableFuture.failedFuture(failure);

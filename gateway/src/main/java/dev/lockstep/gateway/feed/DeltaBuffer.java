@@ -77,13 +77,14 @@ final class DeltaBuffer {
         }
     }
 
-    /** Adds a withheld snapshot to an empty buffer. Its rows have the topic's key, but need not pass the rest of its filter. */
+    /** Adds a withheld snapshot to an empty buffer. Its rows need not pass the filter. */
     void appendSnapshot(List<byte[]> batches, ValuePool pool) {
+        Topic unkeyed = new Topic(topic.view, null);
         for (byte[] batch : batches) {
             Batch decoded = new Batch(rows.getColumnCount());
             new RowPage(List.of(batch), null).appendTo(decoded, pool);
             for (int rowIndex = 0; rowIndex < decoded.getRowCount(); rowIndex++) {
-                long result = topic.evaluateRow(decoded, rowIndex, pool);
+                long result = unkeyed.evaluateRow(decoded, rowIndex, pool);
                 if (result == Words.TRUE || Words.isError(result)) {
                     rows.appendRow(decoded, rowIndex, decoded.getWeight(rowIndex));
                     mayHaveFailingRows |= Words.isError(result);

@@ -1,5 +1,7 @@
 package dev.lockstep.gateway.feed;
 
+import java.util.List;
+import dev.lockstep.expression.Expression;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.query.feed.FeedView;
 import dev.lockstep.worker.output.ViewSelection;
@@ -17,10 +19,17 @@ record Interest(int viewId, int columnIndex, long keyHash) {
         return new Interest(viewId, NO_COLUMN, 0);
     }
 
-    static Interest of(FeedView view) {
+    /** Returns an interest for each word that the filter allows in one column, or else that in the whole view. */
+    static List<Interest> listInterests(FeedView view) {
         ValuePool pool = new ValuePool();
-        Topic.Key key = Topic.findKey(view, pool);
-        return key == null ? ofWholeView(view.id()) : new Interest(view.id(), key.columnIndex(), pool.hash(key.word()));
+        for (FilterKey key : FilterKeyFinder.findKeys(view.filter(), pool)) {
+            if (key.getKind() == FilterKey.Kind.WORDS && key.operand() instanceof Expression.ColumnReference column) {
+                return key.ranges().stream()
+                        .map(range -> new Interest(view.id(), column.index(), pool.hash(range.lowerEndpoint().word())))
+                        .toList();
+            }
+        }
+        return List.of(ofWholeView(view.id()));
     }
 
     static ViewSelection createSelection(Stream<Interest> interests) {

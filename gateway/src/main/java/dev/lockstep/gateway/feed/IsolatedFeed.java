@@ -1,5 +1,6 @@
 package dev.lockstep.gateway.feed;
 
+import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -62,9 +63,10 @@ final class IsolatedFeed implements FeedSink, FeedService.Feed {
         this.reservation = waiter.openHeapReservation();
     }
 
-    static IsolatedFeed start(FeedService sharedFeeds, FeedRequest request, FeedSink sink) {
+    /** Starts a feed that subscribes to sharedFeeds with the keys that pass keyFilter. */
+static IsolatedFeed start(FeedService sharedFeeds, Predicate<FilterKey> keyFilter, FeedRequest request, FeedSink sink) {
         IsolatedFeed feed = new IsolatedFeed(request, sink);
-        feed.tasks.add(() -> feed.openSource(sharedFeeds));
+        feed.tasks.add(() -> feed.openSource(sharedFeeds, keyFilter));
         Thread.ofVirtual().name("feed-filter").start(feed::runTasks);
         return feed;
     }
@@ -151,19 +153,17 @@ final class IsolatedFeed implements FeedSink, FeedService.Feed {
         }
     }
 
-    private void openSource(FeedService sharedFeeds) {
+    private void openSource(FeedService sharedFeeds, Predicate<FilterKey> keyFilter) {
         List<FeedView> views = new ArrayList<>();
         for (FeedView view : request.views()) {
             Expression filter = Objects.requireNonNullElse(view.filter(), Expressions.TRUE);
             filterBytes += 2 * ExpressionCosts.estimateSizeBytes(filter);
             reservation.resize(filterBytes);
             filters.add(new RowFilter(filter));
-            Topic.Key key = Topic.findKey(
-                    new FeedView(
-                            view.id(), view.name(), view.columns(), ExpressionCosts.selectBoundedConjuncts(filter)),
-                    new ValuePool());
-            views.add(new FeedView(view.id(), view.name(), view.columns(), key == null ? null : key.equality()));
-        }
+            Expression keyPredicate = FilterKeyFinder.findKeys(filter, new ValuePool()).stream()
+                    .filter(keyFilter).findFirst().map(FilterKey::createPredicate).orElse(null);
+            views.add(new FeedView(view.id(), view.name(), view.columns(), keyPredicate));
+}
         source = sharedFeeds.openFeed(request.withViews(views), this);
     }
 

@@ -1,5 +1,11 @@
 package dev.lockstep.gateway.feed;
 
+import static java.util.Objects.requireNonNull;
+import java.util.LinkedHashMap;
+import java.util.function.ObjIntConsumer;
+import it.unimi.dsi.fastutil.ints.IntList;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.gateway.read.RowPage;
@@ -15,11 +21,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Rows of a view at one timestamp, from which many filtered snapshots are cut. Confined to one thread. */
 final class SharedRows {
-    private final Batch rows;
-    private final ValuePool pool = new ValuePool();
-    private final Map<Integer, Long2ObjectOpenHashMap<IntArrayList>> indexesByColumn = new HashMap<>();
+    private static final int MAX_MATCH_COUNT = 4 << 20;
 
-    SharedRows(int columnCount) {
+ private final Batch rows;
+    private final ValuePool pool = new ValuePool();
+ private long matchCount;
+    
+SharedRows(int columnCount) {
         this.rows = new Batch(columnCount);
     }
 
@@ -31,32 +39,37 @@ final class SharedRows {
         return (long) rows.getRowCount() * (rows.getColumnCount() + 1) * Long.BYTES + pool.getSizeBytes();
     }
 
-    /** Encodes the rows that pass the view's filter. */
-    List<EncodedRows> encodeRows(FeedView view, FeedFormat format, long timestamp) {
-        Topic topic = new Topic(view, pool);
+    /** Returns the indexes of the rows that pass each view's filter. Throws if one fails, or if their keys overlap too much. */
+    List<IntList> selectRows(List<FeedView> views) {
+        TopicIndex index = new TopicIndex(pool);
+        Map<Topic, IntList> selections = new LinkedHashMap<>();
+        ObjIntConsumer<Topic> selector = (topic, rowIndex) -> {
+            if (topic.matchesRow(rows, rowIndex, pool)) {
+                requireNonNull(selections.get(topic)).add(rowIndex);
+            }
+        };
+        for (FeedView view : views) {
+            Topic topic = index.createTopic(view);
+            selections.put(topic, new IntArrayList());
+            if (topic.key == null) {
+                IntStream.range(0, rows.getRowCount()).forEach(rowIndex -> selector.accept(topic, rowIndex));
+            } else {
+                index.addTopic(topic);
+            }
+        }
+        index.forEachMatch(rows, (topics, rowIndex) -> {
+            matchCount += topics.size();
+            if (matchCount > MAX_MATCH_COUNT) {
+                throw LockstepException.format(ErrorCode.LIMIT_EXCEEDED, "matchCount=%d exceeds %d", matchCount, MAX_MATCH_COUNT);
+            }
+            topics.forEach(topic -> selector.accept(topic, rowIndex));
+        });
+        return List.copyOf(selections.values());
+    }
+
+    List<EncodedRows> encodeRows(IntList rowIndexes, FeedView view, FeedFormat format, long timestamp) {
         Batch selected = new Batch(rows.getColumnCount());
-        findCandidates(topic.key)
-                .filter(rowIndex -> topic.matchesRow(rows, rowIndex, pool))
-                .forEach(rowIndex -> selected.appendRow(rows, rowIndex, rows.getWeight(rowIndex)));
+        rowIndexes.intStream().forEach(rowIndex -> selected.appendRow(rows, rowIndex, rows.getWeight(rowIndex)));
         return EncodedRows.encodeAll(format, view, timestamp, selected, pool);
-    }
-
-    private IntStream findCandidates(Topic.@Nullable Key key) {
-        if (key == null) {
-            return IntStream.range(0, rows.getRowCount());
-        }
-        IntArrayList rowIndexes = indexesByColumn
-                .computeIfAbsent(key.columnIndex(), this::buildIndex)
-                .get(key.word());
-        return rowIndexes == null ? IntStream.empty() : rowIndexes.intStream();
-    }
-
-    private Long2ObjectOpenHashMap<IntArrayList> buildIndex(int columnIndex) {
-        Long2ObjectOpenHashMap<IntArrayList> index = new Long2ObjectOpenHashMap<>();
-        for (int rowIndex = 0; rowIndex < rows.getRowCount(); rowIndex++) {
-            index.computeIfAbsent(rows.getWord(columnIndex, rowIndex), (long _) -> new IntArrayList(2))
-                    .add(rowIndex);
-        }
-        return index;
     }
 }

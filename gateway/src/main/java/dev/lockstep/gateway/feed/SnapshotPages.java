@@ -1,5 +1,8 @@
 package dev.lockstep.gateway.feed;
 
+import it.unimi.dsi.fastutil.ints.IntList;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -43,9 +46,6 @@ final class SnapshotPages {
     private static final long MAX_CACHED_BYTES = 32 << 20;
     private static final long MAX_SHARED_READ_BYTES = 4 << 20;
 
-    /** Workers look up at most this many keys of one read in an index. */
-    private static final int MAX_SHARED_KEY_COUNT = 1024;
-
     private static final long ENTRY_OVERHEAD_BYTES = 1024;
 
     /**
@@ -66,7 +66,10 @@ final class SnapshotPages {
         }
     }
 
-    private record KeyedRead(Key key, Expression equality) {}
+    /** The pages that are cut from the rows whose operand is in ranges. */
+    private record SharedRead(Expression operand, RangeSet<OrderedWord> ranges, List<Key> keys) {}
+
+    private record ReadGroup(Expression operand, FilterKey.Kind kind) {}
 
     private final FeedContext context;
     private final Executor encoder;
@@ -103,29 +106,37 @@ final class SnapshotPages {
         keysByViewId.values().forEach(this::readFirstPages);
     }
 
-    /** Reads one view: the filters with a key by lists of their keys, and the others from all rows. */
+    /** Reads one view: the filters with a key by unions of their keys, and the others from all rows. */
     private void readFirstPages(Set<Key> keys) {
-        Map<Integer, List<KeyedRead>> readsByColumn = new TreeMap<>();
+        Map<ReadGroup, SharedRead> reads = new LinkedHashMap<>();
         List<Key> unkeyed = new ArrayList<>();
         ValuePool pool = new ValuePool();
         for (Key key : keys) {
-            Topic.Key rowKey = Topic.findKey(key.view(), pool);
-            if (rowKey == null) {
+            List<FilterKey> filterKeys = FilterKeyFinder.findKeys(key.view().filter(), pool);
+            if (filterKeys.isEmpty()) {
                 unkeyed.add(key);
-            } else {
-                readsByColumn
-                        .computeIfAbsent(rowKey.columnIndex(), _ -> new ArrayList<>())
-                        .add(new KeyedRead(key, rowKey.equality()));
+                continue;
             }
+            FilterKey filterKey = filterKeys.getFirst();
+            ReadGroup group = new ReadGroup(filterKey.operand(), filterKey.getKind());
+            SharedRead read = reads.get(group);
+            if (read == null || read.ranges().asRanges().size() + filterKey.ranges().size() > FilterKey.MAX_LOOKUP_COUNT) {
+                if (read != null) {
+                    startSharedRead(read);
+                }
+                read = new SharedRead(filterKey.operand(), TreeRangeSet.create(), new ArrayList<>());
+                reads.put(group, read);
+            }
+            read.ranges().addAll(filterKey.ranges());
+            read.keys().add(key);
         }
         readSharedRows(unkeyed, null);
-        for (List<KeyedRead> columnReads : readsByColumn.values()) {
-            for (List<KeyedRead> reads : Lists.partition(columnReads, MAX_SHARED_KEY_COUNT)) {
-                readSharedRows(
-                        Lists.transform(reads, KeyedRead::key),
-                        Expressions.or(Lists.transform(reads, KeyedRead::equality)));
-            }
-        }
+        reads.values().forEach(this::startSharedRead);
+    }
+
+    private void startSharedRead(SharedRead read) {
+        FilterKey union = new FilterKey(read.operand(), List.copyOf(read.ranges().asRanges()), Expressions.TRUE);
+        readSharedRows(read.keys(), union.createPredicate());
     }
 
     /** Returns the page, which is read only if it is neither cached nor in progress. */
@@ -187,8 +198,8 @@ final class SnapshotPages {
     private static List<Page> cutPages(SharedRows shared, List<Key> keys) {
         List<Page> pages = new ArrayList<>();
         long sizeBytes = 0;
-        for (Key key : keys) {
-            pages.add(new Page(shared.encodeRows(key.view(), key.format(), key.timestamp()), null));
+        List<IntList> selections = shared.selectRows(Lists.transform(keys, Key::view));
+for (Key key : keys) { pages.add(new Page(shared.encodeRows(selections.get(pages.size()), key.view(), key.format(), key.timestamp()), null));
             sizeBytes += pages.getLast().getSizeBytes();
             checkSize(sizeBytes, MAX_CACHED_BYTES);
         }

@@ -17,23 +17,19 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** A view with a filter. An equality between a column and a constant becomes the topic's key in an index. */
+/** A view with a filter, which a {@link TopicIndex} can hold if it has a key. */
 final class Topic {
-    /** The rows whose column at columnIndex holds word, which are those that pass equality. */
-    record Key(int columnIndex, long word, Expression equality) {}
-
     final FeedView view;
-    final @Nullable Key key;
+    final @Nullable FilterKey key;
     final List<DeltaBuffer> buffers = new ArrayList<>(1);
 
     private final @Nullable RowFilter residual;
 
-    Topic(FeedView view, ValuePool pool) {
+    Topic(FeedView view, @Nullable FilterKey key) {
         this.view = view;
-        Expression filter = view.filter() == null ? Expressions.TRUE : view.filter();
-        List<Expression> conjuncts = Expressions.splitConjuncts(filter);
-        this.key = findKey(view, pool);
-        this.residual = conjuncts.size() > (key == null ? 0 : 1) ? new RowFilter(filter) : null;
+        this.key = key;
+        Expression predicate = key == null ? view.filter() : key.residual();
+        this.residual = predicate == null || predicate.equals(Expressions.TRUE) ? null : new RowFilter(predicate);
     }
 
     boolean isUnfiltered() {
@@ -59,28 +55,8 @@ final class Topic {
         return result == Words.TRUE;
     }
 
-    /** A fallible conjunct needs no special care: where the key is false, AND discards its error. */
-    static @Nullable Key findKey(FeedView view, ValuePool pool) {
-        return view.filter() == null
-                ? null
-                : Expressions.splitConjuncts(view.filter()).stream()
-                        .map(conjunct -> findKey(conjunct, pool))
-                        .filter(Objects::nonNull)
-                        .findFirst()
-                        .orElse(null);
-    }
-
-    private static @Nullable Key findKey(Expression conjunct, ValuePool pool) {
-        if (!(conjunct instanceof Expression.Call call) || call.function() != ScalarFunction.EQUAL) {
-            return null;
-        }
-        for (int side = 0; side < 2; side++) {
-            if (call.arguments().get(side) instanceof Expression.ColumnReference column
-                    && ConstantFolder.fold(call.arguments().get(1 - side)) instanceof Expression.Literal literal
-                    && literal.value() != null) {
-                return new Key(column.index(), Values.toWord(literal.value(), literal.type(), pool), call);
-            }
-        }
-        return null;
+    /** Returns whether the filter is the predicate of a one-word key. A row matches at most one such topic for each operand. */
+    boolean isPlainEquality() {
+        return key != null && key.isEquality() && key.createPredicate().equals(view.filter());
     }
 }

@@ -1,5 +1,7 @@
 package dev.lockstep.gateway.feed;
 
+import java.util.Set;
+import java.util.HashSet;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.core.Batch;
@@ -24,14 +26,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Routes the rows of one view's delta to the buffers of its topics. The cost of a row is one hash lookup for each
- * indexed column, however many keyed topics there are, plus one evaluation for each topic without a key.
+ * Routes the rows of one view's delta to the buffers of its topics. The cost of a row is one search of the
+ * {@link TopicIndex}, plus one evaluation for each topic without a key.
  */
 final class ViewRouter {
     private static final Logger LOGGER = LoggerFactory.getLogger(ViewRouter.class);
-
-    /** Most rows have no subscriber, and a sparse table rejects them in one probe. */
-    private static final float INDEX_LOAD_FACTOR = 0.2f;
 
     private record QueuedDelta(long timestamp, int rowCount, byte[] bytes) {}
 
@@ -41,12 +40,18 @@ final class ViewRouter {
     private final Consolidator consolidator;
     private final Map<Optional<Expression>, Topic> topicsByFilter = new HashMap<>();
     private final List<Topic> unkeyedTopics = new ArrayList<>();
-    private final Map<Integer, Long2ObjectOpenHashMap<List<Topic>>> indexesByColumn = new TreeMap<>();
+    private final TopicIndex keyedTopics;
+    private final OverlapBudget overlapBudget;
 
-    ViewRouter(int columnCount, ValuePool pool, Consolidator consolidator) {
+    /** Keyed topics that get no rows. All their buffers have failed. */
+    private final Set<Topic> evictedTopics = new HashSet<>();
+
+    ViewRouter(int columnCount, ValuePool pool, Consolidator consolidator, OverlapBudget overlapBudget) {
         this.columnCount = columnCount;
         this.pool = pool;
         this.consolidator = consolidator;
+        this.keyedTopics = new TopicIndex(pool);
+        this.overlapBudget = overlapBudget;
     }
 
     boolean isEmpty() {
@@ -63,19 +68,16 @@ final class ViewRouter {
     }
 
     Topic getOrCreateTopic(FeedView view) {
-        return topicsByFilter.computeIfAbsent(
-                Optional.ofNullable(view.filter()), _ -> indexTopic(new Topic(view, pool)));
+        Topic topic = topicsByFilter.computeIfAbsent(
+                Optional.ofNullable(view.filter()), _ -> indexTopic(keyedTopics.createTopic(view)));
+        return evictedTopics.remove(topic) ? indexTopic(topic) : topic;
     }
 
     private Topic indexTopic(Topic topic) {
         if (topic.key == null) {
             unkeyedTopics.add(topic);
         } else {
-            pool.retain(topic.key.word());
-            indexesByColumn
-                    .computeIfAbsent(topic.key.columnIndex(), _ -> new Long2ObjectOpenHashMap<>(16, INDEX_LOAD_FACTOR))
-                    .computeIfAbsent(topic.key.word(), (long _) -> new ArrayList<>(1))
-                    .add(topic);
+            keyedTopics.addTopic(topic);
         }
         return topic;
     }
@@ -86,16 +88,10 @@ final class ViewRouter {
             unkeyedTopics.remove(topic);
             return;
         }
-        var index = requireNonNull(indexesByColumn.get(topic.key.columnIndex()));
-        List<Topic> topics = index.get(topic.key.word());
-        topics.remove(topic);
-        if (topics.isEmpty()) {
-            index.remove(topic.key.word());
+        if (!evictedTopics.remove(topic)) {
+            keyedTopics.removeTopic(topic);
         }
-        if (index.isEmpty()) {
-            indexesByColumn.remove(topic.key.columnIndex());
-        }
-        pool.release(topic.key.word());
+        topic.key.forEachEndpoint(pool::release);
     }
 
     /** Queues one shard's delta, and returns whether it is the first in the queue. */
@@ -152,21 +148,26 @@ final class ViewRouter {
                 }
             }
         }
-        indexesByColumn.forEach(
-                (columnIndex, index) -> routeByKey(timestamp, rows, rows.getColumn(columnIndex), index));
-    }
-
-    private void routeByKey(long timestamp, Batch rows, long[] keys, Long2ObjectOpenHashMap<List<Topic>> index) {
-        List<Topic> topics = null;
-        for (int rowIndex = 0; rowIndex < rows.getRowCount(); rowIndex++) {
-            // The two rows of an update are adjacent and usually have the same key.
-            if (rowIndex == 0 || keys[rowIndex] != keys[rowIndex - 1]) {
-                topics = index.get(keys[rowIndex]);
+        keyedTopics.forEachMatch(rows, (topics, rowIndex) -> {
+            if (!overlapBudget.tryChargeRow(timestamp, topics.size())) {
+                topics.subList(OverlapBudget.FREE_TOPIC_COUNT, topics.size()).removeIf(this::tryEvictTopic);
             }
-            for (int topicIndex = 0; topics != null && topicIndex < topics.size(); topicIndex++) {
+            for (int topicIndex = 0; topicIndex < topics.size(); topicIndex++) {
                 appendIfMatching(topics.get(topicIndex), timestamp, rows, rowIndex);
             }
+        });
+    }
+
+    /** Plain equalities stay, because evicted feeds subscribe to them. */
+    private boolean tryEvictTopic(Topic topic) {
+        if (topic.isPlainEquality()) {
+            return false;
         }
+        keyedTopics.removeTopic(topic);
+        evictedTopics.add(topic);
+        LockstepException eviction = new OverlapBudget.EvictionException();
+        topic.buffers.forEach(buffer -> buffer.markFailed(eviction));
+        return true;
     }
 
     private void appendAll(Topic topic, long timestamp, Batch rows) {

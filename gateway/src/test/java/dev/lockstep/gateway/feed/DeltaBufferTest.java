@@ -28,7 +28,7 @@ class DeltaBufferTest {
                             "wide",
                             Collections.nCopies(COLUMN_COUNT, new Column("c", DataType.BIGINT, false)),
                             null),
-                    pool),
+                    null),
             250,
             0,
             true,

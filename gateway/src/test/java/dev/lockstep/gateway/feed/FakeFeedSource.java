@@ -295,7 +295,7 @@ final class FakeFeedSource implements FeedSource {
         snapshotReadCount++;
         return readPage(getContents(view.id(), timestamp).entrySet().stream()
                 .filter(entry ->
-                        (isInError(view.id(), timestamp) && Interest.of(view).equals(Interest.ofWholeView(view.id())))
+                        (isInError(view.id(), timestamp) && Interest.listInterests(view).contains(Interest.ofWholeView(view.id())))
                                 || matchesFilter(view, entry.getKey()))
                 .toList());
     }

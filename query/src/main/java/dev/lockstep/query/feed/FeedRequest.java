@@ -19,6 +19,10 @@ public record FeedRequest(
         this(userName, views, cursor, minIntervalMillis, Long.MAX_VALUE);
     }
 
+    public FeedRequest withCursor(@Nullable Cursor newCursor) {
+        return new FeedRequest(userName, views, newCursor, minIntervalMillis, loginVersion);
+    }
+
     public FeedRequest withViews(List<FeedView> newViews) {
         return new FeedRequest(userName, newViews, cursor, minIntervalMillis, loginVersion);
     }
