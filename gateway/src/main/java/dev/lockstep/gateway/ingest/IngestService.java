@@ -1,5 +1,6 @@
 package dev.lockstep.gateway.ingest;
 
+import java.time.Duration;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.lockstep.core.ErrorCode;
@@ -30,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 /** Saves transactions: first their bytes in the log, then their order at the sequencers. */
 public final class IngestService {
     private static final long MAX_SEQUENCE = 1L << 62;
+private static final Duration STALL_CHECK_INTERVAL = Duration.ofSeconds(1);
 
     final Environment environment;
     final CatalogCache catalogs;
@@ -43,13 +45,16 @@ public final class IngestService {
 
     private final ProducerEpochs epochs;
     private final AtomicLong lastStreamId;
-    private final Set<IngestStream> readyStreams = new LinkedHashSet<>();
+    private final FairQueue fairQueue = new FairQueue();
+private final Set<FairQueue.Flow> readyFlows = new LinkedHashSet<>();
     private final List<Submission> submissions = new ArrayList<>();
     private final Counter transactionCounter;
     private final Counter byteCounter;
     private final Timer submissionTimer;
     private volatile DroppedTables droppedTables = DroppedTables.EMPTY;
     private CompletableFuture<?> droppedTableLoad = completedFuture(null);
+private boolean isSubmissionScheduled;
+private long submissionNumber;
 
     public IngestService(Environment environment, SequencerClient sequencer, CatalogCache catalogs) {
         this.environment = environment;
@@ -61,7 +66,10 @@ public final class IngestService {
         this.retryHasher = new RetryHasher(this, sequencer.getLogClient());
         this.lastStreamId = new AtomicLong(environment.getRandom().nextLong(Long.MAX_VALUE / 2));
         environment.getMetrics().gauge("lockstep.gateway.ingest.memory.bytes", memory, IngestMemory::getUsedBytes);
-        this.transactionCounter = environment.getMetrics().counter("lockstep.gateway.transactions");
+        environment.getMetrics().gauge("lockstep.gateway.ingest.queued.bytes", fairQueue, FairQueue::getQueuedBytes);
+environment.getMetrics().gauge("lockstep.gateway.ingest.window.bytes", fairQueue, FairQueue::getWindowBytes);
+environment.getScheduler().scheduleRepeating(STALL_CHECK_INTERVAL, () -> { if (!fairQueue.isEmpty()) { scheduleSubmission(); } });
+this.transactionCounter = environment.getMetrics().counter("lockstep.gateway.transactions");
         this.byteCounter = environment.getMetrics().counter("lockstep.gateway.ingest.bytes");
         this.submissionTimer = environment.getMetrics().timer("lockstep.gateway.submission");
     }
@@ -161,23 +169,38 @@ public final class IngestService {
         return lastStreamId.incrementAndGet();
     }
 
-    /** Returns why no input is accepted at present, or null. */
+    /** Returns why a stream may not have unacknowledgedBytes of input at present, or null. */
     @Nullable
-    LockstepException findOverload() {
-        return sequencer.isAcceptingSubmissions()
+    LockstepException findOverload(long unacknowledgedBytes) { return sequencer.isAcceptingSubmissions() && fairQueue.hasCapacity(unacknowledgedBytes)
                 ? null
                 : new LockstepException(
                         ErrorCode.OVERLOADED, "earlier transactions are still waiting for a timestamp; retry later");
     }
 
-    /** Lets stream submit entries, together with every other stream that becomes ready in this turn of the loop. */
-    void scheduleSubmission(IngestStream stream) {
-        if (readyStreams.add(stream) && readyStreams.size() == 1) {
-            environment.getScheduler().execute(this::submitReadyEntries);
-        }
-    }
+    /** Lets flow submit entries, together with every other flow that becomes ready in this turn of the loop. */
+void scheduleSubmission(FairQueue.Flow flow) {
+readyFlows.add(flow);
+scheduleSubmission();
+}
 
-    /** Adds an entry to the submission that is being collected. */
+private void scheduleSubmission() {
+if (!isSubmissionScheduled) {
+isSubmissionScheduled = true;
+environment.getScheduler().execute(this::submitReadyEntries);
+}
+}
+
+void releasePermit(FairQueue.Permit permit) {
+fairQueue.releasePermit(permit, environment.getClock().getMonotonicMillis());
+scheduleSubmission();
+}
+
+/** Identifies the submission that is being collected. */
+long getSubmissionNumber() {
+return submissionNumber;
+}
+
+/** Adds an entry to the submission that is being collected. */
     CompletableFuture<EntryOutcome> submitEntry(InputEntry entry) {
         submissions.add(new Submission(entry, new CompletableFuture<>()));
         return submissions.getLast().outcome();
@@ -185,10 +208,12 @@ public final class IngestService {
 
     private void submitReadyEntries() {
         Catalog catalog = catalogs.getCatalog();
-        List<IngestStream> streams = List.copyOf(readyStreams);
-        readyStreams.clear();
-        streams.forEach(stream -> stream.submitEntries(catalog));
-        List<Submission> batch = List.copyOf(submissions);
+        List<FairQueue.Flow> flows = List.copyOf(readyFlows);
+readyFlows.clear();
+isSubmissionScheduled = false;
+submissionNumber++;
+fairQueue.submitEntries(flows, environment.getClock().getMonotonicMillis());
+List<Submission> batch = List.copyOf(submissions);
         submissions.clear();
         if (!batch.isEmpty()) {
             long startNanos = environment.getClock().getNanos();

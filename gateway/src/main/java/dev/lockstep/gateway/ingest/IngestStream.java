@@ -1,5 +1,6 @@
 package dev.lockstep.gateway.ingest;
 
+import static java.util.Objects.requireNonNull;
 import static dev.lockstep.change.ChangeSegmentBuilder.MAX_SEGMENT_BYTES;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -66,7 +67,9 @@ public final class IngestStream {
     /** The memory of the unacknowledged entries, without their segments. */
     private final MemoryAccount.Reservation entryMemory;
 
-    private State state = State.SUBMITTING;
+    private final FairQueue.Flow flow = new FairQueue.Flow(new EntrySource());
+
+private State state = State.SUBMITTING;
     private @Nullable PendingEntry openEntry;
     private @Nullable Function<InputEntry, CompletableFuture<EntryOutcome>> externalCommitter;
     private long nextSequence;
@@ -190,7 +193,7 @@ public final class IngestStream {
             return completedFuture(null);
         }
         if (entry.refusal == null) {
-            entry.refusal = validationFailure != null ? validationFailure : service.findOverload();
+            entry.refusal = validationFailure != null ? validationFailure : service.findOverload(windowBytes + segment.bytes().length);
         }
         if (entry.refusal == null) {
             entry.refusal = service.admission.admitSegment(segment.bytes(), entry.sizeBytes + entry.rowBytes, isLast);
@@ -291,8 +294,9 @@ public final class IngestStream {
         if (head.refusal != null || (resolver != null && resolver.isKnownApplied(head.getNextSequence()))) {
             state = State.DRAINING;
         }
-        if (state == State.SUBMITTING) {
-            service.scheduleSubmission(this);
+        if (state == State.SUBMITTING && externalCommitter != null) {
+if (findNextEntry() != null) { submitEntry(head, externalCommitter); }
+} else if (state == State.SUBMITTING) { service.scheduleSubmission(flow);
         } else if (inFlightCount == 0 && head.isStored()) {
             transitionToResolving();
         }
@@ -320,25 +324,45 @@ public final class IngestStream {
         openEntry = null;
     }
 
-    /** Called by the service while it collects a submission that is valid under catalog. */
-    void submitEntries(Catalog catalog) {
-        if (state != State.SUBMITTING || (producerId == null && inFlightCount > 0)) {
-            return;
-        }
-        for (PendingEntry entry : entries) {
-            if (entry.isSubmitted || entry.outcome != null) {
-                continue;
-            }
-            if (!entry.isStored()
-                    || entry.refusal != null
-                    || (externalCommitter == null && !checkTables(entry, catalog))) {
-                break;
-            }
-            submitEntry(entry);
-        }
-    }
+    /** Called while the service collects a submission. */
+private final class EntrySource implements FairQueue.Source {
+private long lastSubmissionNumber;
 
-    private boolean checkTables(PendingEntry entry, Catalog catalog) {
+@Override
+public long getNextEntryBytes() {
+boolean isBlocked = producerId == null && inFlightCount > 0 && lastSubmissionNumber != service.getSubmissionNumber();
+PendingEntry entry = state != State.SUBMITTING || isBlocked ? null : findNextEntry();
+return entry == null ? NO_ENTRY : entry.sizeBytes;
+}
+
+@Override
+public long getUnacknowledgedBytes() {
+return windowBytes;
+}
+
+@Override
+public void submitNextEntry(FairQueue.Permit permit) {
+PendingEntry entry = requireNonNull(findNextEntry());
+if (checkTables(entry, service.catalogs.getCatalog())) {
+lastSubmissionNumber = service.getSubmissionNumber();
+submitEntry(entry, input -> service.submitEntry(input).whenComplete((_, _) -> service.releasePermit(permit)));
+} else {
+service.releasePermit(permit);
+}
+}
+}
+
+/** Returns the first entry that is not submitted, if it is ready. */
+private @Nullable PendingEntry findNextEntry() {
+for (PendingEntry entry : entries) {
+if (!entry.isSubmitted && entry.outcome == null) {
+return entry.isStored() && entry.refusal == null ? entry : null;
+}
+}
+return null;
+}
+
+private boolean checkTables(PendingEntry entry, Catalog catalog) {
         try {
             ValidSegment.checkWritable(catalog, loginVersion, entry);
             return true;
@@ -349,12 +373,12 @@ public final class IngestStream {
         }
     }
 
-    private void submitEntry(PendingEntry entry) {
+    private void submitEntry(PendingEntry entry, Function<InputEntry, CompletableFuture<EntryOutcome>> committer) {
         entry.isSubmitted = true;
         inFlightCount++;
         InputEntry input = entry.toInputEntry(producerId).withStream(epochId, streamId, entry != entries.getFirst());
         service.environment.whenComplete(
-                externalCommitter == null ? service.submitEntry(input) : externalCommitter.apply(input),
+                committer.apply(input),
                 outcome -> handleOutcome(entry, outcome),
                 failure -> handleOutcome(entry, EntryOutcome.Refused.of(LockstepException.from(failure))));
     }
