@@ -29,7 +29,10 @@ final class LatencyAnalysis {
     final Histogram acknowledgment = new Histogram(3);
     /** From a settlement's last byte to its receipt by the last subscriber. */
     final Histogram settlement = new Histogram(3);
-    /** The highest visible latency by scheduled time, in milliseconds since the measurement began. */
+    /** As {@link #visible}, for the price ticks alone. */
+final Histogram priceTick = new Histogram(3);
+
+/** The highest visible latency by scheduled time, in milliseconds since the measurement began. */
     final TreeMap<Long, Long> timeline = new TreeMap<>();
 
     private final List<AlertRecorder> recorders;
@@ -52,7 +55,8 @@ final class LatencyAnalysis {
         List<Submission> measured =
                 submissions.stream().filter(this::isMeasured).toList();
         measured.stream().filter(Submission::isSettlement).forEach(this::addSettlement);
-        Map<Long, List<Submission>> submissionsByTimestamp = measured.stream()
+        measured.stream().filter(submission -> submission.kind() == Submission.Kind.PRICE_TICK).forEach(this::addPriceTicks);
+Map<Long, List<Submission>> submissionsByTimestamp = measured.stream()
                 .filter(submission -> !submission.isSettlement())
                 .collect(Collectors.groupingBy(Submission::timestamp));
         submissionsByTimestamp.forEach(this::addTimestamp);
@@ -72,7 +76,13 @@ final class LatencyAnalysis {
         settlementIntervals.put(submission.firstScheduledNanos() / NANOS_PER_MILLI, visibleNanos / NANOS_PER_MILLI);
     }
 
-    private void addTimestamp(long timestamp, List<Submission> submissions) {
+    private void addPriceTicks(Submission submission) {
+for (long receiptNanos : findReceipts(submission.timestamp())) {
+for (int index = 0; index < submission.transactionCount(); index++) {
+priceTick.recordValue(toMicros(receiptNanos - submission.getScheduledNanos(index)));
+}}}
+
+private void addTimestamp(long timestamp, List<Submission> submissions) {
         Long2LongOpenHashMap countsByScheduledMillis = new Long2LongOpenHashMap();
         Long2LongOpenHashMap countsByAcknowledgedMillis = new Long2LongOpenHashMap();
         for (Submission submission : submissions) {

@@ -14,7 +14,11 @@ record Submission(
         long sentNanos,
         long acknowledgedNanos,
         long timestamp,
-        boolean isSettlement) {
+        Kind kind) {
+enum Kind { TRAFFIC, SETTLEMENT, PRICE_TICK }
+
+boolean isSettlement() { return kind == Kind.SETTLEMENT; }
+
     long getScheduledNanos(int transactionIndex) {
         return firstScheduledNanos + (long) (transactionIndex * spacingNanos);
     }

@@ -33,7 +33,8 @@ final class TrafficDriver {
     private final double rate;
     private final List<TransactionGenerator> generators = new ArrayList<>();
     private final @Nullable TransactionGenerator settlementGenerator;
-    private final Queue<Submission> submissions = new ConcurrentLinkedQueue<>();
+    private final Workload.@Nullable PriceTicks priceTicks;
+private final Queue<Submission> submissions = new ConcurrentLinkedQueue<>();
     private final AtomicLong acknowledgedCount = new AtomicLong();
     private final AtomicLong acknowledgedBytes = new AtomicLong();
     private final List<Thread> threads = new ArrayList<>();
@@ -58,7 +59,8 @@ final class TrafficDriver {
         for (int index = 0; index < count; index++) {
             generators.add(workload.createTrafficGenerator(client::getTable, index, count, rate));
         }
-        settlementGenerator = options.settlementChangeCount() > 0 && count > 0
+        priceTicks = workload.createPriceTicks(client::getTable);
+settlementGenerator = options.settlementChangeCount() > 0 && count > 0
                 ? workload.createSettlementGenerator(client::getTable, options.settlementChangeCount())
                 : null;
     }
@@ -69,9 +71,12 @@ final class TrafficDriver {
         for (int index = 0; index < generators.size(); index++) {
             TransactionGenerator generator = generators.get(index);
             long startNanos = clock.getNanos() + TICK_NANOS * index / generators.size();
-            startProducer(producer -> new Sender(producer, startNanos, getSpacingNanos()).sendAll(generator));
+            startProducer(producer -> new Sender(producer, startNanos, getSpacingNanos(), Submission.Kind.TRAFFIC).sendAll(generator));
         }
-        if (settlementGenerator != null) {
+        if (priceTicks != null) {
+startProducer(producer -> new Sender(producer, clock.getNanos(), NANOS_PER_SECOND / priceTicks.rate(), Submission.Kind.PRICE_TICK).sendAll(priceTicks.generator()));
+}
+if (settlementGenerator != null) {
             startProducer(producer -> sendSettlements(producer, settlementGenerator));
         }
     }
@@ -141,7 +146,7 @@ final class TrafficDriver {
             if (dueNanos >= endNanos) {
                 return;
             }
-            submit(producer, chunks, dueNanos, 0, true);
+            submit(producer, chunks, dueNanos, 0, Submission.Kind.SETTLEMENT);
         }
     }
 
@@ -150,7 +155,7 @@ final class TrafficDriver {
             List<ChangeSegment> segments,
             long scheduledNanos,
             double spacingNanos,
-            boolean isSettlement) {
+            Submission.Kind kind) {
         int count = segments.getLast().getTransactionCount();
         long sizeBytes =
                 segments.stream().mapToLong(ChangeSegment::getSizeBytes).sum();
@@ -164,8 +169,8 @@ final class TrafficDriver {
                     sentNanos,
                     clock.getNanos(),
                     result.timestamp(),
-                    isSettlement));
-            acknowledgedCount.addAndGet(count);
+                    kind));
+            acknowledgedCount.addAndGet(kind == Submission.Kind.PRICE_TICK ? 0 : count);
             acknowledgedBytes.addAndGet(sizeBytes);
         });
         return count;
@@ -178,11 +183,11 @@ final class TrafficDriver {
         private final TransactionBuffer buffer;
         private long submittedCount;
 
-        Sender(SegmentSender producer, long startNanos, double spacingNanos) {
+        Sender(SegmentSender producer, long startNanos, double spacingNanos, Submission.Kind kind) {
             this.startNanos = startNanos;
             this.spacingNanos = spacingNanos;
             buffer = new TransactionBuffer(segments -> submittedCount +=
-                    submit(producer, segments, getScheduledNanos(submittedCount), spacingNanos, false));
+                    submit(producer, segments, getScheduledNanos(submittedCount), spacingNanos, kind));
         }
 
         void sendAll(TransactionGenerator generator) {

@@ -12,7 +12,7 @@ final class TreasuryLoad {
     private final RandomGenerator random;
     private final TreasuryRows rows;
 
-    private final long firstBranchIndex = TreasuryRows.CURRENCIES.getSize();
+    private final long firstBranchIndex;
     private final long firstCounterpartyIndex;
     private final long firstCustomerIndex;
     private final long firstAccountIndex;
@@ -23,7 +23,7 @@ final class TreasuryLoad {
 
         rows = new TreasuryRows(tables, scale, random);
 
-        firstCounterpartyIndex = firstBranchIndex + scale.branchCount();
+        firstBranchIndex = scale.currencies().getCount(); firstCounterpartyIndex = firstBranchIndex + scale.branchCount();
         firstCustomerIndex = firstCounterpartyIndex + scale.counterpartyCount();
         firstAccountIndex = firstCustomerIndex + scale.customerCount();
     }

@@ -12,12 +12,8 @@ import java.util.random.RandomGenerator;
 
 /** Generates the inserts of the reference tables and accounts. Amounts are in cents. */
 final class TreasuryRows {
-    static final TextDomain CURRENCIES = new TextDomain("EUR USD GBP CHF JPY SEK PLN");
     static final int RISK_SCORE_LIMIT = 1000;
 
-    private static final long[] EUR_RATE_MILLIONTHS = {1_000_000, 920_000, 1_170_000, 1_050_000, 6_100, 88_000, 230_000
-    };
-    private static final int[] CURRENCY_BY_RESIDUE = {0, 0, 0, 0, 0, 0, 0, 0, 1, 1, 1, 2, 3, 4, 5, 6};
     private static final TextDomain REGIONS =
             new TextDomain("alpine adriatic baltic benelux danube iberia nordic rhine seine thames");
     private static final TextDomain SECTORS =
@@ -51,13 +47,9 @@ final class TreasuryRows {
         accountInsert = ChangeShape.forInsert(tables.apply("accounts"));
     }
 
-    static long getInitialRate(int currencyIndex) {
-        return EUR_RATE_MILLIONTHS[currencyIndex];
-    }
-
     void addRate(TransactionBuffer buffer, int currencyIndex) {
         buffer.addChange(
-                rateInsert, CURRENCIES.getWord(currencyIndex, buffer.getPool()), getInitialRate(currencyIndex));
+                rateInsert, scale.currencies().getWord(currencyIndex, buffer.getPool()), Currencies.getInitialRate(currencyIndex));
     }
 
     void addBranch(TransactionBuffer buffer, int branchId) {
@@ -110,7 +102,7 @@ final class TreasuryRows {
                 random.nextLong(scale.customerCount()),
                 random.nextInt(scale.branchCount()),
                 random.nextInt(4) == 0 ? random.nextInt(scale.counterpartyCount()) : Words.NULL,
-                CURRENCIES.getWord(CURRENCY_BY_RESIDUE[(int) (accountId % TreasuryScale.RESIDUE_COUNT)], pool),
+                scale.currencies().getWord(scale.currencies().getAccountCurrency(accountId), pool),
                 PRODUCTS.drawWord(random, pool),
                 balance,
                 balance);

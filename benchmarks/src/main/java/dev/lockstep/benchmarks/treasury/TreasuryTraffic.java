@@ -16,6 +16,8 @@ final class TreasuryTraffic {
     private static final long CLEARING_ACCOUNT_ID = 0;
     private static final int EUR_RESIDUE_COUNT = 8;
     private static final int SETTLEMENT_CHANNEL = 9;
+private static final int FAST_CURRENCY_COUNT = 30;
+private static final int FAST_TICKS_PER_SECOND = 10;
     private static final TextDomain CHANNELS = new TextDomain(
             "card sepa instant mobile swift atm branch direct_debit internal settlement",
             40,
@@ -44,6 +46,7 @@ final class TreasuryTraffic {
     private final long[] balanceWords = new long[2];
     private final long[] postingWords = new long[5];
     private long transactionId;
+private long priceTickCount;
     private long[] legAccountIds = new long[8];
     private long[] legAmounts = new long[8];
 
@@ -81,12 +84,27 @@ final class TreasuryTraffic {
     }
 
     void addRateChange(TransactionBuffer buffer) {
-        int currencyIndex = random.nextInt(1, TreasuryRows.CURRENCIES.getSize());
-        long rate = Math.round(TreasuryRows.getInitialRate(currencyIndex) * random.nextDouble(0.99, 1.01));
-        buffer.addChange(rateUpdate, TreasuryRows.CURRENCIES.getWord(currencyIndex, buffer.getPool()), rate);
-    }
+        addRateChange(buffer, random.nextInt(1, scale.currencies().getCount()), 0.01);
+}
 
-    void addSettlement(TransactionBuffer buffer, int changeCount, long nowMicros) {
+/** Each tenth of a second has one tick of every fast currency, and of a tenth of the others. */
+void addPriceTick(TransactionBuffer buffer) {
+int slowCount = (scale.currencies().getCount() - 1 - FAST_CURRENCY_COUNT) / FAST_TICKS_PER_SECOND;
+int position = (int) (priceTickCount % (FAST_CURRENCY_COUNT + slowCount));
+int round = (int) (priceTickCount++ / (FAST_CURRENCY_COUNT + slowCount) % FAST_TICKS_PER_SECOND);
+addRateChange(buffer, 1 + position + (position < FAST_CURRENCY_COUNT ? 0 : round * slowCount), 0.001);
+}
+
+static int getPriceTickRate(Currencies currencies) {
+return FAST_CURRENCY_COUNT * FAST_TICKS_PER_SECOND + currencies.getCount() - 1 - FAST_CURRENCY_COUNT;
+}
+
+private void addRateChange(TransactionBuffer buffer, int currencyIndex, double maxDeviation) {
+long rate = Math.round(Currencies.getInitialRate(currencyIndex) * random.nextDouble(1 - maxDeviation, 1 + maxDeviation));
+buffer.addChange(rateUpdate, scale.currencies().getWord(currencyIndex, buffer.getPool()), rate);
+}
+
+void addSettlement(TransactionBuffer buffer, int changeCount, long nowMicros) {
         transactionId += transactionIdStep;
         int legCount = Math.max(2, changeCount / 2);
         if (legAccountIds.length < legCount) {
@@ -107,7 +125,8 @@ final class TreasuryTraffic {
         int percentile = random.nextInt(100);
         int legCount = percentile < 94 ? 2 : percentile < 99 ? 3 : 8;
         for (int leg = 0; leg < legCount; leg++) {
-            legAccountIds[leg] = drawAccountId(residue);
+            long accountId = drawAccountId(residue);
+legAccountIds[leg] = leg == 0 ? accountId : matchCurrency(accountId, legAccountIds[0]);
         }
         if (isClearing) {
             legAccountIds[random.nextInt(2)] = CLEARING_ACCOUNT_ID;
@@ -115,7 +134,14 @@ final class TreasuryTraffic {
         addLegs(buffer, legCount, CHANNELS.drawIndex(random), nowMicros);
     }
 
-    /** Half of the legs follow Zipf(1) over scattered accounts, and the other half are uniform. */
+    /** Returns an account near accountId in the currency of otherAccountId, which has the same residue. */
+private long matchCurrency(long accountId, long otherAccountId) {
+long period = (long) RESIDUE_COUNT * scale.currencies().getPeriod((int) (accountId % RESIDUE_COUNT));
+long matchingId = accountId - accountId % period + otherAccountId % period;
+return matchingId < scale.accountCount() ? matchingId : matchingId - period;
+}
+
+/** Half of the legs follow Zipf(1) over scattered accounts, and the other half are uniform. */
     private long drawAccountId(int residue) {
         long index = random.nextBoolean()
                 ? ((long) Math.exp(logAccountsPerResidue * random.nextDouble())) * 2_654_435_761L % accountsPerResidue

@@ -1,5 +1,6 @@
 package dev.lockstep.benchmarks.treasury;
 
+import org.jspecify.annotations.Nullable;
 import dev.lockstep.benchmarks.workload.ExampleWorkload;
 import dev.lockstep.benchmarks.workload.NumberedRows;
 import dev.lockstep.benchmarks.workload.TransactionBuffer;
@@ -18,24 +19,40 @@ public final class TreasuryWorkload extends ExampleWorkload {
 
     private final double scaleFactor;
     private final TreasuryScale scale;
-    private final long seed;
+    private final boolean hasPriceTicks;
+private final long seed;
     private final long firstTransactionId;
 
     public TreasuryWorkload(double scaleFactor, long seed) {
-        this(scaleFactor, seed, 0);
+        this(scaleFactor, seed, 0, false);
     }
 
-    /** Runs on the same data need disjoint transaction ids, because new accounts are numbered by them. */
-    public TreasuryWorkload(double scaleFactor, long seed, long firstTransactionId) {
+    /** Runs on the same data need disjoint transaction ids, because new accounts are numbered by them.
+ *
+ * @param hasPriceTicks whether the accounts have 150 foreign currencies, whose rates change 420 times a second
+ */
+    public TreasuryWorkload(double scaleFactor, long seed, long firstTransactionId, boolean hasPriceTicks) {
         super("treasury");
         this.scaleFactor = scaleFactor;
-        this.scale = TreasuryScale.of(scaleFactor);
+        this.scale = TreasuryScale.of(scaleFactor, hasPriceTicks ? Currencies.MARKET : Currencies.DEFAULT);
+this.hasPriceTicks = hasPriceTicks;
         this.seed = seed;
         this.firstTransactionId = firstTransactionId;
     }
 
     @Override
-    public double getPeakRate() {
+public String getViewsSql() {
+return hasPriceTicks ? super.getViewsSql() + readFile("revaluation.sql") : super.getViewsSql();
+}
+
+@Override
+public @Nullable PriceTicks createPriceTicks(Function<String, TableDefinition> tables) {
+if (!hasPriceTicks) { return null; }
+TreasuryTraffic traffic = new TreasuryTraffic(tables, scale, createRandom("prices", 0), 0, 0);
+return new PriceTicks(TreasuryTraffic.getPriceTickRate(scale.currencies()), (buffer, _) -> { traffic.addPriceTick(buffer); return true; });
+}
+
+@Override public double getPeakRate() {
         return PEAK_RATE_AT_SCALE_1 * scaleFactor;
     }
 
@@ -57,7 +74,7 @@ public final class TreasuryWorkload extends ExampleWorkload {
 
             @Override
             public boolean generateTransaction(TransactionBuffer buffer, long nowMicros) {
-                if (partIndex == 0 && transactionCount++ % rateChangePeriod == 0) {
+                if (!hasPriceTicks && partIndex == 0 && transactionCount++ % rateChangePeriod == 0) {
                     traffic.addRateChange(buffer);
                 } else {
                     traffic.addTransaction(buffer, nowMicros);
@@ -89,7 +106,7 @@ public final class TreasuryWorkload extends ExampleWorkload {
 
     @Override
     public List<String> getPrincipalViewNames() {
-        return List.of("branch_balance", "counterparty_exposure");
+        return hasPriceTicks ? List.of("branch_balance", "counterparty_exposure", "limit_breach") : List.of("branch_balance", "counterparty_exposure");
     }
 
     @Override

@@ -19,11 +19,11 @@ public abstract class ExampleWorkload implements Workload {
     }
 
     @Override
-    public final String getViewsSql() {
+    public String getViewsSql() {
         return readFile("views.sql");
     }
 
-    private String readFile(String fileName) {
+    protected final String readFile(String fileName) {
         try {
             return Resources.toString(
                     Resources.getResource("examples/" + directoryName + "/" + fileName), StandardCharsets.UTF_8);

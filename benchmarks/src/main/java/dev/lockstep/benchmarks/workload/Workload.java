@@ -33,7 +33,13 @@ public interface Workload {
         return null;
     }
 
-    /** Returns the columns, as {@code view.column}, whose values never change after the load. */
+    /** Changes of prices, which have a producer and latency figures of their own. The rate is in transactions per second. */
+record PriceTicks(double rate, TransactionGenerator generator) {}
+
+/** Returns null if the workload has no price ticks. */
+default @Nullable PriceTicks createPriceTicks(Function<String, TableDefinition> tables) { return null; }
+
+/** Returns the columns, as {@code view.column}, whose values never change after the load. */
     default List<String> getConstantColumns() {
         return List.of();
     }

@@ -29,7 +29,10 @@ final class WorkloadOptions {
     @Option(names = "--seed", description = "The seed of the data and the traffic.")
     private long seed = 1;
 
-    @Option(names = "--schema", paramLabel = "FILE", description = "Instead of --workload: CREATE TABLE statements.")
+    @Option(names = "--fx-ticks", description = "For treasury: 150 foreign currencies, and 420 rate changes a second.")
+private boolean hasPriceTicks;
+
+@Option(names = "--schema", paramLabel = "FILE", description = "Instead of --workload: CREATE TABLE statements.")
     private @Nullable Path schemaFile;
 
     @Option(names = "--views", paramLabel = "FILE", description = "With --schema: CREATE MATERIALIZED VIEW statements.")
@@ -49,6 +52,7 @@ final class WorkloadOptions {
 
     /** With {@code isLoaded}, the traffic differs from that of earlier runs on the same data. */
     Workload createWorkload(boolean isLoaded) {
+if (hasPriceTicks && (name != Name.TREASURY || schemaFile != null)) { throw new LockstepException(ErrorCode.INVALID_PARAMETER_VALUE, "--fx-ticks needs the treasury workload"); }
         if (schemaFile != null && viewsFile != null && trafficFile != null) {
             return new FileWorkload(schemaFile, viewsFile, initialDataFile, trafficFile);
         }
@@ -59,7 +63,7 @@ final class WorkloadOptions {
         }
         long firstTransactionId = isLoaded ? ThreadLocalRandom.current().nextLong(1, 1 << 20) << 32 : 0;
         return switch (name) {
-            case TREASURY -> new TreasuryWorkload(scale, seed, firstTransactionId);
+            case TREASURY -> new TreasuryWorkload(scale, seed, firstTransactionId, hasPriceTicks);
             case AUCTION -> new AuctionWorkload(scale, seed);
             case INVENTORY -> new InventoryWorkload(scale, seed + firstTransactionId);
         };

@@ -1,0 +1,3 @@
+-- With `bench --fx-ticks`: two valuations of all accounts differ as soon as one uses a rate that the other does not.
+CREATE MATERIALIZED VIEW branch_value AS SELECT t.branch_id, sum(t.total * x.eur_rate) AS total_eur FROM branch_balance t JOIN fx_rates x ON x.currency = t.currency GROUP BY t.branch_id;
+CREATE MATERIALIZED VIEW invariant_valuation_mismatch AS SELECT b.total_eur AS by_branch, c.total_eur AS by_currency FROM (SELECT sum(total_eur) AS total_eur FROM branch_value) b, (SELECT sum(t.total * x.eur_rate) AS total_eur FROM total_by_currency t JOIN fx_rates x ON x.currency = t.currency) c WHERE b.total_eur <> c.total_eur;
