@@ -314,6 +314,19 @@ public final class RowTable {
         return storage.getLiveRows().findNext(fromRow);
     }
 
+    /** Fills {@code rows} with the next row ids from {@code fromRow} on, copies their words of {@code columns[i]} to {@code targets[i]}, and returns their number. */
+    public int scanColumns(int fromRow, int[] rows, int[] columns, long[][] targets) {
+        int count = storage.getLiveRows().listRows(fromRow, rows);
+        for (int from = 0; from < count; from += KeyIndex.BLOCK_SIZE) {
+            int to = Math.min(count, from + KeyIndex.BLOCK_SIZE);
+            prefetchRows(rows, from, to);
+            for (int target = 0; target < columns.length; target++) {
+                Memory.gatherWords(buffers.addresses, to - from, columns[target], targets[target], from);
+            }
+        }
+        return count;
+    }
+
     /** Returns a hash of the key that depends only on its content and the table's name, so replicas agree on it. */
     public long getPosition(long[] key) {
         return Integer.toUnsignedLong(index.hashKey(key));

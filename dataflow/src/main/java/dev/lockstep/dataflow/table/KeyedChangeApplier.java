@@ -218,38 +218,14 @@ final class KeyedChangeApplier {
     }
 
     private void applyBroadcast(PreparedGroup group, ApplyContext context) {
-        int[] chunkRows = new int[TableDelta.MAX_ROW_COUNT];
-        Batch chunk = new Batch(width);
-        try (RowSelector selector = Objects.requireNonNull(group.rule()).createSelector(rows.getRowCount())) {
-            for (int row = rows.getNextRow(0); row != RowTable.ABSENT; ) {
-                int count = 0;
-                for (; row != RowTable.ABSENT && count < chunkRows.length; row = rows.getNextRow(row + 1)) {
-                    chunkRows[count++] = row;
-                }
-                chunk.clear();
-                rows.readRows(chunkRows, count, chunk);
-                selector.selectRows(table.toTableOrder(chunk));
-                applyToSelection(group, selector.getMatches(), chunkRows, context);
-                if (group.kind() == ChangeKind.UPDATE_WHERE) {
-                    applyToSelection(group, selector.getErrors(), chunkRows, context);
-                }
-            }
-        }
-    }
+        PredicateScan.visitMatches(table, Objects.requireNonNull(group.rule()).getPredicate(), row -> {
+if (group.kind() == ChangeKind.UPDATE_WHERE) { updateByRule(group, row); } else if (group.kind() == ChangeKind.TRUNCATE || Objects.requireNonNull(group.rule()).matches(loadRuleRow(row))) { writer.deleteRow(row); }
+writer.flushIfFull(context);
+return true;
+});
+}
 
-    private void applyToSelection(PreparedGroup group, Batch selection, int[] chunkRows, ApplyContext context) {
-        for (int index = 0; index < selection.getRowCount(); index++) {
-            int row = chunkRows[(int) selection.getWeight(index)];
-            if (group.kind() == ChangeKind.UPDATE_WHERE) {
-                updateByRule(group, row);
-            } else {
-                writer.deleteRow(row);
-            }
-            writer.flushIfFull(context);
-        }
-    }
-
-    private void updateByRule(PreparedGroup group, int row) {
+private void updateByRule(PreparedGroup group, int row) {
         if (Objects.requireNonNull(group.rule()).assign(loadRuleRow(row))) {
             writer.beginUpdate(row);
             for (int column = key.length; column < width; column++) {

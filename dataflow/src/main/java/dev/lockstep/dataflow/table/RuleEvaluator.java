@@ -43,11 +43,6 @@ final class RuleEvaluator {
                 index -> Evaluator.create(bindExpression(assignments.get(index).value(), context), pool));
     }
 
-    /** Returns a selector of the rows that the rule may change, among {@code rowCount} that are scanned. */
-    RowSelector createSelector(long rowCount) {
-        return new RowSelector(boundPredicate, rowCount, pool);
-    }
-
     Expression getPredicate() {
         return boundPredicate;
     }

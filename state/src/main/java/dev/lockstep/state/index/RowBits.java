@@ -75,6 +75,18 @@ public final class RowBits {
         return -1;
     }
 
+    /** Fills {@code rows} with the lowest ids that are at least {@code fromRow}, and returns their number. */
+    public int listRows(int fromRow, int[] rows) {
+        int count = 0;
+        long mask = -1L << fromRow;
+        for (int index = fromRow >>> WORD_SHIFT; index < wordCount && count < rows.length; index++, mask = -1) {
+            for (long bits = getWord(index) & mask; bits != 0 && count < rows.length; bits &= bits - 1) {
+                rows[count++] = (index << WORD_SHIFT) + Long.numberOfTrailingZeros(bits);
+            }
+        }
+        return count;
+    }
+
     /** Returns the lowest id that is at least {@code fromRow} and not in the set. */
     int findNextAbsent(int fromRow) {
         long mask = -1L << fromRow;

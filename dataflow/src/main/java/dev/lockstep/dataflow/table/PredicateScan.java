@@ -1,0 +1,54 @@
+package dev.lockstep.dataflow.table;
+
+import dev.lockstep.core.Batch;
+import dev.lockstep.expression.Expression;
+import dev.lockstep.expression.Expressions;
+import dev.lockstep.state.RowTable;
+import java.util.Arrays;
+import java.util.function.IntPredicate;
+
+/** Finds the rows of a keyed table that a predicate selects, in the order of their storage, which differs between replicas. */
+public final class PredicateScan {
+    private static final int CHUNK_ROW_COUNT = 512;
+
+    private PredicateScan() {}
+
+    /**
+     * Passes the id of each row for which {@code predicate} is true or fails to {@code visitor}, which may change or delete that row.
+     * Stops and returns false as soon as the visitor does.
+     */
+    public static boolean visitMatches(KeyedTable table, Expression predicate, IntPredicate visitor) {
+        RowTable rows = table.getRows();
+        int[] tableColumns = Expressions.getReferencedColumns(predicate).stream().toArray();
+        int[] storedColumns =
+                Arrays.stream(tableColumns).map(table::getStoredColumn).toArray();
+        long[][] targets = new long[tableColumns.length][CHUNK_ROW_COUNT];
+        long[] unusedColumn = new long[CHUNK_ROW_COUNT];
+        long[][] columns = new long[table.getDefinition().columns().size()][];
+        Arrays.fill(columns, unusedColumn);
+        for (int index = 0; index < targets.length; index++) {
+            columns[tableColumns[index]] = targets[index];
+        }
+        int[] rowIds = new int[CHUNK_ROW_COUNT];
+        try (RowSelector selector = new RowSelector(predicate, rows.getRowCount(), table.getPool())) {
+            for (int fromRow = 0, count; (count = rows.scanColumns(fromRow, rowIds, storedColumns, targets)) > 0; ) {
+                fromRow = rowIds[count - 1] + 1;
+                if (selector.selectRows(new Batch(columns, unusedColumn, count))
+                        && !(visitSelection(selector.getMatches(), rowIds, visitor)
+                                && visitSelection(selector.getErrors(), rowIds, visitor))) {
+                    return false;
+                }
+            }
+        }
+        return true;
+    }
+
+    private static boolean visitSelection(Batch selection, int[] rowIds, IntPredicate visitor) {
+        for (int index = 0; index < selection.getRowCount(); index++) {
+            if (!visitor.test(rowIds[(int) selection.getWeight(index)])) {
+                return false;
+            }
+        }
+        return true;
+    }
+}
