@@ -20,7 +20,7 @@ import java.util.concurrent.TimeUnit;
  *
  * <ul>
  *   <li>An operator is suspended within a timestamp if its work is not linear in its input, output and state.
- *   <li>Linear work, such as the fan-out of a dimension row, may take any time, but not timestamp after timestamp.
+ *   <li>Linear work, such as the fan-out of a dimension row, may take any time, and may repeat as long as the cluster keeps up.
  *   <li>A view that a later record drops may take almost no time.
  * </ul>
  */
@@ -48,28 +48,26 @@ public final class WorkLimiter {
     /** The allowance for wide rows, as a multiple of the time that applying them to the tables has taken. */
     private static final int TABLE_TIME_FACTOR = 4;
 
-    /** A slow timestamp scores 1, or more if it was issued before the previous one had ended. */
-    private static final double MAX_SLOW_SCORE = 6.5;
+    /** The share of the time that a view's slow timestamps may take. It is below 1, so that a backlog or a catch-up ends. */
+    private static final double MAX_TIME_SHARE = 0.75;
 
-    private static final int BACKLOG_SCORE = 3;
+    private static final long MAX_DEBT_MILLIS = 1_500;
+    private static final int MIN_SLOW_STEP_COUNT = 3;
 
-    private static final double SCORE_DECAY_MILLIS = 10_000;
-
-    /** The share of the interval that a catch-up step covers which a view may take. It is below 1, so that the catch-up ends. */
-    private static final double MAX_CATCH_UP_CPU_SHARE = 0.75;
-
-    private record SlowStep(long timestamp, long durationMillis, double score, int count) {
+    /**
+     * The last of {@code count} slow timestamps, between which the debt never reached 0.
+     *
+     * @param debtMillis how much longer the earlier ones took than their share of the time until this one
+     */
+    private record SlowStep(long timestamp, long durationMillis, long debtMillis, int count) {
         SlowStep createNext(long nextTimestamp, long nextDurationMillis) {
-            if (nextTimestamp == timestamp) {
-                return new SlowStep(timestamp, nextDurationMillis, score, count);
-            }
-            long gapMillis = getGapMillis(nextTimestamp);
-            double nextScore = gapMillis < 0 ? score + BACKLOG_SCORE : score + 1 - gapMillis / SCORE_DECAY_MILLIS;
-            return new SlowStep(nextTimestamp, nextDurationMillis, nextScore, count + 1);
+            return nextTimestamp == timestamp
+                    ? new SlowStep(timestamp, nextDurationMillis, debtMillis, count)
+                    : new SlowStep(nextTimestamp, nextDurationMillis, getDebtMillis(nextTimestamp), count + 1);
         }
 
-        long getGapMillis(long nextTimestamp) {
-            return nextTimestamp - timestamp - durationMillis;
+        long getDebtMillis(long laterTimestamp) {
+            return debtMillis + durationMillis - (long) (MAX_TIME_SHARE * (double) (laterTimestamp - timestamp));
         }
     }
 
@@ -99,14 +97,14 @@ public final class WorkLimiter {
     /** @param isCatchingUp whether the timestamp skips part of an outage, and so admits and expires the rows of seconds at once */
     public void beginStep(boolean isCatchingUp) {
         long intervalNanos = TimeUnit.MILLISECONDS.toNanos(getTimestamp() - previousTimestamp);
-        catchUpAllowanceNanos = isCatchingUp ? (long) (MAX_CATCH_UP_CPU_SHARE * (double) intervalNanos) : 0;
+        catchUpAllowanceNanos = isCatchingUp ? (long) (MAX_TIME_SHARE * (double) intervalNanos) : 0;
         previousTimestamp = getTimestamp();
         startNanos = supervisor.getNanos();
         startCpuNanos = supervisor.getThreadCpuNanos();
         nextCheckNanos = MAX_DROPPED_NANOS;
         tableRowCount = 0;
         backfilledTableRowCount = 0;
-        slowSteps.values().removeIf(slow -> slow.getGapMillis(getTimestamp()) > slow.score * SCORE_DECAY_MILLIS);
+        slowSteps.values().removeIf(slow -> slow.getDebtMillis(getTimestamp()) <= 0);
     }
 
     public void countTableRows(int rowCount, boolean isBackfilled) {
@@ -215,9 +213,9 @@ public final class WorkLimiter {
             if (getExcessNanos(sink.getValue(), cpuShare, allowanceNanos) > MAX_EXCESS_NANOS) {
                 SlowStep slow = slowSteps.merge(
                         sink.getKey().getContext().getStateName(),
-                        new SlowStep(getTimestamp(), 0, 1, 1),
+                        new SlowStep(getTimestamp(), 0, 0, 1),
                         (last, _) -> last.createNext(getTimestamp(), 0));
-                if (slow.score > MAX_SLOW_SCORE) {
+                if (slow.debtMillis > MAX_DEBT_MILLIS && slow.count >= MIN_SLOW_STEP_COUNT) {
                     suspended.add(sink.getKey());
                     slowCount = slow.count;
                 }
