@@ -1,5 +1,7 @@
 package dev.lockstep.query;
 
+import java.util.concurrent.atomic.AtomicReference;
+import static java.util.Objects.requireNonNull;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TableDefinition;
@@ -135,17 +137,19 @@ final class PendingCatalog {
         List<TableDefinition> tables = writes.getWrittenTableIds().stream()
                 .map(id -> catalog.getTable(id).definition())
                 .toList();
-        long timestamp = writes.commitWithCatalog(
+        AtomicReference<Catalog> committed = new AtomicReference<>();
+long timestamp = writes.commitWithCatalog(
                 catalog,
                 prepared -> commitWithRetries(next -> {
-                    tables.forEach(table -> checkWritable(table, next));
+                    committed.set(next);
+tables.forEach(table -> checkWritable(table, next));
                     accessCheck.accept(base);
                     boolean readsExpiringRows = tables.stream()
                             .anyMatch(table -> base.findRelation(table.id()) instanceof CatalogTable stored
                                     && stored.retention() != null);
                     return commitCheckedWrites(writes, prepared, next, readsExpiringRows, readSnapshot);
                 }));
-        waiter.awaitCommit(backend.awaitCatalogVersion(base.getVersion() + 1));
+        waiter.awaitCommit(backend.awaitCatalogChange(base, requireNonNull(committed.get())));
         return timestamp;
     }
 

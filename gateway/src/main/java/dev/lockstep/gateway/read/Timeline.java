@@ -1,5 +1,7 @@
 package dev.lockstep.gateway.read;
 
+import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.catalog.CatalogView;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.core.ErrorCode;
@@ -59,7 +61,9 @@ public final class Timeline {
     private final StateChanges changes = new StateChanges();
     private final NavigableMap<Long, CompletableFuture<Void>> timestampWaiters = new TreeMap<>();
     private final NavigableMap<Long, CompletableFuture<Void>> versionWaiters = new TreeMap<>();
-    private double backfillProgress = 1;
+    private final NavigableMap<Long, CompletableFuture<Void>> appliedVersionWaiters = new TreeMap<>();
+private long appliedVersion;
+private double backfillProgress = 1;
     private volatile Map<Integer, FailureCause> failedViews = Map.of();
     private volatile Activation activation = new Activation(0, 0);
     private volatile @Nullable PendingActivation pendingActivation;
@@ -120,11 +124,13 @@ public final class Timeline {
             activation = new Activation(completed.activeCatalogVersion(), completed.timestamp());
         }
         recordPendingActivation(completed);
-        backfillProgress = completed.backfillProgress();
+        appliedVersion = completed.latestCatalogVersion();
+backfillProgress = completed.backfillProgress();
         publishedTimestamp = completed.timestamp();
         publishedMillis = environment.getClock().getMonotonicMillis();
         completeWaiters(timestampWaiters, completed.timestamp());
         completeWaiters(versionWaiters, completed.activeCatalogVersion());
+completeWaiters(appliedVersionWaiters, appliedVersion);
     }
 
     private void recordPendingActivation(CompletedTimestamp completed) {
@@ -155,7 +161,16 @@ public final class Timeline {
                 .copy();
     }
 
-    /** Returns the state at a published timestamp, or null if this gateway did not see it. */
+    /** Completes once next, which follows previous, has taken effect. A change that builds no view does not wait for another's backfill. */
+public CompletableFuture<Void> awaitCatalogChange(Catalog previous, Catalog next) {
+boolean needsActivation = previous.getVersion() <= activation.version()
+|| next.listChangedViews(previous).stream().anyMatch(CatalogView::materialized)
+|| !(next.getPhysicalPlan().equals(previous.getPhysicalPlan()) || next.listChangedTableIds(previous).isEmpty());
+if (needsActivation) { return awaitCatalogVersion(next.getVersion()); }
+return next.getVersion() <= appliedVersion ? CompletableFuture.completedFuture(null) : appliedVersionWaiters.computeIfAbsent(next.getVersion(), _ -> new CompletableFuture<>()).copy();
+}
+
+/** Returns the state at a published timestamp, or null if this gateway did not see it. */
     @Nullable
     State findState(long timestamp) {
         return changes.findState(timestamp);
