@@ -207,23 +207,23 @@ final class ShardTest {
     }
 
     @ParameterizedTest
-@CsvSource({"0.7, false", "0.95, true"})
-void keepsARepeatedFanOutWhileTheShardKeepsUp(double busyShare, boolean isSuspended) {
-TestSupervisor supervisor = new TestSupervisor();
-try (ReplicatedEngine engine = startSlowJoin(supervisor, 30_000)) {
-supervisor.nanosPerReading *= 20;
-List<Integer> failedViewIds = List.of();
-for (int tick = 0; tick < 15 && failedViewIds.isEmpty(); tick++) {
-insertRows(OTHERS, 3 * tick, 3 * tick + 3, id -> 0);
-long startNanos = supervisor.getNanos();
-failedViewIds = listFailedViews(step(engine, null));
-timestamp += (long) ((double) (supervisor.getNanos() - startNanos) / 1e6 / busyShare);
-}
-assertThat(failedViewIds).isEqualTo(isSuspended ? List.of(JOIN_VIEW) : List.of());
-}
-}
+    @CsvSource({"0.7, false", "0.95, true"})
+    void keepsARepeatedFanOutWhileTheShardKeepsUp(double busyShare, boolean isSuspended) {
+        TestSupervisor supervisor = new TestSupervisor();
+        try (ReplicatedEngine engine = startSlowJoin(supervisor, 300_000)) {
+            supervisor.nanosPerReading /= 3;
+            List<Integer> failedViewIds = List.of();
+            for (int tick = 0; tick < 15 && failedViewIds.isEmpty(); tick++) {
+                insertRows(OTHERS, 3 * tick, 3 * tick + 3, id -> 0);
+                long startNanos = supervisor.getNanos();
+                failedViewIds = listFailedViews(step(engine, null));
+                timestamp += (long) ((double) (supervisor.getNanos() - startNanos) / 1e6 / busyShare);
+            }
+            assertThat(failedViewIds).isEqualTo(isSuspended ? List.of(JOIN_VIEW) : List.of());
+        }
+    }
 
-/** The view is expensive but within its allowance once compiled, and takes 10 times as long in the interpreter. */
+    /** The view is expensive but within its allowance once compiled, and takes 10 times as long in the interpreter. */
     @Test
     @KnownBug(id = "R64", failure = "the views that a cold JVM suspends")
     void keepsALinearViewWithoutNumericCallsOnAColdJvm() {

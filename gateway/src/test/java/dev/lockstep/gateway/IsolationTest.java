@@ -1,7 +1,5 @@
 package dev.lockstep.gateway;
 
-import java.util.HashMap;
-import java.util.concurrent.atomic.AtomicLongArray;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -17,10 +15,12 @@ import dev.lockstep.query.budget.QueryResources;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -104,26 +104,30 @@ class IsolationTest {
 
     @Test
     void movesFeedsWhoseRangesOverlapTooMuchWithoutLosingAChange() {
-        cluster.administrator.execute(
-                "CREATE MATERIALIZED VIEW %s AS SELECT id, length(note) AS size FROM %s".formatted(viewName, tableName));
+        cluster.administrator.execute("CREATE MATERIALIZED VIEW %s AS SELECT id, length(note) AS size FROM %s"
+                .formatted(viewName, tableName));
         int feedCount = 100;
         AtomicLongArray totals = new AtomicLongArray(feedCount);
         try (LockstepClient client = TestCluster.connect(
-                Gateway.SUPERUSER_NAME, TestCluster.PASSWORD, cluster.servers.getFirst().getClientPort())) {
-            IntStream.range(0, feedCount).forEach(index -> client.subscribe(
-                    SubscriptionRequest.of(viewName).withFilter(viewName, "id >= " + index),
-                    event -> {
-                        Map<List<Object>, Long> delta = new HashMap<>();
-                        event.getChanges(viewName).applyTo(delta);
-                        delta.forEach((row, weight) -> totals.addAndGet(index, ((Number) row.get(1)).longValue() * weight));
-                    }));
+                Gateway.SUPERUSER_NAME,
+                TestCluster.PASSWORD,
+                cluster.servers.getFirst().getClientPort())) {
+            IntStream.range(0, feedCount)
+                    .forEach(index -> client.subscribe(
+                            SubscriptionRequest.of(viewName).withFilter(viewName, "id >= " + index), event -> {
+                                Map<List<Object>, Long> delta = new HashMap<>();
+                                event.getChanges(viewName).applyTo(delta);
+                                delta.forEach((row, weight) ->
+                                        totals.addAndGet(index, ((Number) row.get(1)).longValue() * weight));
+                            }));
             for (long size : List.of(10L, 11L, 12L)) {
                 client.execute("UPDATE %s SET note = rpad(note, %d)".formatted(tableName, size));
                 TestCluster.waitUntil(() -> IntStream.range(0, feedCount)
                         .allMatch(index -> totals.get(index) == size * (ROW_COUNT - index)));
             }
-            assertThat(TestCluster.readGauge(cluster.gateways.getFirst(), "lockstep.gateway.subscribers.isolated")).isBetween(10.0, feedCount - 1.0);
-}
+            assertThat(TestCluster.readGauge(cluster.gateways.getFirst(), "lockstep.gateway.subscribers.isolated"))
+                    .isBetween(10.0, feedCount - 1.0);
+        }
     }
 
     private Socket sendQuery(String query) throws IOException {

@@ -111,10 +111,10 @@ final class TestCluster {
     }
 
     static double readGauge(Gateway gateway, String name) {
-return ENVIRONMENTS.get(gateway).getMetrics().get(name).gauge().value();
-}
+        return ENVIRONMENTS.get(gateway).getMetrics().get(name).gauge().value();
+    }
 
-static String createName(String prefix) {
+    static String createName(String prefix) {
         return prefix + "_" + NAME_COUNTER.incrementAndGet();
     }
 

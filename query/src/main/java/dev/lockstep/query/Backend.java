@@ -49,8 +49,10 @@ public interface Backend {
     /** Completes once a committed catalog version is active, however long its backfill takes. */
     CompletableFuture<Void> awaitCatalogVersion(long version);
 
-/** Completes when the committed {@code next} has taken effect, which may be before the backfill of {@code previous} ends. */
-default CompletableFuture<Void> awaitCatalogChange(Catalog previous, Catalog next) { return awaitCatalogVersion(next.getVersion()); }
+    /** Completes when the committed {@code next} has taken effect, which may be before the backfill of {@code previous} ends. */
+    default CompletableFuture<Void> awaitCatalogChange(Catalog previous, Catalog next) {
+        return awaitCatalogVersion(next.getVersion());
+    }
 
     /** Returns the active catalog version if later ones have long been waiting for a backfill. */
     default OptionalLong findVersionBeforeLongBackfill() {

@@ -1,7 +1,7 @@
 package dev.lockstep.query;
 
-import java.util.concurrent.atomic.AtomicReference;
 import static java.util.Objects.requireNonNull;
+
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TableDefinition;
@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
@@ -138,11 +139,11 @@ final class PendingCatalog {
                 .map(id -> catalog.getTable(id).definition())
                 .toList();
         AtomicReference<Catalog> committed = new AtomicReference<>();
-long timestamp = writes.commitWithCatalog(
+        long timestamp = writes.commitWithCatalog(
                 catalog,
                 prepared -> commitWithRetries(next -> {
                     committed.set(next);
-tables.forEach(table -> checkWritable(table, next));
+                    tables.forEach(table -> checkWritable(table, next));
                     accessCheck.accept(base);
                     boolean readsExpiringRows = tables.stream()
                             .anyMatch(table -> base.findRelation(table.id()) instanceof CatalogTable stored

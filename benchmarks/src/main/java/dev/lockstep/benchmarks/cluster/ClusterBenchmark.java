@@ -228,8 +228,8 @@ public final class ClusterBenchmark {
         addPercentile("acknowledgment_p99_ms", analysis.acknowledgment, 99);
         addPercentile("settlement_visible_max_ms", analysis.settlement, 100);
         addPercentile("tick_to_alert_p50_ms", analysis.priceTick, 50);
-addPercentile("tick_to_alert_p99_ms", analysis.priceTick, 99);
-addPercentile("lookup_p99_ms", lookups.getLatencies(), 99);
+        addPercentile("tick_to_alert_p99_ms", analysis.priceTick, 99);
+        addPercentile("lookup_p99_ms", lookups.getLatencies(), 99);
         figures.put("failed_lookups", lookups.getFailureCount());
     }
 

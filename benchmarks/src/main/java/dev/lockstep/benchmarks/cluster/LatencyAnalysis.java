@@ -30,9 +30,9 @@ final class LatencyAnalysis {
     /** From a settlement's last byte to its receipt by the last subscriber. */
     final Histogram settlement = new Histogram(3);
     /** As {@link #visible}, for the price ticks alone. */
-final Histogram priceTick = new Histogram(3);
+    final Histogram priceTick = new Histogram(3);
 
-/** The highest visible latency by scheduled time, in milliseconds since the measurement began. */
+    /** The highest visible latency by scheduled time, in milliseconds since the measurement began. */
     final TreeMap<Long, Long> timeline = new TreeMap<>();
 
     private final List<AlertRecorder> recorders;
@@ -55,8 +55,10 @@ final Histogram priceTick = new Histogram(3);
         List<Submission> measured =
                 submissions.stream().filter(this::isMeasured).toList();
         measured.stream().filter(Submission::isSettlement).forEach(this::addSettlement);
-        measured.stream().filter(submission -> submission.kind() == Submission.Kind.PRICE_TICK).forEach(this::addPriceTicks);
-Map<Long, List<Submission>> submissionsByTimestamp = measured.stream()
+        measured.stream()
+                .filter(submission -> submission.kind() == Submission.Kind.PRICE_TICK)
+                .forEach(this::addPriceTicks);
+        Map<Long, List<Submission>> submissionsByTimestamp = measured.stream()
                 .filter(submission -> !submission.isSettlement())
                 .collect(Collectors.groupingBy(Submission::timestamp));
         submissionsByTimestamp.forEach(this::addTimestamp);
@@ -77,12 +79,14 @@ Map<Long, List<Submission>> submissionsByTimestamp = measured.stream()
     }
 
     private void addPriceTicks(Submission submission) {
-for (long receiptNanos : findReceipts(submission.timestamp())) {
-for (int index = 0; index < submission.transactionCount(); index++) {
-priceTick.recordValue(toMicros(receiptNanos - submission.getScheduledNanos(index)));
-}}}
+        for (long receiptNanos : findReceipts(submission.timestamp())) {
+            for (int index = 0; index < submission.transactionCount(); index++) {
+                priceTick.recordValue(toMicros(receiptNanos - submission.getScheduledNanos(index)));
+            }
+        }
+    }
 
-private void addTimestamp(long timestamp, List<Submission> submissions) {
+    private void addTimestamp(long timestamp, List<Submission> submissions) {
         Long2LongOpenHashMap countsByScheduledMillis = new Long2LongOpenHashMap();
         Long2LongOpenHashMap countsByAcknowledgedMillis = new Long2LongOpenHashMap();
         for (Submission submission : submissions) {

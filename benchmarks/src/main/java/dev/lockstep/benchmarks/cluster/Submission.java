@@ -15,9 +15,15 @@ record Submission(
         long acknowledgedNanos,
         long timestamp,
         Kind kind) {
-enum Kind { TRAFFIC, SETTLEMENT, PRICE_TICK }
+    enum Kind {
+        TRAFFIC,
+        SETTLEMENT,
+        PRICE_TICK
+    }
 
-boolean isSettlement() { return kind == Kind.SETTLEMENT; }
+    boolean isSettlement() {
+        return kind == Kind.SETTLEMENT;
+    }
 
     long getScheduledNanos(int transactionIndex) {
         return firstScheduledNanos + (long) (transactionIndex * spacingNanos);

@@ -34,7 +34,7 @@ final class TrafficDriver {
     private final List<TransactionGenerator> generators = new ArrayList<>();
     private final @Nullable TransactionGenerator settlementGenerator;
     private final Workload.@Nullable PriceTicks priceTicks;
-private final Queue<Submission> submissions = new ConcurrentLinkedQueue<>();
+    private final Queue<Submission> submissions = new ConcurrentLinkedQueue<>();
     private final AtomicLong acknowledgedCount = new AtomicLong();
     private final AtomicLong acknowledgedBytes = new AtomicLong();
     private final List<Thread> threads = new ArrayList<>();
@@ -60,7 +60,7 @@ private final Queue<Submission> submissions = new ConcurrentLinkedQueue<>();
             generators.add(workload.createTrafficGenerator(client::getTable, index, count, rate));
         }
         priceTicks = workload.createPriceTicks(client::getTable);
-settlementGenerator = options.settlementChangeCount() > 0 && count > 0
+        settlementGenerator = options.settlementChangeCount() > 0 && count > 0
                 ? workload.createSettlementGenerator(client::getTable, options.settlementChangeCount())
                 : null;
     }
@@ -71,12 +71,18 @@ settlementGenerator = options.settlementChangeCount() > 0 && count > 0
         for (int index = 0; index < generators.size(); index++) {
             TransactionGenerator generator = generators.get(index);
             long startNanos = clock.getNanos() + TICK_NANOS * index / generators.size();
-            startProducer(producer -> new Sender(producer, startNanos, getSpacingNanos(), Submission.Kind.TRAFFIC).sendAll(generator));
+            startProducer(producer ->
+                    new Sender(producer, startNanos, getSpacingNanos(), Submission.Kind.TRAFFIC).sendAll(generator));
         }
         if (priceTicks != null) {
-startProducer(producer -> new Sender(producer, clock.getNanos(), NANOS_PER_SECOND / priceTicks.rate(), Submission.Kind.PRICE_TICK).sendAll(priceTicks.generator()));
-}
-if (settlementGenerator != null) {
+            startProducer(producer -> new Sender(
+                            producer,
+                            clock.getNanos(),
+                            NANOS_PER_SECOND / priceTicks.rate(),
+                            Submission.Kind.PRICE_TICK)
+                    .sendAll(priceTicks.generator()));
+        }
+        if (settlementGenerator != null) {
             startProducer(producer -> sendSettlements(producer, settlementGenerator));
         }
     }
@@ -163,13 +169,7 @@ if (settlementGenerator != null) {
         long sentNanos = clock.getNanos();
         commit.thenAccept(result -> {
             submissions.add(new Submission(
-                    scheduledNanos,
-                    spacingNanos,
-                    count,
-                    sentNanos,
-                    clock.getNanos(),
-                    result.timestamp(),
-                    kind));
+                    scheduledNanos, spacingNanos, count, sentNanos, clock.getNanos(), result.timestamp(), kind));
             acknowledgedCount.addAndGet(kind == Submission.Kind.PRICE_TICK ? 0 : count);
             acknowledgedBytes.addAndGet(sizeBytes);
         });

@@ -23,7 +23,8 @@ final class TreasuryLoad {
 
         rows = new TreasuryRows(tables, scale, random);
 
-        firstBranchIndex = scale.currencies().getCount(); firstCounterpartyIndex = firstBranchIndex + scale.branchCount();
+        firstBranchIndex = scale.currencies().getCount();
+        firstCounterpartyIndex = firstBranchIndex + scale.branchCount();
         firstCustomerIndex = firstCounterpartyIndex + scale.counterpartyCount();
         firstAccountIndex = firstCustomerIndex + scale.customerCount();
     }

@@ -49,7 +49,9 @@ final class TreasuryRows {
 
     void addRate(TransactionBuffer buffer, int currencyIndex) {
         buffer.addChange(
-                rateInsert, scale.currencies().getWord(currencyIndex, buffer.getPool()), Currencies.getInitialRate(currencyIndex));
+                rateInsert,
+                scale.currencies().getWord(currencyIndex, buffer.getPool()),
+                Currencies.getInitialRate(currencyIndex));
     }
 
     void addBranch(TransactionBuffer buffer, int branchId) {

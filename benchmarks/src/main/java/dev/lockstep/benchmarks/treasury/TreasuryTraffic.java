@@ -16,8 +16,8 @@ final class TreasuryTraffic {
     private static final long CLEARING_ACCOUNT_ID = 0;
     private static final int EUR_RESIDUE_COUNT = 8;
     private static final int SETTLEMENT_CHANNEL = 9;
-private static final int FAST_CURRENCY_COUNT = 30;
-private static final int FAST_TICKS_PER_SECOND = 10;
+    private static final int FAST_CURRENCY_COUNT = 30;
+    private static final int FAST_TICKS_PER_SECOND = 10;
     private static final TextDomain CHANNELS = new TextDomain(
             "card sepa instant mobile swift atm branch direct_debit internal settlement",
             40,
@@ -46,7 +46,7 @@ private static final int FAST_TICKS_PER_SECOND = 10;
     private final long[] balanceWords = new long[2];
     private final long[] postingWords = new long[5];
     private long transactionId;
-private long priceTickCount;
+    private long priceTickCount;
     private long[] legAccountIds = new long[8];
     private long[] legAmounts = new long[8];
 
@@ -85,26 +85,27 @@ private long priceTickCount;
 
     void addRateChange(TransactionBuffer buffer) {
         addRateChange(buffer, random.nextInt(1, scale.currencies().getCount()), 0.01);
-}
+    }
 
-/** Each tenth of a second has one tick of every fast currency, and of a tenth of the others. */
-void addPriceTick(TransactionBuffer buffer) {
-int slowCount = (scale.currencies().getCount() - 1 - FAST_CURRENCY_COUNT) / FAST_TICKS_PER_SECOND;
-int position = (int) (priceTickCount % (FAST_CURRENCY_COUNT + slowCount));
-int round = (int) (priceTickCount++ / (FAST_CURRENCY_COUNT + slowCount) % FAST_TICKS_PER_SECOND);
-addRateChange(buffer, 1 + position + (position < FAST_CURRENCY_COUNT ? 0 : round * slowCount), 0.001);
-}
+    /** Each tenth of a second has one tick of every fast currency, and of a tenth of the others. */
+    void addPriceTick(TransactionBuffer buffer) {
+        int slowCount = (scale.currencies().getCount() - 1 - FAST_CURRENCY_COUNT) / FAST_TICKS_PER_SECOND;
+        int position = (int) (priceTickCount % (FAST_CURRENCY_COUNT + slowCount));
+        int round = (int) (priceTickCount++ / (FAST_CURRENCY_COUNT + slowCount) % FAST_TICKS_PER_SECOND);
+        addRateChange(buffer, 1 + position + (position < FAST_CURRENCY_COUNT ? 0 : round * slowCount), 0.001);
+    }
 
-static int getPriceTickRate(Currencies currencies) {
-return FAST_CURRENCY_COUNT * FAST_TICKS_PER_SECOND + currencies.getCount() - 1 - FAST_CURRENCY_COUNT;
-}
+    static int getPriceTickRate(Currencies currencies) {
+        return FAST_CURRENCY_COUNT * FAST_TICKS_PER_SECOND + currencies.getCount() - 1 - FAST_CURRENCY_COUNT;
+    }
 
-private void addRateChange(TransactionBuffer buffer, int currencyIndex, double maxDeviation) {
-long rate = Math.round(Currencies.getInitialRate(currencyIndex) * random.nextDouble(1 - maxDeviation, 1 + maxDeviation));
-buffer.addChange(rateUpdate, scale.currencies().getWord(currencyIndex, buffer.getPool()), rate);
-}
+    private void addRateChange(TransactionBuffer buffer, int currencyIndex, double maxDeviation) {
+        long rate = Math.round(
+                Currencies.getInitialRate(currencyIndex) * random.nextDouble(1 - maxDeviation, 1 + maxDeviation));
+        buffer.addChange(rateUpdate, scale.currencies().getWord(currencyIndex, buffer.getPool()), rate);
+    }
 
-void addSettlement(TransactionBuffer buffer, int changeCount, long nowMicros) {
+    void addSettlement(TransactionBuffer buffer, int changeCount, long nowMicros) {
         transactionId += transactionIdStep;
         int legCount = Math.max(2, changeCount / 2);
         if (legAccountIds.length < legCount) {
@@ -126,7 +127,7 @@ void addSettlement(TransactionBuffer buffer, int changeCount, long nowMicros) {
         int legCount = percentile < 94 ? 2 : percentile < 99 ? 3 : 8;
         for (int leg = 0; leg < legCount; leg++) {
             long accountId = drawAccountId(residue);
-legAccountIds[leg] = leg == 0 ? accountId : matchCurrency(accountId, legAccountIds[0]);
+            legAccountIds[leg] = leg == 0 ? accountId : matchCurrency(accountId, legAccountIds[0]);
         }
         if (isClearing) {
             legAccountIds[random.nextInt(2)] = CLEARING_ACCOUNT_ID;
@@ -135,13 +136,13 @@ legAccountIds[leg] = leg == 0 ? accountId : matchCurrency(accountId, legAccountI
     }
 
     /** Returns an account near accountId in the currency of otherAccountId, which has the same residue. */
-private long matchCurrency(long accountId, long otherAccountId) {
-long period = (long) RESIDUE_COUNT * scale.currencies().getPeriod((int) (accountId % RESIDUE_COUNT));
-long matchingId = accountId - accountId % period + otherAccountId % period;
-return matchingId < scale.accountCount() ? matchingId : matchingId - period;
-}
+    private long matchCurrency(long accountId, long otherAccountId) {
+        long period = (long) RESIDUE_COUNT * scale.currencies().getPeriod((int) (accountId % RESIDUE_COUNT));
+        long matchingId = accountId - accountId % period + otherAccountId % period;
+        return matchingId < scale.accountCount() ? matchingId : matchingId - period;
+    }
 
-/** Half of the legs follow Zipf(1) over scattered accounts, and the other half are uniform. */
+    /** Half of the legs follow Zipf(1) over scattered accounts, and the other half are uniform. */
     private long drawAccountId(int residue) {
         long index = random.nextBoolean()
                 ? ((long) Math.exp(logAccountsPerResidue * random.nextDouble())) * 2_654_435_761L % accountsPerResidue

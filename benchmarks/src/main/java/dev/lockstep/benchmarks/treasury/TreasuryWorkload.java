@@ -1,6 +1,5 @@
 package dev.lockstep.benchmarks.treasury;
 
-import org.jspecify.annotations.Nullable;
 import dev.lockstep.benchmarks.workload.ExampleWorkload;
 import dev.lockstep.benchmarks.workload.NumberedRows;
 import dev.lockstep.benchmarks.workload.TransactionBuffer;
@@ -11,6 +10,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** The workload of examples/treasury. */
 public final class TreasuryWorkload extends ExampleWorkload {
@@ -20,7 +20,7 @@ public final class TreasuryWorkload extends ExampleWorkload {
     private final double scaleFactor;
     private final TreasuryScale scale;
     private final boolean hasPriceTicks;
-private final long seed;
+    private final long seed;
     private final long firstTransactionId;
 
     public TreasuryWorkload(double scaleFactor, long seed) {
@@ -28,31 +28,37 @@ private final long seed;
     }
 
     /** Runs on the same data need disjoint transaction ids, because new accounts are numbered by them.
- *
- * @param hasPriceTicks whether the accounts have 150 foreign currencies, whose rates change 420 times a second
- */
+     *
+     * @param hasPriceTicks whether the accounts have 150 foreign currencies, whose rates change 420 times a second
+     */
     public TreasuryWorkload(double scaleFactor, long seed, long firstTransactionId, boolean hasPriceTicks) {
         super("treasury");
         this.scaleFactor = scaleFactor;
         this.scale = TreasuryScale.of(scaleFactor, hasPriceTicks ? Currencies.MARKET : Currencies.DEFAULT);
-this.hasPriceTicks = hasPriceTicks;
+        this.hasPriceTicks = hasPriceTicks;
         this.seed = seed;
         this.firstTransactionId = firstTransactionId;
     }
 
     @Override
-public String getViewsSql() {
-return hasPriceTicks ? super.getViewsSql() + readFile("revaluation.sql") : super.getViewsSql();
-}
+    public String getViewsSql() {
+        return hasPriceTicks ? super.getViewsSql() + readFile("revaluation.sql") : super.getViewsSql();
+    }
 
-@Override
-public @Nullable PriceTicks createPriceTicks(Function<String, TableDefinition> tables) {
-if (!hasPriceTicks) { return null; }
-TreasuryTraffic traffic = new TreasuryTraffic(tables, scale, createRandom("prices", 0), 0, 0);
-return new PriceTicks(TreasuryTraffic.getPriceTickRate(scale.currencies()), (buffer, _) -> { traffic.addPriceTick(buffer); return true; });
-}
+    @Override
+    public @Nullable PriceTicks createPriceTicks(Function<String, TableDefinition> tables) {
+        if (!hasPriceTicks) {
+            return null;
+        }
+        TreasuryTraffic traffic = new TreasuryTraffic(tables, scale, createRandom("prices", 0), 0, 0);
+        return new PriceTicks(TreasuryTraffic.getPriceTickRate(scale.currencies()), (buffer, _) -> {
+            traffic.addPriceTick(buffer);
+            return true;
+        });
+    }
 
-@Override public double getPeakRate() {
+    @Override
+    public double getPeakRate() {
         return PEAK_RATE_AT_SCALE_1 * scaleFactor;
     }
 
@@ -106,7 +112,9 @@ return new PriceTicks(TreasuryTraffic.getPriceTickRate(scale.currencies()), (buf
 
     @Override
     public List<String> getPrincipalViewNames() {
-        return hasPriceTicks ? List.of("branch_balance", "counterparty_exposure", "limit_breach") : List.of("branch_balance", "counterparty_exposure");
+        return hasPriceTicks
+                ? List.of("branch_balance", "counterparty_exposure", "limit_breach")
+                : List.of("branch_balance", "counterparty_exposure");
     }
 
     @Override

@@ -34,12 +34,14 @@ public interface Workload {
     }
 
     /** Changes of prices, which have a producer and latency figures of their own. The rate is in transactions per second. */
-record PriceTicks(double rate, TransactionGenerator generator) {}
+    record PriceTicks(double rate, TransactionGenerator generator) {}
 
-/** Returns null if the workload has no price ticks. */
-default @Nullable PriceTicks createPriceTicks(Function<String, TableDefinition> tables) { return null; }
+    /** Returns null if the workload has no price ticks. */
+    default @Nullable PriceTicks createPriceTicks(Function<String, TableDefinition> tables) {
+        return null;
+    }
 
-/** Returns the columns, as {@code view.column}, whose values never change after the load. */
+    /** Returns the columns, as {@code view.column}, whose values never change after the load. */
     default List<String> getConstantColumns() {
         return List.of();
     }

@@ -30,9 +30,9 @@ final class WorkloadOptions {
     private long seed = 1;
 
     @Option(names = "--fx-ticks", description = "For treasury: 150 foreign currencies, and 420 rate changes a second.")
-private boolean hasPriceTicks;
+    private boolean hasPriceTicks;
 
-@Option(names = "--schema", paramLabel = "FILE", description = "Instead of --workload: CREATE TABLE statements.")
+    @Option(names = "--schema", paramLabel = "FILE", description = "Instead of --workload: CREATE TABLE statements.")
     private @Nullable Path schemaFile;
 
     @Option(names = "--views", paramLabel = "FILE", description = "With --schema: CREATE MATERIALIZED VIEW statements.")
@@ -52,7 +52,9 @@ private boolean hasPriceTicks;
 
     /** With {@code isLoaded}, the traffic differs from that of earlier runs on the same data. */
     Workload createWorkload(boolean isLoaded) {
-if (hasPriceTicks && (name != Name.TREASURY || schemaFile != null)) { throw new LockstepException(ErrorCode.INVALID_PARAMETER_VALUE, "--fx-ticks needs the treasury workload"); }
+        if (hasPriceTicks && (name != Name.TREASURY || schemaFile != null)) {
+            throw new LockstepException(ErrorCode.INVALID_PARAMETER_VALUE, "--fx-ticks needs the treasury workload");
+        }
         if (schemaFile != null && viewsFile != null && trafficFile != null) {
             return new FileWorkload(schemaFile, viewsFile, initialDataFile, trafficFile);
         }

@@ -3,7 +3,6 @@ package dev.lockstep.dataflow.table;
 import dev.lockstep.change.ChangeKind;
 import dev.lockstep.change.ChangeList;
 import dev.lockstep.change.ChangeShape;
-import dev.lockstep.core.Batch;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.state.RowTable;
 import java.util.Arrays;
@@ -219,13 +218,18 @@ final class KeyedChangeApplier {
 
     private void applyBroadcast(PreparedGroup group, ApplyContext context) {
         PredicateScan.visitMatches(table, Objects.requireNonNull(group.rule()).getPredicate(), row -> {
-if (group.kind() == ChangeKind.UPDATE_WHERE) { updateByRule(group, row); } else if (group.kind() == ChangeKind.TRUNCATE || Objects.requireNonNull(group.rule()).matches(loadRuleRow(row))) { writer.deleteRow(row); }
-writer.flushIfFull(context);
-return true;
-});
-}
+            if (group.kind() == ChangeKind.UPDATE_WHERE) {
+                updateByRule(group, row);
+            } else if (group.kind() == ChangeKind.TRUNCATE
+                    || Objects.requireNonNull(group.rule()).matches(loadRuleRow(row))) {
+                writer.deleteRow(row);
+            }
+            writer.flushIfFull(context);
+            return true;
+        });
+    }
 
-private void updateByRule(PreparedGroup group, int row) {
+    private void updateByRule(PreparedGroup group, int row) {
         if (Objects.requireNonNull(group.rule()).assign(loadRuleRow(row))) {
             writer.beginUpdate(row);
             for (int column = key.length; column < width; column++) {

@@ -19,7 +19,8 @@ public final class PredicateScan {
      */
     public static boolean visitMatches(KeyedTable table, Expression predicate, IntPredicate visitor) {
         RowTable rows = table.getRows();
-        int[] tableColumns = Expressions.getReferencedColumns(predicate).stream().toArray();
+        int[] tableColumns =
+                Expressions.getReferencedColumns(predicate).stream().toArray();
         int[] storedColumns =
                 Arrays.stream(tableColumns).map(table::getStoredColumn).toArray();
         long[][] targets = new long[tableColumns.length][CHUNK_ROW_COUNT];

@@ -19,7 +19,6 @@ import java.util.List;
  */
 final class RuleEvaluator {
     private final TableDefinition table;
-    private final ValuePool pool;
     private final ApplyContext context;
     private final Expression boundPredicate;
     private final Evaluator predicate;
@@ -30,7 +29,6 @@ final class RuleEvaluator {
     RuleEvaluator(RowRule rule, TableDefinition table, ValuePool pool, ApplyContext context) {
         List<RowRule.Assignment> assignments = rule.assignments();
         this.table = table;
-        this.pool = pool;
         this.context = context;
         this.boundPredicate = bindExpression(rule.predicate(), context);
         this.predicate = Evaluator.create(boundPredicate, pool);

@@ -1,8 +1,5 @@
 package dev.lockstep.dataflow.write;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import dev.lockstep.dataflow.table.PredicateScan;
 import com.google.common.collect.Lists;
 import dev.lockstep.change.RowRule;
 import dev.lockstep.core.Batch;
@@ -10,19 +7,22 @@ import dev.lockstep.core.ValuePool;
 import dev.lockstep.dataflow.table.BaseTable;
 import dev.lockstep.dataflow.table.KeyedTable;
 import dev.lockstep.dataflow.table.KeylessTable;
+import dev.lockstep.dataflow.table.PredicateScan;
 import dev.lockstep.dataflow.table.TableDelta;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.state.RowTable;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.List;
 
 /** A shard's rows of one table at the end of the previous timestamp, with their handles in {@code pool}. */
 record ShardRows(BaseTable table, ValuePool pool) implements StoredRows {
-private static final int BATCH_ROW_COUNT = TableDelta.MAX_ROW_COUNT / 2;
+    private static final int BATCH_ROW_COUNT = TableDelta.MAX_ROW_COUNT / 2;
 
-/** Beyond this many matches, their evaluation outweighs the scan. */
-private static final int MAX_SORTED_MATCH_COUNT = 1 << 20;
+    /** Beyond this many matches, their evaluation outweighs the scan. */
+    private static final int MAX_SORTED_MATCH_COUNT = 1 << 20;
 
     @Override
     public void lookUpRows(Batch keys, ValuePool keyPool, RowConsumer consumer) {
@@ -60,9 +60,15 @@ private static final int MAX_SORTED_MATCH_COUNT = 1 << 20;
 
     @Override
     public void scanRows(List<RowRule> rules, int firstRuleIndex, boolean isMetered, RowConsumer consumer) {
-        Expression predicate = isMetered ? Expressions.TRUE : Expressions.or(Lists.transform(rules, RowRule::predicate));
-if (table instanceof KeyedTable keyedTable && !predicate.equals(Expressions.TRUE) && tryScanMatches(keyedTable, predicate, consumer)) { return; }
-if (table instanceof KeylessTable keylessTable) { ValuePool scanPool = new ValuePool();
+        Expression predicate =
+                isMetered ? Expressions.TRUE : Expressions.or(Lists.transform(rules, RowRule::predicate));
+        if (table instanceof KeyedTable keyedTable
+                && !predicate.equals(Expressions.TRUE)
+                && tryScanMatches(keyedTable, predicate, consumer)) {
+            return;
+        }
+        if (table instanceof KeylessTable keylessTable) {
+            ValuePool scanPool = new ValuePool();
             keylessTable.scanChunks(scanPool, predicate, (chunk, _) -> consumer.acceptRows(chunk.get(), scanPool));
             return;
         }
@@ -77,35 +83,40 @@ if (table instanceof KeylessTable keylessTable) { ValuePool scanPool = new Value
     }
 
     /**
- * Passes on only the rows that {@code predicate} selects, but in the batches of a whole scan: a vote that exceeds a limit
- * depends on them, so replicas and replays must agree. Returns false, having passed on nothing, if there are too many.
- */
-private boolean tryScanMatches(KeyedTable keyedTable, Expression predicate, RowConsumer consumer) {
-RowTable stored = keyedTable.getRows();
-long[] key = new long[stored.getLayout().keyWidth()];
-long batchPositionCount = table.getRangeEnd(0, BATCH_ROW_COUNT);
-LongArrayList matches = new LongArrayList();
-if (!PredicateScan.visitMatches(keyedTable, predicate, row -> {
-Arrays.setAll(key, column -> stored.get(row, column));
-matches.add(((stored.getPosition(key) / batchPositionCount) << Integer.SIZE) | row);
-return matches.size() <= MAX_SORTED_MATCH_COUNT;
-})) { return false; }
-matches.unstableSort(null);
-Batch rows = new Batch(table.getDefinition().columns().size());
-IntArrayList rowIds = new IntArrayList();
-boolean continues = true;
-for (int index = 0; continues && index < matches.size(); ) {
-long batchIndex = matches.getLong(index) >> Integer.SIZE;
-rowIds.clear();
-while (index < matches.size() && (matches.getLong(index) >> Integer.SIZE) == batchIndex) { rowIds.add((int) matches.getLong(index++)); }
-rows.clear();
-stored.readRows(rowIds.elements(), rowIds.size(), rows);
-continues = consumer.acceptRows(keyedTable.toTableOrder(rows), pool);
-}
-return true;
-}
+     * Passes on only the rows that {@code predicate} selects, but in the batches of a whole scan: a vote that exceeds a limit
+     * depends on them, so replicas and replays must agree. Returns false, having passed on nothing, if there are too many.
+     */
+    private boolean tryScanMatches(KeyedTable keyedTable, Expression predicate, RowConsumer consumer) {
+        RowTable stored = keyedTable.getRows();
+        long[] key = new long[stored.getLayout().keyWidth()];
+        long batchPositionCount = table.getRangeEnd(0, BATCH_ROW_COUNT);
+        LongArrayList matches = new LongArrayList();
+        if (!PredicateScan.visitMatches(keyedTable, predicate, row -> {
+            Arrays.setAll(key, column -> stored.get(row, column));
+            matches.add(((stored.getPosition(key) / batchPositionCount) << Integer.SIZE) | row);
+            return matches.size() <= MAX_SORTED_MATCH_COUNT;
+        })) {
+            return false;
+        }
+        matches.unstableSort(null);
+        Batch rows = new Batch(table.getDefinition().columns().size());
+        IntArrayList rowIds = new IntArrayList();
+        boolean continues = true;
+        for (int index = 0; continues && index < matches.size(); ) {
+            long batchIndex = matches.getLong(index) >> Integer.SIZE;
+            rowIds.clear();
+            while (index < matches.size() && (matches.getLong(index) >> Integer.SIZE) == batchIndex) {
+                rowIds.add((int) matches.getLong(index++));
+            }
+            rows.clear();
+            stored.readRows(rowIds.elements(), rowIds.size(), rows);
+            continues = consumer.acceptRows(keyedTable.toTableOrder(rows), pool);
+        }
+        return true;
+    }
 
-@Override public long estimateScanSize() {
+    @Override
+    public long estimateScanSize() {
         // The scan of a keyless table may skip nearly all rows.
         return table instanceof KeylessTable ? 0 : table.getRowCount();
     }

@@ -156,8 +156,8 @@ final class Admission {
                         viewIndex -> subscriber.viewCursors[viewIndex], TreeMap::new, Collectors.toList()));
         List<CompletableFuture<?>> checks = new ArrayList<>();
         indexesByCursor.forEach((cursor, viewIndexes) -> {
-            ViewSelection selection =
-                    Interest.createSelection(viewIndexes.stream().flatMap(viewIndex -> Interest.listInterests(subscriber.views.get(viewIndex)).stream()));
+            ViewSelection selection = Interest.createSelection(viewIndexes.stream()
+                    .flatMap(viewIndex -> Interest.listInterests(subscriber.views.get(viewIndex)).stream()));
             checks.add(source.readHistory(selection, cursor, 1).exceptionallyCompose(failure -> {
                 if (cursor == subscriber.cursor || !isExpiry(failure)) {
                     return CompletableFuture.failedFuture(failure);

@@ -29,7 +29,7 @@ final class BufferSet {
     private final Consolidator consolidator = new Consolidator();
     private final DeltaCodec deltaCodec = new DeltaCodec();
     private final OverlapBudget overlapBudget = new OverlapBudget();
- private final Int2ObjectOpenHashMap<ViewRouter> routersByViewId = new Int2ObjectOpenHashMap<>();
+    private final Int2ObjectOpenHashMap<ViewRouter> routersByViewId = new Int2ObjectOpenHashMap<>();
     private final Int2ObjectOpenHashMap<Batch> scratchByColumnCount = new Int2ObjectOpenHashMap<>();
     private long sweepThresholdBytes = MIN_SWEEP_BYTES;
 
@@ -155,7 +155,8 @@ final class BufferSet {
     private Topic getTopic(FeedView view) {
         return routersByViewId
                 .computeIfAbsent(
-                        view.id(), (int _) -> new ViewRouter(view.columns().size(), pool, consolidator, overlapBudget)).getOrCreateTopic(view);
+                        view.id(), (int _) -> new ViewRouter(view.columns().size(), pool, consolidator, overlapBudget))
+                .getOrCreateTopic(view);
     }
 
     private DeltaBuffer acquireShared(Topic topic, long intervalMillis, long startTimestamp) {

@@ -162,12 +162,13 @@ final class FilterKeyFinder {
     private static @Nullable Expression findOperand(Expression compared) {
         return switch (compared) {
             case ColumnReference column -> column;
-            case Call call when call.function() == ScalarFunction.NORMALIZE ->
+            case Call call
+            when call.function() == ScalarFunction.NORMALIZE ->
                 findOperand(call.arguments().getFirst());
             case Call call when Expressions.findPaddedOperand(call) instanceof ColumnReference -> call;
             case Cast(ColumnReference column, DataType type) when isWidening(column.type(), type) -> column;
-            case Cast(ColumnReference _, DataType type) when type.kind() != TypeKind.NUMERIC && !type.isText() ->
-                compared;
+            case Cast(ColumnReference _, DataType type)
+            when type.kind() != TypeKind.NUMERIC && !type.isText() -> compared;
             default -> null;
         };
     }

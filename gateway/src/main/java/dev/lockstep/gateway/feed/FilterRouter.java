@@ -1,18 +1,16 @@
 package dev.lockstep.gateway.feed;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import dev.lockstep.core.MemoryAccount;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.expression.Expression;
-import java.util.ArrayList;
-import static java.util.Objects.requireNonNull;
-
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
 import dev.lockstep.expression.ExpressionCosts;
 import dev.lockstep.query.feed.FeedRequest;
 import dev.lockstep.query.feed.FeedService;
 import dev.lockstep.query.feed.FeedSink;
 import dev.lockstep.query.feed.FeedView;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,7 +33,8 @@ final class FilterRouter implements FeedService {
 
     private final FeedService sharedFeeds;
     private final Map<Integer, Multiset<FeedView>> unkeyedFiltersByViewId = new HashMap<>();
-    private final MemoryAccount largeFilterAccount = new MemoryAccount("large shared filters", Runtime.getRuntime().maxMemory() / LARGE_FILTER_HEAP_DIVISOR);
+    private final MemoryAccount largeFilterAccount =
+            new MemoryAccount("large shared filters", Runtime.getRuntime().maxMemory() / LARGE_FILTER_HEAP_DIVISOR);
     private final AtomicInteger isolatedCount = new AtomicInteger();
 
     FilterRouter(FeedService sharedFeeds) {
@@ -72,7 +71,8 @@ final class FilterRouter implements FeedService {
             });
         }
         reservation.close();
-        return countIsolatedFeed(IsolatedFeed.start(this::openEvictableFeed, key -> key.ranges().size() <= MAX_ISOLATED_RANGE_COUNT, request, sink));
+        return countIsolatedFeed(IsolatedFeed.start(
+                this::openEvictableFeed, key -> key.ranges().size() <= MAX_ISOLATED_RANGE_COUNT, request, sink));
     }
 
     private Feed openEvictableFeed(FeedRequest request, FeedSink sink) {

@@ -1,10 +1,10 @@
 package dev.lockstep.gateway.feed;
 
-import java.util.List;
-import dev.lockstep.expression.Expression;
 import dev.lockstep.core.ValuePool;
+import dev.lockstep.expression.Expression;
 import dev.lockstep.query.feed.FeedView;
 import dev.lockstep.worker.output.ViewSelection;
+import java.util.List;
 import java.util.stream.Stream;
 
 /**
@@ -25,7 +25,10 @@ record Interest(int viewId, int columnIndex, long keyHash) {
         for (FilterKey key : FilterKeyFinder.findKeys(view.filter(), pool)) {
             if (key.getKind() == FilterKey.Kind.WORDS && key.operand() instanceof Expression.ColumnReference column) {
                 return key.ranges().stream()
-                        .map(range -> new Interest(view.id(), column.index(), pool.hash(range.lowerEndpoint().word())))
+                        .map(range -> new Interest(
+                                view.id(),
+                                column.index(),
+                                pool.hash(range.lowerEndpoint().word())))
                         .toList();
             }
         }

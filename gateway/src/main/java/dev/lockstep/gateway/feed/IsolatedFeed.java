@@ -1,6 +1,5 @@
 package dev.lockstep.gateway.feed;
 
-import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -31,6 +30,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,7 +64,8 @@ final class IsolatedFeed implements FeedSink, FeedService.Feed {
     }
 
     /** Starts a feed that subscribes to sharedFeeds with the keys that pass keyFilter. */
-static IsolatedFeed start(FeedService sharedFeeds, Predicate<FilterKey> keyFilter, FeedRequest request, FeedSink sink) {
+    static IsolatedFeed start(
+            FeedService sharedFeeds, Predicate<FilterKey> keyFilter, FeedRequest request, FeedSink sink) {
         IsolatedFeed feed = new IsolatedFeed(request, sink);
         feed.tasks.add(() -> feed.openSource(sharedFeeds, keyFilter));
         Thread.ofVirtual().name("feed-filter").start(feed::runTasks);
@@ -161,9 +162,12 @@ static IsolatedFeed start(FeedService sharedFeeds, Predicate<FilterKey> keyFilte
             reservation.resize(filterBytes);
             filters.add(new RowFilter(filter));
             Expression keyPredicate = FilterKeyFinder.findKeys(filter, new ValuePool()).stream()
-                    .filter(keyFilter).findFirst().map(FilterKey::createPredicate).orElse(null);
+                    .filter(keyFilter)
+                    .findFirst()
+                    .map(FilterKey::createPredicate)
+                    .orElse(null);
             views.add(new FeedView(view.id(), view.name(), view.columns(), keyPredicate));
-}
+        }
         source = sharedFeeds.openFeed(request.withViews(views), this);
     }
 

@@ -1,33 +1,31 @@
 package dev.lockstep.gateway.feed;
 
 import static java.util.Objects.requireNonNull;
-import java.util.LinkedHashMap;
-import java.util.function.ObjIntConsumer;
-import it.unimi.dsi.fastutil.ints.IntList;
+
+import dev.lockstep.core.Batch;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
-import dev.lockstep.core.Batch;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.gateway.read.RowPage;
 import dev.lockstep.query.feed.FeedFormat;
 import dev.lockstep.query.feed.FeedView;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.util.HashMap;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** Rows of a view at one timestamp, from which many filtered snapshots are cut. Confined to one thread. */
 final class SharedRows {
     private static final int MAX_MATCH_COUNT = 4 << 20;
 
- private final Batch rows;
+    private final Batch rows;
     private final ValuePool pool = new ValuePool();
- private long matchCount;
-    
-SharedRows(int columnCount) {
+    private long matchCount;
+
+    SharedRows(int columnCount) {
         this.rows = new Batch(columnCount);
     }
 
@@ -60,7 +58,8 @@ SharedRows(int columnCount) {
         index.forEachMatch(rows, (topics, rowIndex) -> {
             matchCount += topics.size();
             if (matchCount > MAX_MATCH_COUNT) {
-                throw LockstepException.format(ErrorCode.LIMIT_EXCEEDED, "matchCount=%d exceeds %d", matchCount, MAX_MATCH_COUNT);
+                throw LockstepException.format(
+                        ErrorCode.LIMIT_EXCEEDED, "matchCount=%d exceeds %d", matchCount, MAX_MATCH_COUNT);
             }
             topics.forEach(topic -> selector.accept(topic, rowIndex));
         });

@@ -1,11 +1,10 @@
 package dev.lockstep.gateway.feed;
 
-import it.unimi.dsi.fastutil.ints.IntList;
-import com.google.common.collect.RangeSet;
-import com.google.common.collect.TreeRangeSet;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
@@ -15,6 +14,7 @@ import dev.lockstep.expression.Expressions;
 import dev.lockstep.gateway.read.RowPage;
 import dev.lockstep.query.feed.FeedFormat;
 import dev.lockstep.query.feed.FeedView;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -120,7 +120,8 @@ final class SnapshotPages {
             FilterKey filterKey = filterKeys.getFirst();
             ReadGroup group = new ReadGroup(filterKey.operand(), filterKey.getKind());
             SharedRead read = reads.get(group);
-            if (read == null || read.ranges().asRanges().size() + filterKey.ranges().size() > FilterKey.MAX_LOOKUP_COUNT) {
+            if (read == null
+                    || read.ranges().asRanges().size() + filterKey.ranges().size() > FilterKey.MAX_LOOKUP_COUNT) {
                 if (read != null) {
                     startSharedRead(read);
                 }
@@ -135,7 +136,8 @@ final class SnapshotPages {
     }
 
     private void startSharedRead(SharedRead read) {
-        FilterKey union = new FilterKey(read.operand(), List.copyOf(read.ranges().asRanges()), Expressions.TRUE);
+        FilterKey union =
+                new FilterKey(read.operand(), List.copyOf(read.ranges().asRanges()), Expressions.TRUE);
         readSharedRows(read.keys(), union.createPredicate());
     }
 
@@ -199,7 +201,9 @@ final class SnapshotPages {
         List<Page> pages = new ArrayList<>();
         long sizeBytes = 0;
         List<IntList> selections = shared.selectRows(Lists.transform(keys, Key::view));
-for (Key key : keys) { pages.add(new Page(shared.encodeRows(selections.get(pages.size()), key.view(), key.format(), key.timestamp()), null));
+        for (Key key : keys) {
+            pages.add(new Page(
+                    shared.encodeRows(selections.get(pages.size()), key.view(), key.format(), key.timestamp()), null));
             sizeBytes += pages.getLast().getSizeBytes();
             checkSize(sizeBytes, MAX_CACHED_BYTES);
         }

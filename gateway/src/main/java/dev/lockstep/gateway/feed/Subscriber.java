@@ -60,7 +60,9 @@ final class Subscriber {
         this.request = request;
         this.loginVersion = request.loginVersion();
         this.views = request.views();
-        this.interests = views.stream().flatMap(view -> Interest.listInterests(view).stream()).toList();
+        this.interests = views.stream()
+                .flatMap(view -> Interest.listInterests(view).stream())
+                .toList();
         this.sink = sink;
         this.format = sink.getFormat();
         this.viewCursors = new long[views.size()];

@@ -4,17 +4,13 @@ import dev.lockstep.core.Batch;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.ValuePool;
-import dev.lockstep.core.Values;
 import dev.lockstep.core.Words;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expressions;
-import dev.lockstep.expression.ScalarFunction;
-import dev.lockstep.expression.evaluation.ConstantFolder;
 import dev.lockstep.expression.evaluation.RowFilter;
 import dev.lockstep.query.feed.FeedView;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A view with a filter, which a {@link TopicIndex} can hold if it has a key. */

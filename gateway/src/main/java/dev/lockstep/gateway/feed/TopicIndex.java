@@ -1,6 +1,5 @@
 package dev.lockstep.gateway.feed;
 
-import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ArrayListMultimap;
@@ -20,6 +19,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -68,14 +68,13 @@ final class TopicIndex {
 
     void addTopic(Topic topic) {
         FilterKey key = requireNonNull(topic.key);
- OperandIndex index = indexesByOperand.computeIfAbsent(key.operand(), OperandIndex::new);
+        OperandIndex index = indexesByOperand.computeIfAbsent(key.operand(), OperandIndex::new);
         key.ranges().forEach(range -> index.addRange(range, topic));
     }
 
     void removeTopic(Topic topic) {
         FilterKey key = requireNonNull(topic.key);
         requireNonNull(indexesByOperand.get(key.operand())).removeRanges(key.ranges(), topic);
-        
     }
 
     /** Visits the index of each row with topics whose keys it has. The visitor may remove a topic both here and from its list. */

@@ -1,9 +1,5 @@
 package dev.lockstep.gateway.feed;
 
-import java.util.Set;
-import java.util.HashSet;
-import static java.util.Objects.requireNonNull;
-
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.ByteReader;
 import dev.lockstep.core.LockstepException;
@@ -13,14 +9,14 @@ import dev.lockstep.dataflow.output.DeltaCodec;
 import dev.lockstep.dataflow.output.ViewDelta;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.query.feed.FeedView;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -16,11 +16,11 @@ final class FairQueue {
     private static final long RESERVE_BYTES = 128 << 10;
 
     /** The most that one entry is charged, so that a very large transaction does not starve. */
-private static final long MAX_CHARGED_BYTES = 2 << 20;
+    private static final long MAX_CHARGED_BYTES = 2 << 20;
 
-private static final long MAX_QUEUED_BYTES = 256 << 20;
+    private static final long MAX_QUEUED_BYTES = 256 << 20;
 
-/** Without any outcome for this long, the cluster is stalled and not overloaded, so the sequencer client's limits apply instead. */
+    /** Without any outcome for this long, the cluster is stalled and not overloaded, so the sequencer client's limits apply instead. */
     private static final long STALL_MILLIS = 5_000;
 
     /** The next entry of a stream. */
@@ -43,7 +43,7 @@ private static final long MAX_QUEUED_BYTES = 256 << 20;
         private final Source source;
         private long finishTag;
         private long arrivalNumber;
-private long queuedBytes;
+        private long queuedBytes;
         private boolean isQueued;
 
         Flow(Source source) {
@@ -62,33 +62,34 @@ private long queuedBytes;
     private long lastProgressMillis;
 
     boolean isEmpty() {
-return queuedFlows.isEmpty();
-}
+        return queuedFlows.isEmpty();
+    }
 
-long getQueuedBytes() {
-return queuedBytes;
-}
+    long getQueuedBytes() {
+        return queuedBytes;
+    }
 
-long getWindowBytes() {
-return window.getLimitBytes();
-}
+    long getWindowBytes() {
+        return window.getLimitBytes();
+    }
 
-/** Returns whether a stream may have unacknowledgedBytes of input. */
-boolean hasCapacity(long unacknowledgedBytes) {
-return unacknowledgedBytes <= MAX_LIGHT_STREAM_BYTES || queuedBytes < MAX_QUEUED_BYTES;
-}
+    /** Returns whether a stream may have unacknowledgedBytes of input. */
+    boolean hasCapacity(long unacknowledgedBytes) {
+        return unacknowledgedBytes <= MAX_LIGHT_STREAM_BYTES || queuedBytes < MAX_QUEUED_BYTES;
+    }
 
-/** Submits the entries of readyFlows and of the queued flows that fit, and queues the other flows. */
+    /** Submits the entries of readyFlows and of the queued flows that fit, and queues the other flows. */
     void submitEntries(List<Flow> readyFlows, long nowMillis) {
         lastProgressMillis = usedWindowBytes == 0 ? nowMillis : lastProgressMillis;
-for (Flow flow : readyFlows) {
+        for (Flow flow : readyFlows) {
             submitToReserve(flow.source);
             enqueueFlow(flow);
         }
         boolean isStalled = nowMillis - lastProgressMillis >= STALL_MILLIS;
         while (!queuedFlows.isEmpty() && (isStalled || usedWindowBytes < window.getLimitBytes())) {
             Flow flow = requireNonNull(queuedFlows.pollFirst());
-            flow.isQueued = false; queuedBytes -= flow.queuedBytes;
+            flow.isQueued = false;
+            queuedBytes -= flow.queuedBytes;
             long sizeBytes = flow.source.getNextEntryBytes();
             if (sizeBytes != Source.NO_ENTRY) {
                 virtualTime = flow.finishTag;
@@ -106,23 +107,24 @@ for (Flow flow : readyFlows) {
             usedReserveBytes -= permit.sizeBytes();
         } else {
             usedWindowBytes -= permit.sizeBytes();
-            lastProgressMillis = nowMillis; window.recordAcknowledgment(permit.sizeBytes(), permit.roundNumber(), nowMillis);
+            lastProgressMillis = nowMillis;
+            window.recordAcknowledgment(permit.sizeBytes(), permit.roundNumber(), nowMillis);
         }
     }
 
     private void enqueueFlow(Flow flow) {
-long sizeBytes = flow.isQueued ? Source.NO_ENTRY : flow.source.getNextEntryBytes();
-if (sizeBytes != Source.NO_ENTRY) {
-flow.finishTag = virtualTime + Math.min(sizeBytes, MAX_CHARGED_BYTES);
-flow.arrivalNumber = ++arrivalCount;
-flow.queuedBytes = flow.source.getUnacknowledgedBytes();
-flow.isQueued = true;
-queuedBytes += flow.queuedBytes;
-queuedFlows.add(flow);
-}
-}
+        long sizeBytes = flow.isQueued ? Source.NO_ENTRY : flow.source.getNextEntryBytes();
+        if (sizeBytes != Source.NO_ENTRY) {
+            flow.finishTag = virtualTime + Math.min(sizeBytes, MAX_CHARGED_BYTES);
+            flow.arrivalNumber = ++arrivalCount;
+            flow.queuedBytes = flow.source.getUnacknowledgedBytes();
+            flow.isQueued = true;
+            queuedBytes += flow.queuedBytes;
+            queuedFlows.add(flow);
+        }
+    }
 
-private void submitToReserve(Source source) {
+    private void submitToReserve(Source source) {
         while (source.getUnacknowledgedBytes() <= MAX_LIGHT_STREAM_BYTES && usedReserveBytes < RESERVE_BYTES) {
             long sizeBytes = source.getNextEntryBytes();
             if (sizeBytes == Source.NO_ENTRY || sizeBytes > MAX_LIGHT_STREAM_BYTES) {

@@ -1,6 +1,5 @@
 package dev.lockstep.gateway.ingest;
 
-import java.time.Duration;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.lockstep.core.ErrorCode;
@@ -18,6 +17,7 @@ import dev.lockstep.sequencer.SequencerClient;
 import dev.lockstep.transport.Environment;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Timer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 /** Saves transactions: first their bytes in the log, then their order at the sequencers. */
 public final class IngestService {
     private static final long MAX_SEQUENCE = 1L << 62;
-private static final Duration STALL_CHECK_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration STALL_CHECK_INTERVAL = Duration.ofSeconds(1);
 
     final Environment environment;
     final CatalogCache catalogs;
@@ -46,15 +46,15 @@ private static final Duration STALL_CHECK_INTERVAL = Duration.ofSeconds(1);
     private final ProducerEpochs epochs;
     private final AtomicLong lastStreamId;
     private final FairQueue fairQueue = new FairQueue();
-private final Set<FairQueue.Flow> readyFlows = new LinkedHashSet<>();
+    private final Set<FairQueue.Flow> readyFlows = new LinkedHashSet<>();
     private final List<Submission> submissions = new ArrayList<>();
     private final Counter transactionCounter;
     private final Counter byteCounter;
     private final Timer submissionTimer;
     private volatile DroppedTables droppedTables = DroppedTables.EMPTY;
     private CompletableFuture<?> droppedTableLoad = completedFuture(null);
-private boolean isSubmissionScheduled;
-private long submissionNumber;
+    private boolean isSubmissionScheduled;
+    private long submissionNumber;
 
     public IngestService(Environment environment, SequencerClient sequencer, CatalogCache catalogs) {
         this.environment = environment;
@@ -67,9 +67,13 @@ private long submissionNumber;
         this.lastStreamId = new AtomicLong(environment.getRandom().nextLong(Long.MAX_VALUE / 2));
         environment.getMetrics().gauge("lockstep.gateway.ingest.memory.bytes", memory, IngestMemory::getUsedBytes);
         environment.getMetrics().gauge("lockstep.gateway.ingest.queued.bytes", fairQueue, FairQueue::getQueuedBytes);
-environment.getMetrics().gauge("lockstep.gateway.ingest.window.bytes", fairQueue, FairQueue::getWindowBytes);
-environment.getScheduler().scheduleRepeating(STALL_CHECK_INTERVAL, () -> { if (!fairQueue.isEmpty()) { scheduleSubmission(); } });
-this.transactionCounter = environment.getMetrics().counter("lockstep.gateway.transactions");
+        environment.getMetrics().gauge("lockstep.gateway.ingest.window.bytes", fairQueue, FairQueue::getWindowBytes);
+        environment.getScheduler().scheduleRepeating(STALL_CHECK_INTERVAL, () -> {
+            if (!fairQueue.isEmpty()) {
+                scheduleSubmission();
+            }
+        });
+        this.transactionCounter = environment.getMetrics().counter("lockstep.gateway.transactions");
         this.byteCounter = environment.getMetrics().counter("lockstep.gateway.ingest.bytes");
         this.submissionTimer = environment.getMetrics().timer("lockstep.gateway.submission");
     }
@@ -171,36 +175,37 @@ this.transactionCounter = environment.getMetrics().counter("lockstep.gateway.tra
 
     /** Returns why a stream may not have unacknowledgedBytes of input at present, or null. */
     @Nullable
-    LockstepException findOverload(long unacknowledgedBytes) { return sequencer.isAcceptingSubmissions() && fairQueue.hasCapacity(unacknowledgedBytes)
+    LockstepException findOverload(long unacknowledgedBytes) {
+        return sequencer.isAcceptingSubmissions() && fairQueue.hasCapacity(unacknowledgedBytes)
                 ? null
                 : new LockstepException(
                         ErrorCode.OVERLOADED, "earlier transactions are still waiting for a timestamp; retry later");
     }
 
     /** Lets flow submit entries, together with every other flow that becomes ready in this turn of the loop. */
-void scheduleSubmission(FairQueue.Flow flow) {
-readyFlows.add(flow);
-scheduleSubmission();
-}
+    void scheduleSubmission(FairQueue.Flow flow) {
+        readyFlows.add(flow);
+        scheduleSubmission();
+    }
 
-private void scheduleSubmission() {
-if (!isSubmissionScheduled) {
-isSubmissionScheduled = true;
-environment.getScheduler().execute(this::submitReadyEntries);
-}
-}
+    private void scheduleSubmission() {
+        if (!isSubmissionScheduled) {
+            isSubmissionScheduled = true;
+            environment.getScheduler().execute(this::submitReadyEntries);
+        }
+    }
 
-void releasePermit(FairQueue.Permit permit) {
-fairQueue.releasePermit(permit, environment.getClock().getMonotonicMillis());
-scheduleSubmission();
-}
+    void releasePermit(FairQueue.Permit permit) {
+        fairQueue.releasePermit(permit, environment.getClock().getMonotonicMillis());
+        scheduleSubmission();
+    }
 
-/** Identifies the submission that is being collected. */
-long getSubmissionNumber() {
-return submissionNumber;
-}
+    /** Identifies the submission that is being collected. */
+    long getSubmissionNumber() {
+        return submissionNumber;
+    }
 
-/** Adds an entry to the submission that is being collected. */
+    /** Adds an entry to the submission that is being collected. */
     CompletableFuture<EntryOutcome> submitEntry(InputEntry entry) {
         submissions.add(new Submission(entry, new CompletableFuture<>()));
         return submissions.getLast().outcome();
@@ -209,11 +214,11 @@ return submissionNumber;
     private void submitReadyEntries() {
         Catalog catalog = catalogs.getCatalog();
         List<FairQueue.Flow> flows = List.copyOf(readyFlows);
-readyFlows.clear();
-isSubmissionScheduled = false;
-submissionNumber++;
-fairQueue.submitEntries(flows, environment.getClock().getMonotonicMillis());
-List<Submission> batch = List.copyOf(submissions);
+        readyFlows.clear();
+        isSubmissionScheduled = false;
+        submissionNumber++;
+        fairQueue.submitEntries(flows, environment.getClock().getMonotonicMillis());
+        List<Submission> batch = List.copyOf(submissions);
         submissions.clear();
         if (!batch.isEmpty()) {
             long startNanos = environment.getClock().getNanos();

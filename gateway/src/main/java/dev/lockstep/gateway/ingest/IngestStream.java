@@ -1,7 +1,7 @@
 package dev.lockstep.gateway.ingest;
 
-import static java.util.Objects.requireNonNull;
 import static dev.lockstep.change.ChangeSegmentBuilder.MAX_SEGMENT_BYTES;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -69,7 +69,7 @@ public final class IngestStream {
 
     private final FairQueue.Flow flow = new FairQueue.Flow(new EntrySource());
 
-private State state = State.SUBMITTING;
+    private State state = State.SUBMITTING;
     private @Nullable PendingEntry openEntry;
     private @Nullable Function<InputEntry, CompletableFuture<EntryOutcome>> externalCommitter;
     private long nextSequence;
@@ -193,7 +193,9 @@ private State state = State.SUBMITTING;
             return completedFuture(null);
         }
         if (entry.refusal == null) {
-            entry.refusal = validationFailure != null ? validationFailure : service.findOverload(windowBytes + segment.bytes().length);
+            entry.refusal = validationFailure != null
+                    ? validationFailure
+                    : service.findOverload(windowBytes + segment.bytes().length);
         }
         if (entry.refusal == null) {
             entry.refusal = service.admission.admitSegment(segment.bytes(), entry.sizeBytes + entry.rowBytes, isLast);
@@ -295,8 +297,11 @@ private State state = State.SUBMITTING;
             state = State.DRAINING;
         }
         if (state == State.SUBMITTING && externalCommitter != null) {
-if (findNextEntry() != null) { submitEntry(head, externalCommitter); }
-} else if (state == State.SUBMITTING) { service.scheduleSubmission(flow);
+            if (findNextEntry() != null) {
+                submitEntry(head, externalCommitter);
+            }
+        } else if (state == State.SUBMITTING) {
+            service.scheduleSubmission(flow);
         } else if (inFlightCount == 0 && head.isStored()) {
             transitionToResolving();
         }
@@ -325,44 +330,47 @@ if (findNextEntry() != null) { submitEntry(head, externalCommitter); }
     }
 
     /** Called while the service collects a submission. */
-private final class EntrySource implements FairQueue.Source {
-private long lastSubmissionNumber;
+    private final class EntrySource implements FairQueue.Source {
+        private long lastSubmissionNumber;
 
-@Override
-public long getNextEntryBytes() {
-boolean isBlocked = producerId == null && inFlightCount > 0 && lastSubmissionNumber != service.getSubmissionNumber();
-PendingEntry entry = state != State.SUBMITTING || isBlocked ? null : findNextEntry();
-return entry == null ? NO_ENTRY : entry.sizeBytes;
-}
+        @Override
+        public long getNextEntryBytes() {
+            boolean isBlocked =
+                    producerId == null && inFlightCount > 0 && lastSubmissionNumber != service.getSubmissionNumber();
+            PendingEntry entry = state != State.SUBMITTING || isBlocked ? null : findNextEntry();
+            return entry == null ? NO_ENTRY : entry.sizeBytes;
+        }
 
-@Override
-public long getUnacknowledgedBytes() {
-return windowBytes;
-}
+        @Override
+        public long getUnacknowledgedBytes() {
+            return windowBytes;
+        }
 
-@Override
-public void submitNextEntry(FairQueue.Permit permit) {
-PendingEntry entry = requireNonNull(findNextEntry());
-if (checkTables(entry, service.catalogs.getCatalog())) {
-lastSubmissionNumber = service.getSubmissionNumber();
-submitEntry(entry, input -> service.submitEntry(input).whenComplete((_, _) -> service.releasePermit(permit)));
-} else {
-service.releasePermit(permit);
-}
-}
-}
+        @Override
+        public void submitNextEntry(FairQueue.Permit permit) {
+            PendingEntry entry = requireNonNull(findNextEntry());
+            if (checkTables(entry, service.catalogs.getCatalog())) {
+                lastSubmissionNumber = service.getSubmissionNumber();
+                submitEntry(
+                        entry,
+                        input -> service.submitEntry(input).whenComplete((_, _) -> service.releasePermit(permit)));
+            } else {
+                service.releasePermit(permit);
+            }
+        }
+    }
 
-/** Returns the first entry that is not submitted, if it is ready. */
-private @Nullable PendingEntry findNextEntry() {
-for (PendingEntry entry : entries) {
-if (!entry.isSubmitted && entry.outcome == null) {
-return entry.isStored() && entry.refusal == null ? entry : null;
-}
-}
-return null;
-}
+    /** Returns the first entry that is not submitted, if it is ready. */
+    private @Nullable PendingEntry findNextEntry() {
+        for (PendingEntry entry : entries) {
+            if (!entry.isSubmitted && entry.outcome == null) {
+                return entry.isStored() && entry.refusal == null ? entry : null;
+            }
+        }
+        return null;
+    }
 
-private boolean checkTables(PendingEntry entry, Catalog catalog) {
+    private boolean checkTables(PendingEntry entry, Catalog catalog) {
         try {
             ValidSegment.checkWritable(catalog, loginVersion, entry);
             return true;

@@ -1,13 +1,13 @@
 package dev.lockstep.gateway.read;
 
-import dev.lockstep.plan.catalog.Catalog;
-import dev.lockstep.plan.catalog.CatalogView;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.dataflow.control.FailureCause;
 import dev.lockstep.dataflow.output.ViewError;
+import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.catalog.CatalogView;
 import dev.lockstep.transport.Cancellable;
 import dev.lockstep.transport.Environment;
 import dev.lockstep.worker.output.CompletedTimestamp;
@@ -62,8 +62,8 @@ public final class Timeline {
     private final NavigableMap<Long, CompletableFuture<Void>> timestampWaiters = new TreeMap<>();
     private final NavigableMap<Long, CompletableFuture<Void>> versionWaiters = new TreeMap<>();
     private final NavigableMap<Long, CompletableFuture<Void>> appliedVersionWaiters = new TreeMap<>();
-private long appliedVersion;
-private double backfillProgress = 1;
+    private long appliedVersion;
+    private double backfillProgress = 1;
     private volatile Map<Integer, FailureCause> failedViews = Map.of();
     private volatile Activation activation = new Activation(0, 0);
     private volatile @Nullable PendingActivation pendingActivation;
@@ -125,12 +125,12 @@ private double backfillProgress = 1;
         }
         recordPendingActivation(completed);
         appliedVersion = completed.latestCatalogVersion();
-backfillProgress = completed.backfillProgress();
+        backfillProgress = completed.backfillProgress();
         publishedTimestamp = completed.timestamp();
         publishedMillis = environment.getClock().getMonotonicMillis();
         completeWaiters(timestampWaiters, completed.timestamp());
         completeWaiters(versionWaiters, completed.activeCatalogVersion());
-completeWaiters(appliedVersionWaiters, appliedVersion);
+        completeWaiters(appliedVersionWaiters, appliedVersion);
     }
 
     private void recordPendingActivation(CompletedTimestamp completed) {
@@ -162,15 +162,22 @@ completeWaiters(appliedVersionWaiters, appliedVersion);
     }
 
     /** Completes once next, which follows previous, has taken effect. A change that builds no view does not wait for another's backfill. */
-public CompletableFuture<Void> awaitCatalogChange(Catalog previous, Catalog next) {
-boolean needsActivation = previous.getVersion() <= activation.version()
-|| next.listChangedViews(previous).stream().anyMatch(CatalogView::materialized)
-|| !(next.getPhysicalPlan().equals(previous.getPhysicalPlan()) || next.listChangedTableIds(previous).isEmpty());
-if (needsActivation) { return awaitCatalogVersion(next.getVersion()); }
-return next.getVersion() <= appliedVersion ? CompletableFuture.completedFuture(null) : appliedVersionWaiters.computeIfAbsent(next.getVersion(), _ -> new CompletableFuture<>()).copy();
-}
+    public CompletableFuture<Void> awaitCatalogChange(Catalog previous, Catalog next) {
+        boolean needsActivation = previous.getVersion() <= activation.version()
+                || next.listChangedViews(previous).stream().anyMatch(CatalogView::materialized)
+                || !(next.getPhysicalPlan().equals(previous.getPhysicalPlan())
+                        || next.listChangedTableIds(previous).isEmpty());
+        if (needsActivation) {
+            return awaitCatalogVersion(next.getVersion());
+        }
+        return next.getVersion() <= appliedVersion
+                ? CompletableFuture.completedFuture(null)
+                : appliedVersionWaiters
+                        .computeIfAbsent(next.getVersion(), _ -> new CompletableFuture<>())
+                        .copy();
+    }
 
-/** Returns the state at a published timestamp, or null if this gateway did not see it. */
+    /** Returns the state at a published timestamp, or null if this gateway did not see it. */
     @Nullable
     State findState(long timestamp) {
         return changes.findState(timestamp);

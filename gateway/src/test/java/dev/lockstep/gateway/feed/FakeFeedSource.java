@@ -294,9 +294,9 @@ final class FakeFeedSource implements FeedSource {
     public CompletableFuture<RowPage> readSnapshot(FeedView view, long timestamp) {
         snapshotReadCount++;
         return readPage(getContents(view.id(), timestamp).entrySet().stream()
-                .filter(entry ->
-                        (isInError(view.id(), timestamp) && Interest.listInterests(view).contains(Interest.ofWholeView(view.id())))
-                                || matchesFilter(view, entry.getKey()))
+                .filter(entry -> (isInError(view.id(), timestamp)
+                                && Interest.listInterests(view).contains(Interest.ofWholeView(view.id())))
+                        || matchesFilter(view, entry.getKey()))
                 .toList());
     }
 

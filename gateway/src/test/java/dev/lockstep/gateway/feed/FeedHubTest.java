@@ -35,7 +35,14 @@ class FeedHubTest {
             "key = 1",
             "2 = key",
             "key = 1 AND amount > 1",
-            "amount < 2", "key IN (1, 3, 4)", "key BETWEEN 2 AND 4 AND amount <> 1", "key < 1 OR key >= 4.5", "(key, amount) IN ((1, 1), (2, 0))", "label > '" + FakeFeedSource.getLabel(1) + "'", "key + amount < 4", "label = '" + FakeFeedSource.getLabel(1) + "'");
+            "amount < 2",
+            "key IN (1, 3, 4)",
+            "key BETWEEN 2 AND 4 AND amount <> 1",
+            "key < 1 OR key >= 4.5",
+            "(key, amount) IN ((1, 1), (2, 0))",
+            "label > '" + FakeFeedSource.getLabel(1) + "'",
+            "key + amount < 4",
+            "label = '" + FakeFeedSource.getLabel(1) + "'");
 
     /** A view that nobody needs whole, so that the set of its keys keeps changing. */
     private static final int KEYED_VIEW_ID = 3;

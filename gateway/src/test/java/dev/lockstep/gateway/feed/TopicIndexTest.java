@@ -119,7 +119,8 @@ class TopicIndexTest {
     void examinesFewOfManyDistinctFilters(String template) {
         String list = IntStream.range(5_000, 5_100).mapToObj(Integer::toString).collect(Collectors.joining(", "));
         for (int id = 0; id < 200; id++) {
-            index.addTopic(createTopic(template.replace("K", Integer.toString(id)).replace("LIST", list)));
+            index.addTopic(
+                    createTopic(template.replace("K", Integer.toString(id)).replace("LIST", list)));
         }
         Batch rows = createRows();
 
@@ -202,7 +203,9 @@ class TopicIndexTest {
                 Domain domain = DOMAINS.get(column);
                 var text = new Expression.Literal(chooseElement(domain.values), DataType.TEXT);
                 long word = Evaluator.evaluateConstant(new Expression.Cast(text, domain.type), pool);
-                assertThat(Words.isError(word)).as("%s as %s", text, domain.type).isFalse();
+                assertThat(Words.isError(word))
+                        .as("%s as %s", text, domain.type)
+                        .isFalse();
                 rows.getColumn(column)[rowIndex] = random.nextInt(8) == 0 ? Words.NULL : word;
             }
         }
