@@ -8,9 +8,9 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** The currencies of the accounts. Index 0 is EUR, whose rate never changes. */
-enum Currencies {
-    DEFAULT(6),
-    MARKET(150);
+final class Currencies {
+    static final Currencies DEFAULT = new Currencies(6);
+    static final Currencies MARKET = new Currencies(150);
 
     private static final long[] EUR_RATE_MILLIONTHS = {1_000_000, 920_000, 1_170_000, 1_050_000, 6_100, 88_000, 230_000
     };
@@ -21,7 +21,7 @@ enum Currencies {
 
     private final TextDomain codes;
 
-    Currencies(int foreignCount) {
+    private Currencies(int foreignCount) {
         codes = new TextDomain(IntStream.rangeClosed(7, foreignCount)
                 .mapToObj(index -> " Q%c%c".formatted('A' + index / 26, 'A' + index % 26))
                 .collect(Collectors.joining("", "EUR USD GBP CHF JPY SEK PLN", "")));
@@ -49,6 +49,6 @@ enum Currencies {
 
     /** Returns after how many accounts of a residue their currencies repeat. */
     int getPeriod(int residue) {
-        return this == MARKET && CURRENCY_BY_RESIDUE[residue] >= FIRST_MINOR_INDEX ? getCount() - FIRST_MINOR_INDEX : 1;
+        return equals(MARKET) && CURRENCY_BY_RESIDUE[residue] >= FIRST_MINOR_INDEX ? getCount() - FIRST_MINOR_INDEX : 1;
     }
 }
