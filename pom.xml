@@ -24,6 +24,7 @@
     <module>storage</module>
     <module>sequencer</module>
     <module>worker</module>
+    <module>backup</module>
     <module>query</module>
     <module>client</module>
     <module>gateway</module>
@@ -115,6 +116,11 @@
       <dependency>
         <groupId>dev.lockstep</groupId>
         <artifactId>lockstep-worker</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.lockstep</groupId>
+        <artifactId>lockstep-backup</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -1,5 +1,7 @@
 package dev.lockstep.cli;
 
+import dev.lockstep.cli.backup.BackupCommand;
+import dev.lockstep.cli.backup.RestoreCommand;
 import dev.lockstep.cli.bench.BenchCommand;
 import dev.lockstep.cli.bench.DemoCommand;
 import dev.lockstep.cli.bench.IsolationCommand;
@@ -30,6 +32,8 @@ import picocli.CommandLine.ScopeType;
             DemoCommand.class,
             ClusterCommand.class,
             NodeCommand.class,
+            BackupCommand.class,
+            RestoreCommand.class,
             CertificatesCommand.class,
             BenchCommand.class,
             IsolationCommand.class,

@@ -53,8 +53,13 @@ record Database(ConnectionFactory factory) {
 
     /** Returns each row as its values, separated by {@code |}. */
     List<String> queryRows(String query) throws SQLException {
-        try (Connection connection = factory.connect();
-                ResultSet results = connection.createStatement().executeQuery(query)) {
+        try (Connection connection = factory.connect()) {
+            return queryRows(connection, query);
+        }
+    }
+
+    static List<String> queryRows(Connection connection, String query) throws SQLException {
+        try (ResultSet results = connection.createStatement().executeQuery(query)) {
             List<String> rows = new ArrayList<>();
             while (results.next()) {
                 StringJoiner row = new StringJoiner("|");

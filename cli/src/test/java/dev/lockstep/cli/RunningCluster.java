@@ -4,6 +4,8 @@ import static dev.lockstep.cli.LockstepCommand.CHECKOUT;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Streams;
+import com.google.common.io.MoreFiles;
+import dev.lockstep.server.local.LocalCluster;
 import dev.lockstep.server.local.Signals;
 import java.io.IOException;
 import java.net.URI;
@@ -16,6 +18,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 
 /** A local cluster with two gateways, whose nodes a test kills and pauses by id. */
@@ -34,21 +37,50 @@ final class RunningCluster {
     RunningCluster(Path directory, LockstepCommand command, String options) throws Exception {
         this.directory = directory;
         this.command = command;
-        this.options = options;
+        this.options = "--workers 2 --gateways 2 " + options;
         startNodes();
-        queriedGatewayId = listNodeIds("gateway").getFirst();
+    }
+
+    private RunningCluster(Path directory, LockstepCommand command) throws Exception {
+        this.directory = directory;
+        this.command = command;
+        this.options = "";
+        loadNodes();
+    }
+
+    /** Returns a cluster of any size that another command has started. */
+    static RunningCluster attach(Path directory, LockstepCommand command) throws Exception {
+        return new RunningCluster(directory, command);
+    }
+
+    /** Stops the cluster in each subdirectory of {@code parent} that has one. */
+    static void stopClustersIn(Path parent) throws Exception {
+        for (Path child : MoreFiles.listFiles(parent)) {
+            if (Files.exists(child.resolve("cluster.json"))) {
+                new LocalCluster(child).stop();
+            }
+        }
     }
 
     /** Starts the nodes that are not running. */
     void startNodes() throws Exception {
-        command.run("cluster start --workers 2 --gateways 2 --data-directory %s %s".formatted(directory, options));
+        command.run("cluster start --data-directory %s %s".formatted(directory, options));
+        loadNodes();
+    }
+
+    private void loadNodes() throws Exception {
         fetchNodes().forEach(node -> nodesById.put(node.get("id").asText(), node));
+        queriedGatewayId = Objects.requireNonNullElse(
+                queriedGatewayId, listNodeIds("gateway").getFirst());
+    }
+
+    JsonNode fetchStatus() throws Exception {
+        return CHECKOUT.runForJson("cluster status --data-directory " + directory);
     }
 
     /** Returns the nodes of the current status. */
     Stream<JsonNode> fetchNodes() throws Exception {
-        return Streams.stream(CHECKOUT.runForJson("cluster status --data-directory " + directory)
-                .get("nodes"));
+        return Streams.stream(fetchStatus().get("nodes"));
     }
 
     void stopNodes() throws Exception {

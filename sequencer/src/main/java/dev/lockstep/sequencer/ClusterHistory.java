@@ -9,6 +9,7 @@ import dev.lockstep.core.Hashing;
 import dev.lockstep.transport.rpc.Tag;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The identity of a cluster, and the intervals in which it was stopped.
@@ -22,7 +23,9 @@ import java.util.List;
  * @param firstTimestamp the cluster's first timestamp, or 0
  * @param truncatedTimestamp the timestamp below which epochs are no longer listed, or 0
  * @param isCatchingUp whether the last epoch's timestamps have yet to reach the clock
- * @param incarnationId the last epoch that began on copied or restored directories, or discarded timestamps on request, or 0
+ * @param incarnationId the last epoch that began on copied or restored directories, or discarded timestamps on request, or 0. In a
+ *     standby, the epoch that its promotion will begin.
+ * @param standby null in a primary
  */
 public record ClusterHistory(
         long version,
@@ -31,8 +34,9 @@ public record ClusterHistory(
         long truncatedTimestamp,
         List<Epoch> epochs,
         boolean isCatchingUp,
-        @Tag(130) long incarnationId) {
-    public static final ClusterHistory EMPTY = new ClusterHistory(0, 0, 0, 0, List.of(), false, 0);
+        @Tag(130) long incarnationId,
+        @Tag(330) @Nullable Standby standby) {
+    public static final ClusterHistory EMPTY = new ClusterHistory(0, 0, 0, 0, List.of(), false, 0, null);
 
     private static final int MAX_EPOCH_COUNT = 1_024;
 
@@ -163,7 +167,8 @@ public record ClusterHistory(
                         truncatedTimestamp,
                         List.copyOf(retained),
                         true,
-                        beginsIncarnation ? epochId : incarnationId)
+                        beginsIncarnation ? epochId : incarnationId,
+                        standby)
                 .limitEpochs(MAX_EPOCH_COUNT);
     }
 
@@ -179,7 +184,8 @@ public record ClusterHistory(
                 truncatedTimestamp,
                 List.copyOf(updated),
                 isCatchingUp,
-                incarnationId);
+                incarnationId,
+                standby);
     }
 
     /** Returns the history with only the newest {@code epochCount} epochs. */
@@ -195,7 +201,8 @@ public record ClusterHistory(
                 retained.getFirst().previousTimestamp() + 1,
                 retained,
                 isCatchingUp,
-                incarnationId);
+                incarnationId,
+                standby);
     }
 
     /** Returns the history after the commit of timestamp in a log that begins at logStartTimestamp. */
@@ -213,6 +220,47 @@ public record ClusterHistory(
                 truncatedTimestamp,
                 List.copyOf(updated),
                 timestamp % STEP_MODULUS == 0,
-                incarnationId);
+                incarnationId,
+                standby);
+    }
+
+    public boolean isStandby() {
+        return standby != null;
+    }
+
+    /** Returns the next version, with another mode and incarnation. */
+    public ClusterHistory withStandby(@Nullable Standby newStandby, long newIncarnationId) {
+        return new ClusterHistory(
+                version + 1,
+                clusterId,
+                firstTimestamp,
+                truncatedTimestamp,
+                epochs,
+                false,
+                newIncarnationId,
+                newStandby);
+    }
+
+    /** Returns this history with the identity of {@code source}, and with its epochs as they were at {@code latestTimestamp}. */
+    public ClusterHistory withImportedEpochs(ClusterHistory source, long latestTimestamp) {
+        List<Epoch> imported = source.epochs.stream()
+                .filter(epoch -> epoch.previousTimestamp <= latestTimestamp)
+                .map(epoch -> new Epoch(
+                        epoch.id,
+                        epoch.previousTimestamp,
+                        Math.min(epoch.resumeTimestamp, latestTimestamp),
+                        epoch.adoptsPreviousTimestamp))
+                .toList();
+        return imported.equals(epochs)
+                ? this
+                : new ClusterHistory(
+                        version + 1,
+                        source.clusterId,
+                        source.firstTimestamp,
+                        source.truncatedTimestamp,
+                        imported,
+                        false,
+                        incarnationId,
+                        standby);
     }
 }

@@ -2,6 +2,7 @@ package dev.lockstep.sequencer;
 
 import dev.lockstep.transport.Address;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The sequencer leader's view of the cluster. After a leader change, a node is down until its heartbeat arrives.
@@ -16,4 +17,7 @@ public record ClusterStatus(
         long completedTimestamp,
         long replayFloorTimestamp,
         long catalogVersion,
-        List<NodeStatus> nodes) {}
+        List<NodeStatus> nodes,
+        boolean isStandby,
+        @Nullable ArchiveStatus archive,
+        long archiveLagMillis) {}

@@ -69,6 +69,7 @@ final class HistoryGuard {
     private long startMillis;
     private long discardAfterTimestamp;
     private long verifiedEpochId;
+    private @Nullable Standby initialStandby;
 
     /** The closed version of the history after which this member has begun an epoch. */
     private long reopenedVersion = -1;
@@ -87,6 +88,10 @@ final class HistoryGuard {
 
     void setDiscardAfterTimestamp(long timestamp) {
         discardAfterTimestamp = timestamp;
+    }
+
+    void setInitialStandby(@Nullable Standby standby) {
+        initialStandby = standby;
     }
 
     CompletableFuture<?> setDirectoryOrigin(DirectoryOrigin origin) {
@@ -187,7 +192,9 @@ final class HistoryGuard {
 
     private boolean isCompatible(LeaderProbe probe) {
         return log.getHistory().containsPosition(probe.position(), log.getLatestTimestamp())
-                && (probe.blobUptimeMillis() == null || probe.blobUptimeMillis() <= log.getUptimeMillis());
+                && (probe.blobUptimeMillis() == null
+                        || log.isAwaitingImport()
+                        || probe.blobUptimeMillis() <= log.getUptimeMillis());
     }
 
     private void transitionToOpen() {
@@ -277,6 +284,9 @@ final class HistoryGuard {
             LockstepException refusal = createRefusal(summary, reports);
             environment.halt(refusal);
             throw refusal;
+        }
+        if (initialStandby != null && log.getHistory().version() == 0) {
+            return new Command.BeginStandby(0, environment.getRandom().nextLong(1, Long.MAX_VALUE), initialStandby);
         }
         return new Command.BeginEpoch(
                 environment.getRandom().nextLong(1, Long.MAX_VALUE),

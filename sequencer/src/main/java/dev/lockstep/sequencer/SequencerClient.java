@@ -340,6 +340,11 @@ public final class SequencerClient {
         return new LeaseClient(channel, logClient);
     }
 
+    /** Sends a request of the {@link dev.lockstep.sequencer.protocol.ArchiveProtocol}. After a failure, its outcome is unknown. */
+    public <Q, R> CompletableFuture<R> callInBackground(RpcType<Q, R> type, Q request) {
+        return channel.call(type, () -> request, Policy.BACKGROUND);
+    }
+
     CompletableFuture<FenceResponse> getGarbageFence() {
         return channel.call(SequencerProtocol.GET_GARBAGE_FENCE, Empty::new, Policy.BACKGROUND);
     }

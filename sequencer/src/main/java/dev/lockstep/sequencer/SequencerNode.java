@@ -12,6 +12,7 @@ import dev.lockstep.sequencer.leader.Leadership;
 import dev.lockstep.sequencer.leader.PoolSchedule;
 import dev.lockstep.sequencer.leader.RecordBudget;
 import dev.lockstep.sequencer.leader.RecordFollowers;
+import dev.lockstep.sequencer.protocol.ArchiveProtocol;
 import dev.lockstep.sequencer.protocol.SequencerProtocol;
 import dev.lockstep.sequencer.protocol.SequencerProtocol.FetchResponse;
 import dev.lockstep.sequencer.protocol.SequencerProtocol.LeaderStatus;
@@ -78,6 +79,7 @@ public final class SequencerNode {
         registerMemberHandlers();
         registerWriteHandlers();
         registerReadHandlers();
+        registerArchiveHandlers();
         registerMetrics(environment.getMetrics());
         environment.whenComplete(
                 RaftReplica.start(messenger, configuration, state, new ReplicaOwner()),
@@ -103,8 +105,14 @@ public final class SequencerNode {
         return guard.setDirectoryOrigin(origin);
     }
 
+    /** Makes a new cluster begin as {@code standby}, unless that is null. Call it in the same task as the constructor. */
+    public void setInitialStandby(@Nullable Standby standby) {
+        guard.setInitialStandby(standby);
+    }
+
+    /** Returns false in a standby that has no state yet, whose workers must not start. */
     public boolean isLeader() {
-        return getLeadership() != null;
+        return getLeadership() != null && !state.isAwaitingImport();
     }
 
     /** Returns whether this member has passed the restart gate, holds everything that the others had at its start, and can write. */
@@ -193,7 +201,9 @@ public final class SequencerNode {
     /** Sets the checkpoint flag on the next step of {@code pool}, unless this member loses the leadership first. */
     public void requestCheckpoint(String pool) {
         Leadership leader = getLeadership();
-        if (leader != null) {
+        if (leader != null && state.getHistory().isStandby()) {
+            leader.getArchiveImport().requestCheckpoint(pool);
+        } else if (leader != null) {
             leader.getIssuer().requestCheckpoint(pool);
         }
     }
@@ -330,7 +340,7 @@ public final class SequencerNode {
     }
 
     private void registerReadHandlers() {
-        serve(
+        serveUnlessRestoring(
                 SequencerProtocol.GET_STRICT_TIMESTAMP,
                 (leader, known) -> leader.readLinearizably(() -> new SequencerProtocol.StrictResponse(
                         new StrictTimestamp(
@@ -338,7 +348,7 @@ public final class SequencerNode {
                                 state.getCatalogs().getNewest().version()),
                         leader.describeLogEnd(known.version()),
                         requireNonNull(replica).getMedianWallMillis())));
-        serve(
+        serveUnlessRestoring(
                 SequencerProtocol.GET_CATALOG,
                 (leader, request) ->
                         leader.readLinearizably(() -> state.getCatalogs().getUpdate(request.knownVersion())));
@@ -367,7 +377,38 @@ public final class SequencerNode {
         serve(SequencerProtocol.GET_STATUS, (leader, _) -> completedFuture(leader.getClusterStatus()));
     }
 
+    private void registerArchiveHandlers() {
+        serve(
+                ArchiveProtocol.REPORT,
+                (leader, report) ->
+                        leader.readLinearizably(() -> leader.getArchiveExport().handleReport(report)));
+        serve(
+                ArchiveProtocol.EXPORT_RECORDS,
+                (_, afterTimestamp) -> completedFuture(state.exportRecords(afterTimestamp)));
+        serve(
+                ArchiveProtocol.EXPORT_SNAPSHOT,
+                (leader, request) -> completedFuture(leader.getArchiveExport().readSnapshot(request)));
+        serve(
+                ArchiveProtocol.EXPORT_CATALOG,
+                (leader, _) -> leader.readLinearizably(() -> state.getCatalogs().getUpdate(0)));
+        serve(
+                ArchiveProtocol.IMPORT_RECORDS,
+                (leader, batch) -> leader.getArchiveImport().importRecords(batch));
+        serve(
+                ArchiveProtocol.PROMOTE,
+                (leader, promotion) -> leader.getArchiveImport().promoteCluster(promotion));
+        serveCommand(ArchiveProtocol.RETAIN_INPUT);
+        serveCommand(ArchiveProtocol.IMPORT_SNAPSHOT);
+        serveCommand(ArchiveProtocol.RESERVE_UPTIME);
+    }
+
+    private double getArchiveLagSeconds() {
+        Leadership leader = leadership;
+        return leader == null ? 0 : leader.getArchiveExport().getLagMillis() / 1_000.0;
+    }
+
     private void registerMetrics(MeterRegistry metrics) {
+        metrics.gauge("lockstep.archive.lag.seconds", this, SequencerNode::getArchiveLagSeconds);
         metrics.gauge("lockstep.sequencer.timestamp", state, SequencerState::getLatestTimestamp);
         metrics.gauge("lockstep.sequencer.retained.bytes", state, SequencerState::getRetainedRecordBytes);
     }
@@ -382,6 +423,24 @@ public final class SequencerNode {
 
     private <Q, R> void serve(RpcType<Q, R> type, BiFunction<Leadership, Q, CompletableFuture<R>> handler) {
         messenger.register(type, (source, request) -> callLeader(source, leader -> handler.apply(leader, request)));
+    }
+
+    private <Q extends Command> void serveCommand(RpcType<Q, Boolean> type) {
+        serve(
+                type,
+                (leader, command) ->
+                        leader.commitCommand(command).thenApply(SequencerProtocol.CommandResponse::isApplied));
+    }
+
+    /** Without these requests a gateway has no catalog, and so serves no client. */
+    private <Q, R> void serveUnlessRestoring(
+            RpcType<Q, R> type, BiFunction<Leadership, Q, CompletableFuture<R>> handler) {
+        serve(
+                type,
+                (leader, request) -> state.isAwaitingImport()
+                                || Standby.RESTORING.equals(state.getHistory().standby())
+                        ? new CompletableFuture<>()
+                        : handler.apply(leader, request));
     }
 
     /** Answers a verified node if this member leads until the end of the request. Otherwise the node looks for the leader. */

@@ -3,6 +3,7 @@ package dev.lockstep.sequencer;
 import dev.lockstep.core.Pools;
 import dev.lockstep.transport.rpc.Tag;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,5 +33,26 @@ public record TimestampRecord(
                         .filter(step -> step.pool().equals(pool))
                         .findFirst()
                         .orElse(null);
+    }
+
+    public TimestampRecord withCatalog(@Nullable StoredCatalog newCatalog) {
+        return new TimestampRecord(
+                timestamp, previousTimestamp, entries, newCatalog, checkpoint, control, catchUpMillis, poolSteps);
+    }
+
+    /** Replaces the checkpoint flags. {@code isFlagged} gets the name of each pool that computes this timestamp once. */
+    public TimestampRecord withCheckpoints(Predicate<String> isFlagged) {
+        List<PoolStep> steps = poolSteps.stream()
+                .map(step -> new PoolStep(step.pool(), isFlagged.test(step.pool()), step.control()))
+                .toList();
+        return new TimestampRecord(
+                timestamp,
+                previousTimestamp,
+                entries,
+                catalog,
+                isFlagged.test(Pools.DEFAULT),
+                control,
+                catchUpMillis,
+                steps);
     }
 }

@@ -14,7 +14,6 @@ import dev.lockstep.transport.runtime.NodeEnvironment;
 import dev.lockstep.worker.coordinator.CoordinatorClient;
 import dev.lockstep.worker.coordinator.WorkerClusterStatus;
 import dev.lockstep.worker.coordinator.WorkerClusterStatus.State;
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -25,7 +24,6 @@ import java.util.function.Supplier;
 
 /** Blocking administrative calls to a cluster's sequencer leader. */
 public final class AdminClient implements AutoCloseable {
-    private static final String LOOPBACK_HOST = "127.0.0.1";
 
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
@@ -37,9 +35,7 @@ public final class AdminClient implements AutoCloseable {
     private final CoordinatorClient coordinator;
 
     public AdminClient(ClusterAccess access) throws IOException {
-        environment = NodeEnvironment.start(
-                access.createNodeOptions(new Address(LOOPBACK_HOST, 0), LOOPBACK_HOST, null),
-                new SimpleMeterRegistry());
+        environment = access.startToolEnvironment();
         Messenger messenger =
                 environment.callOnEventLoop(() -> new Messenger(environment)).join();
         sequencers = environment

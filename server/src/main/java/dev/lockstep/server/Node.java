@@ -2,6 +2,8 @@ package dev.lockstep.server;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.lockstep.backup.ArchiveAgent;
+import dev.lockstep.backup.ArchiveSettings;
 import dev.lockstep.sequencer.DirectoryOrigin;
 import dev.lockstep.sequencer.LogService;
 import dev.lockstep.sequencer.NodeDescriptor;
@@ -48,16 +50,19 @@ public final class Node {
                             Messenger messenger = NodeMetrics.createMessenger(environment, metrics);
                             SequencerNode sequencer = new SequencerNode(messenger, role.sequencer(), descriptor);
                             sequencer.setDiscardAfterTimestamp(role.discardAfterTimestamp());
+                            sequencer.setInitialStandby(role.initialStandby());
                             var _ = sequencer.setDirectoryOrigin(origin).thenRunAsync(identity::saveIdentity);
                             return new WorkerCoordinator(messenger, sequencer, role.coordinator());
                         })
                         .join();
             }
-            case RoleSettings.Log _ ->
+            case RoleSettings.Log role -> {
                 environment
                         .callOnEventLoop(() -> new LogService(
                                 NodeMetrics.createMessenger(environment, metrics), sequencers, descriptor))
                         .join();
+                startArchiveAgent(options, sequencers, role);
+            }
             case RoleSettings.Worker role ->
                 environment
                         .callOnEventLoop(() -> new WorkerNode(
@@ -70,5 +75,19 @@ public final class Node {
                 GatewayAssembly.start(environment, metrics, descriptor, options, sequencers, role);
         }
         LOGGER.info("Started {} at {} with {}", descriptor.name(), options.address(), settings);
+    }
+
+    /** The agent has an event loop of its own, so that its transfers delay no write of the log node. */
+    private static void startArchiveAgent(NodeOptions options, List<Address> sequencers, RoleSettings.Log settings)
+            throws IOException {
+        ArchiveSettings archive = settings.archive();
+        if (archive != null) {
+            NodeEnvironment environment = new ClusterAccess(
+                            sequencers, options.secret(), options.certificates(), options.allowPlaintext())
+                    .startToolEnvironment();
+            environment
+                    .callOnEventLoop(() -> new ArchiveAgent(new Messenger(environment), sequencers, archive))
+                    .join();
+        }
     }
 }

@@ -1,17 +1,24 @@
 package dev.lockstep.server;
 
+import dev.lockstep.backup.ArchiveSettings;
 import dev.lockstep.sequencer.SequencerConfiguration;
+import dev.lockstep.sequencer.Standby;
 import dev.lockstep.worker.WorkerConfiguration;
 import dev.lockstep.worker.coordinator.CoordinatorConfiguration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A node's role and the settings that only that role has. */
 public sealed interface RoleSettings {
     /** @param discardAfterTimestamp the end of the log at which newer state on other nodes may be discarded, or 0 */
-    record Sequencer(SequencerConfiguration sequencer, CoordinatorConfiguration coordinator, long discardAfterTimestamp)
+    record Sequencer(
+            SequencerConfiguration sequencer,
+            CoordinatorConfiguration coordinator,
+            long discardAfterTimestamp,
+            @Nullable Standby initialStandby)
             implements RoleSettings {}
 
-    record Log() implements RoleSettings {}
+    record Log(@Nullable ArchiveSettings archive) implements RoleSettings {}
 
     record Worker(WorkerConfiguration worker) implements RoleSettings {}
 

@@ -2,6 +2,8 @@ package dev.lockstep.server;
 
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.gateway.access.AdministratorPassword;
+import dev.lockstep.plan.catalog.Catalog;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -11,6 +13,8 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
 import java.util.HexFormat;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Creates and reads passwords and the cluster secret, which stay in files so that no command line shows them. */
 public final class Secrets {
@@ -28,6 +32,13 @@ public final class Secrets {
             throw LockstepException.format(ErrorCode.INVALID_PARAMETER_VALUE, "the secret file %s is empty", file);
         }
         return secret;
+    }
+
+    /** Returns the change of a catalog that sets the administrator's password to that in {@code passwordFile}, unless that is null. */
+    public static UnaryOperator<Catalog> createPasswordChange(@Nullable Path passwordFile) throws IOException {
+        return passwordFile == null
+                ? UnaryOperator.identity()
+                : new AdministratorPassword(readSecret(passwordFile))::applyTo;
     }
 
     /** Creates a random password and a random cluster secret in {@code directory}, unless they exist. */

@@ -4,6 +4,7 @@ import com.google.common.primitives.Longs;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.gateway.json.JsonSupport;
 import dev.lockstep.gateway.status.StatusReporter;
+import dev.lockstep.sequencer.ArchiveStatus;
 import dev.lockstep.sequencer.ClusterStatus;
 import dev.lockstep.sequencer.NodeRole;
 import dev.lockstep.sequencer.NodeStatus;
@@ -80,6 +81,9 @@ public final class StatusReport {
             clusterFields.put("latest_timestamp", status.latestTimestamp());
             clusterFields.put("completed_timestamp", status.completedTimestamp());
             clusterFields.put("catalog_version", status.catalogVersion());
+            if (status.archive() != null) {
+                clusterFields.put("archive", describeArchive(status.archive(), status.archiveLagMillis()));
+            }
             for (NodeStatus node : status.nodes()) {
                 Map<String, @Nullable Object> fields = addNode(
                         node.address(),
@@ -127,6 +131,19 @@ public final class StatusReport {
                 clusterFields.put("frontier_holder", fields.get("id"));
             }
         }
+    }
+
+    private static Map<String, @Nullable Object> describeArchive(ArchiveStatus archive, long lagMillis) {
+        Map<String, @Nullable Object> fields = new LinkedHashMap<>();
+        fields.put("location", archive.location());
+        fields.put("archived_timestamp", archive.archivedTimestamp());
+        fields.put("lag_ms", lagMillis);
+        fields.put("error", archive.error());
+        if (archive.gap() != null) {
+            fields.put("gap_start_timestamp", archive.gap().startTimestamp());
+            fields.put("gap_end_timestamp", archive.gap().endTimestamp());
+        }
+        return fields;
     }
 
     private Map<String, @Nullable Object> addNode(Address address, String id, NodeRole role) {

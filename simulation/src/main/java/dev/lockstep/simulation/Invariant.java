@@ -19,6 +19,8 @@ public enum Invariant {
     EPOCH_FENCING,
     /** After a restore, exactly the cursors, timestamps and clients of the discarded history are refused. */
     SINGLE_HISTORY,
+    /** An archive restores each timestamp of its retention, and has no gap while its leases hold. */
+    ARCHIVED_IS_RESTORABLE,
     /** A blob that is read has the bytes that were written. */
     BLOB_INTEGRITY,
     /** No log node takes a blob for garbage that a lease reaches, or will reach. */

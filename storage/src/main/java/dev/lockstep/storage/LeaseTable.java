@@ -62,6 +62,10 @@ public final class LeaseTable {
         return BlobRanges.mergeSets(leases.values().stream().map(Lease::blobs));
     }
 
+    public boolean isWriteLease(String name) {
+        return writers.containsKey(name);
+    }
+
     /** Returns the number of the write lease that {@code request} holds, or 0. */
     public int findWriterNumber(WriterRequest request) {
         Writer writer = writers.get(request.name());

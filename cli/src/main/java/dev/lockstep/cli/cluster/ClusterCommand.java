@@ -1,10 +1,8 @@
 package dev.lockstep.cli.cluster;
 
-import dev.lockstep.cli.options.AccessOptions;
+import dev.lockstep.cli.options.ClusterTarget;
 import dev.lockstep.cli.options.JsonPrinter;
 import dev.lockstep.cli.options.LocalClusterOptions;
-import dev.lockstep.core.ErrorCode;
-import dev.lockstep.core.LockstepException;
 import dev.lockstep.sequencer.NodeRole;
 import dev.lockstep.sequencer.NodeStatus;
 import dev.lockstep.server.AdminClient;
@@ -27,24 +25,6 @@ import picocli.CommandLine.Parameters;
 public final class ClusterCommand {
     private static final Duration DRAIN_POLL_INTERVAL = Duration.ofMillis(500);
 
-    /** A local cluster by its directory, or any cluster by its sequencers. */
-    static final class Target {
-        @Option(names = "--data-directory", paramLabel = "DIRECTORY", description = "A local cluster's directory.")
-        private @Nullable Path dataDirectory;
-
-        @Mixin
-        private final AccessOptions access = new AccessOptions();
-
-        @Nullable
-        LocalCluster findLocalCluster() {
-            if (access.hasSequencers() == (dataDirectory != null)) {
-                throw new LockstepException(
-                        ErrorCode.INVALID_PARAMETER_VALUE, "give either --data-directory or --join");
-            }
-            return dataDirectory == null ? null : new LocalCluster(dataDirectory);
-        }
-    }
-
     @Command(name = "start", description = "Start a local cluster, or those of its nodes that are not running.")
     void startCluster(
             @Option(names = "--data-directory", paramLabel = "DIRECTORY", required = true) Path dataDirectory,
@@ -64,12 +44,12 @@ public final class ClusterCommand {
     }
 
     @Command(name = "status", description = "Show every node, and the one that holds back the frontier.")
-    void printStatus(@Mixin Target target, @Option(names = "--json", description = "Print JSON.") boolean isJson)
+    void printStatus(@Mixin ClusterTarget target, @Option(names = "--json", description = "Print JSON.") boolean isJson)
             throws IOException {
         LocalCluster cluster = target.findLocalCluster();
         StatusReport report = cluster != null
                 ? StatusReport.fetchLocalStatus(cluster)
-                : StatusReport.fetchRemoteStatus(target.access.createAccess());
+                : StatusReport.fetchRemoteStatus(target.createAccess());
         if (isJson) {
             Map<String, @Nullable Object> fields = new LinkedHashMap<>(report.getClusterFields());
             fields.put("nodes", report.getNodes());
@@ -81,12 +61,11 @@ public final class ClusterCommand {
 
     @Command(name = "drain", description = "Move a node's data to the others and wait. A local node is then removed.")
     void drainNode(
-            @Mixin Target target,
+            @Mixin ClusterTarget target,
             @Parameters(paramLabel = "NODE", description = "The node's id or address.") String nodeName)
             throws IOException, InterruptedException {
         LocalCluster cluster = target.findLocalCluster();
-        try (AdminClient client =
-                new AdminClient(cluster != null ? cluster.getAccess() : target.access.createAccess())) {
+        try (AdminClient client = new AdminClient(target.createAccess())) {
             NodeStatus node = client.findNode(nodeName);
             boolean isBlockReported = false;
             while (!client.drainNode(node)) {

@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Help.Visibility;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options of {@code lockstep node} that concern one role. Other roles ignore them, so that nodes can share a file. */
@@ -96,6 +97,9 @@ final class RoleOptions {
             description = "Sequencer: start from a log that ends at TIMESTAMP, although later transactions existed.")
     private long discardAfterTimestamp;
 
+    @Mixin
+    private final ArchiveOptions archiveOptions = new ArchiveOptions();
+
     @Option(names = "--sql-port", paramLabel = "PORT", description = "Gateway: the PostgreSQL protocol.")
     private int sqlPort = 7432;
 
@@ -126,7 +130,7 @@ final class RoleOptions {
             throws IOException {
         return switch (role) {
             case SEQUENCER -> createSequencerSettings(sequencers);
-            case LOG -> new RoleSettings.Log();
+            case LOG -> archiveOptions.createLogSettings();
             case WORKER -> {
                 MemoryBudget budget = MemoryBudget.create(
                         getMemoryBudgetBytes(),
@@ -153,6 +157,7 @@ final class RoleOptions {
     /** Refuses the values that some role would refuse at its start. */
     void checkValues() {
         checkArgument(getThreadCount() >= 1, "threads=%s must be positive", threadCount);
+        archiveOptions.createLogSettings();
         createSequencerSettings(List.of(new Address("localhost", 0)));
     }
 
@@ -167,7 +172,8 @@ final class RoleOptions {
         return new RoleSettings.Sequencer(
                 timestampInterval == null ? sequencer : sequencer.withTimestampInterval(timestampInterval),
                 checkpointInterval == null ? coordinator : coordinator.withCheckpointInterval(checkpointInterval),
-                discardAfterTimestamp);
+                discardAfterTimestamp,
+                archiveOptions.getInitialStandby());
     }
 
     private int getThreadCount() {

@@ -42,6 +42,11 @@ public final class AccessOptions {
         return !sequencers.isEmpty();
     }
 
+    @Nullable
+    Path getSecretFile() {
+        return secretFile;
+    }
+
     public ClusterAccess createAccess() throws IOException {
         if (!hasSequencers()) {
             throw new LockstepException(ErrorCode.INVALID_PARAMETER_VALUE, "--join is required");

@@ -4,17 +4,21 @@ import com.google.common.collect.Maps;
 import dev.lockstep.cli.node.NodeCommand;
 import dev.lockstep.sequencer.NodeRole;
 import dev.lockstep.server.local.LocalCluster;
+import dev.lockstep.storage.archive.ArchiveLocation;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
 
 /** The size and settings of a local cluster. */
 public final class LocalClusterOptions {
+    private static final String ARCHIVE_OPTION = "archive";
+
     @Option(
             names = "--workers",
             paramLabel = "N",
@@ -41,7 +45,19 @@ public final class LocalClusterOptions {
         return Path.of(System.getProperty("lockstep.home", "."), "bin", "lockstep");
     }
 
+    public void addNodeOption(String name, String value) {
+        nodeOptions.put(name, value);
+    }
+
+    public @Nullable ArchiveLocation findArchiveLocation() {
+        String text = nodeOptions.getOrDefault(ARCHIVE_OPTION, "");
+        return text.isEmpty() ? null : ArchiveLocation.parseLocation(text);
+    }
+
     public void startCluster(LocalCluster cluster) throws IOException, InterruptedException {
+        // A later start may have another working directory.
+        Optional.ofNullable(findArchiveLocation())
+                .ifPresent(location -> addNodeOption(ARCHIVE_OPTION, location.formatLocation()));
         NodeCommand.checkSharedOptions(Maps.filterValues(nodeOptions, value -> !value.isEmpty()));
         Map<NodeRole, Integer> counts = new EnumMap<>(NodeRole.class);
         counts.compute(NodeRole.WORKER, (_, _) -> workerCount);

@@ -6,6 +6,7 @@ import dev.lockstep.conformance.database.ViewComparison;
 import dev.lockstep.sql.parser.ParsedStatement;
 import dev.lockstep.sql.parser.SqlParser;
 import dev.lockstep.sql.syntax.StatementSyntax.CreateView;
+import dev.lockstep.testing.TreasuryTransactions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

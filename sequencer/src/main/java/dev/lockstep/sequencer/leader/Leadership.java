@@ -49,6 +49,8 @@ public final class Leadership {
     private final NodeDirectory directory;
     private final NodeRegistry registry;
     private final LogMembership logMembership;
+    private final ArchiveExport archiveExport;
+    private final ArchiveImport archiveImport;
     private final Cancellable membershipTimer;
     private long gatewayCount;
     private CompletableFuture<Boolean> viewUpdate = completedFuture(true);
@@ -72,6 +74,8 @@ public final class Leadership {
         this.logMembership = new LogMembership(directory, configuration);
         Pacer pacer = new Pacer(environment.getClock(), configuration.timestampInterval(), directory::getNodeCount);
         this.issuer = new TimestampIssuer(environment, configuration, replica, state, followers, pacer);
+        this.archiveExport = new ArchiveExport(environment, state);
+        this.archiveImport = new ArchiveImport(this, replica, state, followers, configuration.retention());
         this.membershipTimer = environment.getScheduler().scheduleRepeating(MEMBERSHIP_INTERVAL, this::updateMembers);
         environment.getScheduler().execute(issuer::issueWhenDue);
     }
@@ -86,6 +90,14 @@ public final class Leadership {
 
     public TimestampIssuer getIssuer() {
         return issuer;
+    }
+
+    public ArchiveExport getArchiveExport() {
+        return archiveExport;
+    }
+
+    public ArchiveImport getArchiveImport() {
+        return archiveImport;
     }
 
     public void endTerm() {
@@ -132,7 +144,10 @@ public final class Leadership {
                 followers.getCompletedTimestamp(),
                 state.getWorkerState().replayFloorTimestamp(),
                 state.getCatalogs().getNewest().version(),
-                registry.listNodes(getNodes()));
+                registry.listNodes(getNodes()),
+                state.getHistory().isStandby(),
+                archiveExport.getStatus(),
+                archiveExport.getLagMillis());
     }
 
     public CompletableFuture<Boolean> retireNode(Address node) {
@@ -195,6 +210,10 @@ public final class Leadership {
 
     private void updateMembers() {
         registry.updateNodes();
+        List<String> endedLeases = archiveExport.selectEndedLeases(directory.getNodes());
+        if (!endedLeases.isEmpty()) {
+            var _ = updateLeases(LeaseUpdate.forRemoval(endedLeases));
+        }
         gatewayCount = directory.countNodes(NodeRole.GATEWAY);
         LogView next = logMembership.findNextView(state.getLogView());
         if (viewUpdate.isDone() && next != null) {

@@ -168,7 +168,7 @@ public final class TimestampIssuer {
     /** Commits the next timestamp if it is due, and otherwise sets the timer. */
     public void issueWhenDue() {
         pacer.recordProgress(followers.getReadyTimestamp());
-        if (isCommitting || replica.getLeaderTerm() != term) {
+        if (isCommitting || state.getHistory().isStandby() || replica.getLeaderTerm() != term) {
             return;
         }
         long nowMillis = getNowMillis();

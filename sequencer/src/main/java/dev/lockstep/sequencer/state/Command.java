@@ -2,8 +2,11 @@ package dev.lockstep.sequencer.state;
 
 import dev.lockstep.log.BlobId;
 import dev.lockstep.log.LogView;
+import dev.lockstep.sequencer.ClusterHistory;
+import dev.lockstep.sequencer.LogExcerpt;
 import dev.lockstep.sequencer.PoolStep;
 import dev.lockstep.sequencer.ProducerEpoch;
+import dev.lockstep.sequencer.Standby;
 import dev.lockstep.sequencer.WorkerState;
 import dev.lockstep.sequencer.protocol.CatalogChange;
 import dev.lockstep.sequencer.protocol.Submission;
@@ -150,4 +153,49 @@ public sealed interface Command {
     /** Like {@link UpdateOutputSeal}, for any pool. */
     @Tag(251)
     record UpdatePoolSeal(String pool, long timestamp, byte[] value) implements Command {}
+
+    /** Sets the lease {@code name} to the input after {@code timestamp}, or to as much of it as is still retained. */
+    @Tag(330)
+    record RetainInput(String name, long timestamp) implements Command {}
+
+    /** Makes a new cluster, or a primary of {@code expectedIncarnationId}, a standby. */
+    @Tag(331)
+    record BeginStandby(long expectedIncarnationId, long incarnationId, Standby standby) implements Command {}
+
+    /**
+     * Stages chunks of another cluster's snapshot in a standby that has no timestamp.
+     *
+     * @param summary non-null with the last chunks, which install the snapshot except for its nodes
+     */
+    @Tag(332)
+    record ImportSnapshot(
+            long transferId,
+            int firstIndex,
+            List<byte[]> chunks,
+            @Nullable LogSummary summary) implements Command {}
+
+    /** Appends another cluster's records to a standby's log, if that ends at {@code previousTimestamp}. */
+    @Tag(333)
+    record ImportRecords(
+            long previousTimestamp,
+            List<LogExcerpt.LoggedRecord> records,
+            List<LogExcerpt.Retirement> retirements,
+            ClusterHistory history,
+            long retentionMillis)
+            implements Command {}
+
+    /**
+     * Makes a standby of {@code incarnationId} whose log ends at {@code previousTimestamp} a primary. The catalog change of
+     * {@code first} invalidates all earlier input, so that no write that the standby has refused can apply.
+     */
+    @Tag(334)
+    record Promote(long incarnationId, long previousTimestamp, CommitTimestamp first) implements Command {}
+
+    /** Replaces a standby's register of {@code pool} if it has {@code expectedVersion}. The version may grow by any amount. */
+    @Tag(335)
+    record ImportPoolState(String pool, long expectedVersion, WorkerState next) implements Command {}
+
+    /** Raises a standby's uptime before it stores imported blobs, because a log node with a newer blob counts as foreign. */
+    @Tag(336)
+    record ReserveUptime(long uptimeMillis) implements Command {}
 }

@@ -1,5 +1,7 @@
 package dev.lockstep.sequencer.state;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.lockstep.log.LogView;
 
 /** What a start of the sequencers compares with the other nodes' state. */
@@ -12,12 +14,24 @@ public record LogSummary(long firstTimestamp, long latestTimestamp, long uptimeM
     public LogSummary withCommand(Command command) {
         return switch (command) {
             case Command.CommitTimestamp commit -> withTimestamp(commit);
-            case Command.BeginEpoch epoch ->
-                new LogSummary(
-                        firstTimestamp, latestTimestamp, Math.max(uptimeMillis, epoch.minUptimeMillis()), logView);
+            case Command.BeginEpoch epoch -> withMinUptime(epoch.minUptimeMillis());
             case Command.UpdateLogView(LogView view)
             when view.version() == logView.version() + 1 ->
                 new LogSummary(firstTimestamp, latestTimestamp, uptimeMillis, view);
+            case Command.ImportSnapshot page
+            when page.summary() != null && latestTimestamp == 0 ->
+                requireNonNull(page.summary()).withNodesOf(this);
+            case Command.ReserveUptime(long minUptimeMillis) -> withMinUptime(minUptimeMillis);
+            case Command.ImportRecords batch
+            when batch.previousTimestamp() == latestTimestamp
+                    && !batch.records().isEmpty() ->
+                new LogSummary(
+                        firstTimestamp,
+                        batch.records().getLast().getTimestamp(),
+                        Math.max(uptimeMillis, batch.records().getLast().uptimeMillis()),
+                        logView);
+            case Command.Promote promotion
+            when promotion.previousTimestamp() == latestTimestamp -> withTimestamp(promotion.first());
             default -> this;
         };
     }
@@ -25,6 +39,16 @@ public record LogSummary(long firstTimestamp, long latestTimestamp, long uptimeM
     /** Returns whether state of the cluster that began at {@code otherFirstTimestamp}, if any, is not this log's. */
     public boolean isOtherCluster(long otherFirstTimestamp) {
         return otherFirstTimestamp != 0 && firstTimestamp != 0 && otherFirstTimestamp != firstTimestamp;
+    }
+
+    /** Returns this summary for the log nodes of {@code other}. */
+    LogSummary withNodesOf(LogSummary other) {
+        return new LogSummary(firstTimestamp, latestTimestamp, uptimeMillis, other.logView)
+                .withMinUptime(other.uptimeMillis);
+    }
+
+    private LogSummary withMinUptime(long minUptimeMillis) {
+        return new LogSummary(firstTimestamp, latestTimestamp, Math.max(uptimeMillis, minUptimeMillis), logView);
     }
 
     private LogSummary withTimestamp(Command.CommitTimestamp commit) {

@@ -236,6 +236,13 @@ final class ProducerTable {
         return removedCount > 0;
     }
 
+    /** Retires prefix even if it has no producer here, since one that has only opened an epoch is not imported. */
+    void importRetirement(String prefix) {
+        if (!retirePrefix(prefix)) {
+            addRetiredPrefix(prefix);
+        }
+    }
+
     /** Returns the indexed spans in which the inclusive range of sequence numbers may have been applied. */
     Stream<Span> findSpans(String name, long fromSequence, long toSequence) {
         ProducerState producer = producersByName.get(name);

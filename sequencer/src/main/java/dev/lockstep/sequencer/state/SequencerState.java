@@ -1,6 +1,7 @@
 package dev.lockstep.sequencer.state;
 
 import com.google.common.collect.Iterators;
+import com.google.common.collect.Maps;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.Pools;
@@ -8,7 +9,9 @@ import dev.lockstep.log.BlobId;
 import dev.lockstep.log.LogView;
 import dev.lockstep.sequencer.ClusterHistory;
 import dev.lockstep.sequencer.EntryOutcome;
+import dev.lockstep.sequencer.InputEntry;
 import dev.lockstep.sequencer.Lineage;
+import dev.lockstep.sequencer.LogExcerpt;
 import dev.lockstep.sequencer.ProducerHistory;
 import dev.lockstep.sequencer.ProducerList;
 import dev.lockstep.sequencer.RemovedTables;
@@ -16,6 +19,7 @@ import dev.lockstep.sequencer.SequencedEntry;
 import dev.lockstep.sequencer.StoredCatalog;
 import dev.lockstep.sequencer.TimestampRecord;
 import dev.lockstep.sequencer.WorkerState;
+import dev.lockstep.sequencer.protocol.ArchiveProtocol;
 import dev.lockstep.sequencer.protocol.CatalogChange;
 import dev.lockstep.sequencer.protocol.SequencerProtocol.FenceResponse;
 import dev.lockstep.sequencer.protocol.Submission;
@@ -27,10 +31,13 @@ import dev.lockstep.sequencer.state.SnapshotPart.CatalogVersion;
 import dev.lockstep.sequencer.state.SnapshotPart.ProducerPage;
 import dev.lockstep.sequencer.state.SnapshotPart.RecordPage;
 import dev.lockstep.sequencer.state.SnapshotPart.Summary;
+import dev.lockstep.storage.BlobRanges;
+import dev.lockstep.storage.Lease;
 import dev.lockstep.storage.LeaseTable;
 import dev.lockstep.storage.LeaseUpdate;
 import dev.lockstep.transport.Address;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -55,6 +62,8 @@ public final class SequencerState implements ReplicatedStateMachine {
     private static final int MAX_RESPONSE_BYTES = 4 << 20;
     private static final int MAX_HISTORY_TIMESTAMP_COUNT = 32;
     private static final int ESTIMATED_ENTRY_BYTES = 100;
+    private static final int MAX_EXPORTED_RECORD_COUNT = 512;
+    private static final long MAX_EXPORTED_INPUT_BYTES = 64 << 20;
 
     private final BatchInterval batchInterval = new BatchInterval();
     private final Map<Address, KnownNode> knownNodes = new TreeMap<>();
@@ -70,6 +79,7 @@ public final class SequencerState implements ReplicatedStateMachine {
     private ProducerTable producers = new ProducerTable();
     private SessionTable sessions = new SessionTable(new LinkedHashMap<>());
     private CatalogHistory catalogs = new CatalogHistory();
+    private ArchiveState archive = new ArchiveState();
 
     public LogSummary getLogSummary() {
         return logSummary;
@@ -167,7 +177,8 @@ public final class SequencerState implements ReplicatedStateMachine {
                 logSummary.firstTimestamp(),
                 getGarbageFenceMillis(),
                 leases.listLeases(),
-                getUptimeMillis(),
+                // Imported blobs precede their leases.
+                isAwaitingImport() ? 0 : getUptimeMillis(),
                 records.getUptimeMillisAfter(getWorkerState().replayFloorTimestamp())
                         .orElse(getUptimeMillis()));
     }
@@ -188,19 +199,59 @@ public final class SequencerState implements ReplicatedStateMachine {
             StoredCatalog catalog = record.catalog() == null
                     ? null
                     : catalogs.getCatalog(record.catalog().version());
-            result.add(new TimestampRecord(
-                    record.timestamp(),
-                    record.previousTimestamp(),
-                    record.entries(),
-                    catalog,
-                    record.checkpoint(),
-                    record.control(),
-                    record.catchUpMillis(),
-                    record.poolSteps()));
+            result.add(record.withCatalog(catalog));
             sizeBytes += (long) ESTIMATED_ENTRY_BYTES * record.entries().size()
                     + (catalog == null ? 0 : catalog.bytes().length);
         }
         return result;
+    }
+
+    /** Returns the first records after {@code afterTimestamp}, with a bounded size of input. */
+    public LogExcerpt exportRecords(long afterTimestamp) {
+        List<LogExcerpt.LoggedRecord> exported = new ArrayList<>();
+        Iterator<TimestampRecord> following =
+                readRecords(afterTimestamp, MAX_EXPORTED_RECORD_COUNT).iterator();
+        for (long inputBytes = 0; following.hasNext() && inputBytes < MAX_EXPORTED_INPUT_BYTES; ) {
+            TimestampRecord record = following.next();
+            exported.add(new LogExcerpt.LoggedRecord(
+                    record,
+                    records.getUptimeMillisAfter(record.previousTimestamp()).orElseThrow()));
+            inputBytes += record.entries().stream()
+                    .mapToLong(InputEntry::getSizeBytes)
+                    .sum();
+        }
+        long endTimestamp =
+                exported.isEmpty() ? afterTimestamp : exported.getLast().getTimestamp();
+        return new LogExcerpt(
+                exported,
+                archive.listRetirements(afterTimestamp, endTimestamp),
+                archive.listSeals(afterTimestamp, endTimestamp),
+                Maps.toMap(getPools(), this::getWorkerState),
+                history,
+                pools.getRegister(Pools.DEFAULT).sealTimestamp(),
+                getLatestTimestamp());
+    }
+
+    /** Returns the timestamp of the newest record that is no longer retained, or 0. */
+    public long getTruncatedTimestamp() {
+        return records.getTruncatedTimestamp();
+    }
+
+    /** Returns whether this is a standby that has yet to import its first state. */
+    public boolean isAwaitingImport() {
+        return history.isStandby() && getLatestTimestamp() == 0;
+    }
+
+    /** Returns the roots and blobs of all leases that remain when every process is replaced. */
+    public Lease mergeRestorableLeases() {
+        Collection<Lease> merged = Maps.filterKeys(leases.findLeases(""), name -> !isProcessLease(name))
+                .values();
+        return new Lease(
+                merged.stream()
+                        .flatMap(lease -> lease.roots().stream())
+                        .distinct()
+                        .toList(),
+                BlobRanges.mergeSets(merged.stream().map(Lease::blobs)));
     }
 
     /** Returns the first of the entries in the range: those of whole spans, and of a bounded number of timestamps. */
@@ -232,9 +283,19 @@ public final class SequencerState implements ReplicatedStateMachine {
 
     @Override
     public boolean applyCommand(byte[] command) {
-        Command decoded = Command.CODEC.decode(command);
+        return applyCommand(Command.CODEC.decode(command));
+    }
+
+    /** Returns whether {@code decoded} took effect. */
+    public boolean applyCommand(Command decoded) {
         LogSummary previous = logSummary;
         logSummary = previous.withCommand(decoded);
+        boolean isApplied = applyCommand(decoded, previous);
+        logSummary = isApplied ? logSummary : previous;
+        return isApplied;
+    }
+
+    private boolean applyCommand(Command decoded, LogSummary previous) {
         return switch (decoded) {
             case CommitTimestamp commit -> commitTimestamp(commit, previous.latestTimestamp());
             case UpdateWorkerState update -> updateWorkerState(update);
@@ -242,7 +303,10 @@ public final class SequencerState implements ReplicatedStateMachine {
                 updatePoolState(update.pool(), update.next(), () -> updateLeases(update.leaseUpdate()));
             case Command.UpdateOutputSeal update ->
                 pools.advanceSeal(Pools.DEFAULT, update.timestamp(), update.value());
-            case Command.UpdatePoolSeal update -> pools.advanceSeal(update.pool(), update.timestamp(), update.value());
+            case Command.UpdatePoolSeal update -> {
+                archive.addSeal(getLatestTimestamp(), update);
+                yield pools.advanceSeal(update.pool(), update.timestamp(), update.value());
+            }
             case UpdateLogView _ -> getLogView().version() > previous.logView().version();
             case Command.UpdateNodes update -> updateNodes(update.changed(), update.removed());
             case Command.OpenProducerEpoch opening -> producers.openEpoch(opening);
@@ -256,12 +320,21 @@ public final class SequencerState implements ReplicatedStateMachine {
                 producers.fenceRequests(
                         fence.producer(), fence.sequence(), getLatestTimestamp(), fence.catalogVersion());
             case Command.FenceGap fence -> producers.fenceGap(fence.producer(), fence.sequence(), getLatestTimestamp());
-            case Command.RetireProducers(String prefix) -> producers.retirePrefix(prefix);
+            case Command.RetireProducers(String prefix) -> retireProducers(prefix);
             case Command.ReleaseBlobs(List<BlobId> blobs) -> legacyBlobs.releaseBlobs(blobs, leases);
             case Command.UpdateLeases(LeaseUpdate update) ->
                 leases.applyUpdate(update, records.getTruncatedTimestamp());
             case Command.OpenWriter open -> leases.openWriter(open.request());
             case Command.BeginEpoch epoch -> beginEpoch(epoch);
+            case Command.RetainInput(String name, long timestamp) -> retainInput(name, timestamp);
+            case Command.BeginStandby start -> beginStandby(start);
+            case Command.ImportSnapshot page ->
+                history.isStandby() && previous.latestTimestamp() == 0 && importSnapshot(page);
+            case Command.ImportRecords batch ->
+                history.isStandby() && batch.previousTimestamp() == previous.latestTimestamp() && importRecords(batch);
+            case Command.ImportPoolState update -> importPoolState(update);
+            case Command.ReserveUptime _ -> history.isStandby();
+            case Command.Promote promotion -> promoteCluster(promotion, previous.latestTimestamp());
         };
     }
 
@@ -285,6 +358,7 @@ public final class SequencerState implements ReplicatedStateMachine {
                 legacyBlobs.releasedBlobs(),
                 sessions.getSessions()));
         parts.add(new SnapshotPart.History(history));
+        parts.add(archive.takeSnapshot());
         parts.add(new SnapshotPart.PoolPage(pools.getRegisters()));
         parts.add(new SnapshotPart.Leases(leases.takeSnapshot()));
         parts.add(new SnapshotPart.NodePage(List.copyOf(knownNodes.values())));
@@ -315,6 +389,7 @@ public final class SequencerState implements ReplicatedStateMachine {
                     pools.advanceSeal(Pools.DEFAULT, seal.timestamp(), seal.value());
                 case SnapshotPart.PoolPage page -> pools = new PoolRegisters(page.registers());
                 case SnapshotPart.History part -> history = part.history();
+                case SnapshotPart.Archive part -> archive.installSnapshot(part);
             }
         }
     }
@@ -345,6 +420,7 @@ public final class SequencerState implements ReplicatedStateMachine {
         history = ClusterHistory.EMPTY;
         producers = new ProducerTable();
         catalogs = new CatalogHistory();
+        archive = new ArchiveState();
         knownNodes.clear();
     }
 
@@ -383,10 +459,103 @@ public final class SequencerState implements ReplicatedStateMachine {
         batchInterval.recordTimestamp(
                 timestamp - previousTimestamp, !commit.submissions().isEmpty());
         history = history.withTimestamp(timestamp, logSummary.firstTimestamp());
+        truncateLog();
+        return true;
+    }
+
+    private void truncateLog() {
         records.truncateRecords(getInputFloorTimestamp(), admissionFenceMillis);
         catalogs.truncateVersions(records.getTruncatedTimestamp());
-        sessions.expireSessions(uptimeMillis);
+        archive.truncateRetirements(records.getTruncatedTimestamp());
+        sessions.expireSessions(getUptimeMillis());
+    }
+
+    private boolean retireProducers(String prefix) {
+        boolean isRetired = producers.retirePrefix(prefix);
+        if (isRetired) {
+            archive.addRetirement(getLatestTimestamp(), prefix);
+        }
+        return isRetired;
+    }
+
+    private boolean retainInput(String name, long timestamp) {
+        Lease lease = new Lease(List.of(), BlobRanges.EMPTY, Math.max(timestamp, getTruncatedTimestamp()));
+        return leases.applyUpdate(LeaseUpdate.forAddition(name, lease, BlobRanges.EMPTY), getTruncatedTimestamp());
+    }
+
+    private boolean beginStandby(Command.BeginStandby start) {
+        if (!history.isStandby() && history.incarnationId() == start.expectedIncarnationId()) {
+            history = history.withStandby(start.standby(), start.incarnationId());
+        }
+        return history.isStandby();
+    }
+
+    /** The cluster keeps its own nodes and mode. The leases of the other cluster's processes end. */
+    private boolean importSnapshot(Command.ImportSnapshot page) {
+        boolean isStaged = archive.stageChunks(page);
+        if (isStaged && page.summary() != null) {
+            ClusterHistory ownHistory = history;
+            LogSummary ownSummary = logSummary;
+            List<KnownNode> ownNodes = List.copyOf(knownNodes.values());
+            installSnapshot(archive.takeSnapshot().stagedChunks());
+            history = ownHistory.withImportedEpochs(history, getLatestTimestamp());
+            logSummary = logSummary.withNodesOf(ownSummary);
+            knownNodes.clear();
+            updateNodes(ownNodes, List.of());
+            updateLeases(LeaseUpdate.forRemoval(leases.findLeases("").keySet().stream()
+                    .filter(this::isProcessLease)
+                    .toList()));
+        }
+        return isStaged;
+    }
+
+    private boolean importPoolState(Command.ImportPoolState update) {
+        boolean isApplicable = history.isStandby()
+                && update.expectedVersion() == getWorkerState(update.pool()).version();
+        if (isApplicable) {
+            pools.setState(update.pool(), update.next());
+        }
+        return isApplicable;
+    }
+
+    private boolean isProcessLease(String name) {
+        return leases.isWriteLease(name) || name.startsWith(ArchiveProtocol.LEASE_PREFIX);
+    }
+
+    private boolean importRecords(Command.ImportRecords batch) {
+        for (LogExcerpt.LoggedRecord logged : batch.records()) {
+            TimestampRecord record = logged.record();
+            for (InputEntry entry : record.entries()) {
+                if (entry.producer() != null) {
+                    producers.advanceProducer(entry.producer(), entry, record.timestamp());
+                }
+            }
+            if (record.catalog() != null) {
+                catalogs.addVersion(new CatalogVersion(0, record.catalog()));
+                record = record.withCatalog(record.catalog().withBytes(new byte[0]));
+            }
+            records.appendRecord(record, logged.uptimeMillis());
+            admissionFenceMillis = Math.max(admissionFenceMillis, logged.uptimeMillis() - batch.retentionMillis());
+        }
+        batch.retirements().stream()
+                .filter(retirement -> retirement.timestamp() <= getLatestTimestamp())
+                .forEach(retirement -> producers.importRetirement(retirement.prefix()));
+        history = history.withImportedEpochs(batch.history(), getLatestTimestamp());
+        truncateLog();
         return true;
+    }
+
+    /** An imported timestamp was committed, so unlike that of a copied directory, its cursor stays valid without a seal. */
+    private boolean promoteCluster(Command.Promote promotion, long previousTimestamp) {
+        if (!history.isStandby()
+                || history.incarnationId() != promotion.incarnationId()
+                || previousTimestamp != promotion.previousTimestamp()) {
+            return false;
+        }
+        history = history.withStandby(null, promotion.incarnationId())
+                .withEpoch(promotion.incarnationId(), previousTimestamp);
+        producers.endOpenEpochs();
+        return commitTimestamp(promotion.first(), previousTimestamp);
     }
 
     /** Returns the new version without its bytes, or null if the change is outdated or its writes are refused. */
@@ -439,6 +608,12 @@ public final class SequencerState implements ReplicatedStateMachine {
     }
 
     private boolean beginEpoch(Command.BeginEpoch epoch) {
+        if (history.isStandby()) {
+            // A standby issues no timestamps, so it has only the epochs of its primary.
+            history = history.withStandby(
+                    history.standby(), epoch.beginsIncarnation() ? epoch.epochId() : history.incarnationId());
+            return true;
+        }
         history = history.withEpoch(epoch.epochId(), getLatestTimestamp(), epoch.beginsIncarnation());
         if (epoch.beginsIncarnation()) {
             producers.endOpenEpochs();

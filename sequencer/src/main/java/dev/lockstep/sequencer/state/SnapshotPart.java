@@ -3,6 +3,7 @@ package dev.lockstep.sequencer.state;
 import dev.lockstep.log.BlobId;
 import dev.lockstep.log.LogView;
 import dev.lockstep.sequencer.ClusterHistory;
+import dev.lockstep.sequencer.LogExcerpt;
 import dev.lockstep.sequencer.RemovedCatalogEntry;
 import dev.lockstep.sequencer.StoredCatalog;
 import dev.lockstep.storage.LeaseTable;
@@ -85,4 +86,9 @@ sealed interface SnapshotPart {
     /** Supersedes the default pool's state in the summary, and the {@link Seal} of older snapshots. */
     @Tag(250)
     record PoolPage(Map<String, PoolRegisters.Register> registers) implements SnapshotPart {}
+
+    /** See {@link ArchiveState}. */
+    @Tag(330)
+    record Archive(List<LogExcerpt.Retirement> retirements, long transferId, List<byte[]> stagedChunks)
+            implements SnapshotPart {}
 }

@@ -1,12 +1,15 @@
 package dev.lockstep.sequencer.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lockstep.core.Cursor;
 import dev.lockstep.log.BlobId;
 import dev.lockstep.log.BlobSlice;
 import dev.lockstep.sequencer.ClusterHistory;
 import dev.lockstep.sequencer.InputEntry;
+import dev.lockstep.sequencer.LogExcerpt;
+import dev.lockstep.sequencer.Standby;
 import dev.lockstep.sequencer.protocol.Submission;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -60,6 +63,43 @@ class IncarnationTest {
         assertThat(history.containsCursor(original.createCursor(timestamp))).isEqualTo(isShared);
         assertThat(history.createCursor(timestamp)).isEqualTo(cursor).matches(history::containsCursor);
         assertThat(original.createCursor(previousTimestamp)).matches(history::containsCursor);
+    }
+
+    @Test
+    void importsPositionsRetirementsAndCursorsOnlyUpToTheRestoredTimestamp() {
+        List<byte[]> base = state.takeSnapshot();
+        LogSummary baseSummary = state.getLogSummary();
+        applyCommand(new Command.OpenProducerEpoch("user/early-1", 5, 0, null));
+        applyCommand(new Command.RetireProducers("user/early-"));
+        restartCluster(false);
+        submitTransaction(1);
+        Cursor restoredCursor = state.getHistory().createCursor(state.getLatestTimestamp());
+        long restoredSequence = state.readProducer(PRODUCER, 0, 0).lastSequence();
+        submitTransaction(1);
+        Cursor discardedCursor = state.getHistory().createCursor(state.getLatestTimestamp());
+        applyCommand(new Command.RetireProducers(PRODUCER));
+        LogExcerpt excerpt = state.exportRecords(baseSummary.latestTimestamp());
+
+        state = new SequencerState();
+        applyCommand(new Command.BeginStandby(0, 99, Standby.RESTORING));
+        applyCommand(new Command.ImportSnapshot(1, 0, base.subList(0, 2), null));
+        restartCluster(false);
+        applyCommand(new Command.ImportSnapshot(1, 2, base.subList(2, base.size()), baseSummary));
+        applyCommand(excerpt.createImport(baseSummary.latestTimestamp(), restoredCursor.timestamp()));
+        applyCommand(new Command.Promote(
+                99,
+                restoredCursor.timestamp(),
+                new Command.CommitTimestamp(
+                        discardedCursor.timestamp(), List.of(), null, false, 600_000, new byte[0], 1L, 0)));
+
+        assertThat(state.readProducer(PRODUCER, 0, 0).lastSequence()).isEqualTo(restoredSequence);
+        assertThatThrownBy(() -> state.readProducer("user/early-2", 0, 0)).hasMessageContaining("retired");
+        assertThat(state.getHistory().containsCursor(restoredCursor)).isTrue();
+        assertThat(state.getHistory().containsCursor(discardedCursor)).isFalse();
+        assertThat(state.getHistory().incarnationId()).isEqualTo(99);
+        assertThat(state.applyCommand(excerpt.createImport(restoredCursor.timestamp(), Long.MAX_VALUE)))
+                .isFalse();
+        assertThat(submitTransaction(1)).isFalse();
     }
 
     /** Begins an epoch, and passes the state through a snapshot. */

@@ -1,5 +1,6 @@
 package dev.lockstep.server.local;
 
+import com.google.common.collect.Maps;
 import dev.lockstep.sequencer.NodeRole;
 import java.util.List;
 import java.util.Map;
@@ -29,5 +30,9 @@ record ClusterLayout(
                 nextIndexes,
                 nodes.stream().filter(node -> !removed.contains(node)).toList(),
                 nodeOptions);
+    }
+
+    ClusterLayout withoutOption(String name) {
+        return new ClusterLayout(version, nextIndexes, nodes, Maps.filterKeys(nodeOptions, key -> !key.equals(name)));
     }
 }

@@ -1,5 +1,7 @@
 package dev.lockstep.server.local;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.gateway.Gateway;
@@ -10,6 +12,7 @@ import dev.lockstep.server.local.LocalNode.GatewayPorts;
 import dev.lockstep.transport.Address;
 import java.io.IOException;
 import java.net.URI;
+import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -22,10 +25,17 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** A cluster of processes on this machine, which listens on loopback and keeps everything in one directory. */
 public final class LocalCluster {
+    /** The node option of a cluster whose restore has not ended. */
+    public static final String RESTORE_OPTION = "await-restore";
+
     private static final Duration START_TIMEOUT = Duration.ofMinutes(10);
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(60);
     private static final Duration PORT_TIMEOUT = Duration.ofSeconds(10);
@@ -51,7 +61,7 @@ public final class LocalCluster {
 
     /**
      * Creates the cluster or adds nodes up to {@code nodeCounts}, starts each node that is not running, and returns
-     * when the cluster serves.
+     * when the cluster serves, or with {@link #RESTORE_OPTION} when its processes run.
      *
      * @param launcher the {@code lockstep} script
      * @param nodeOptions options of {@code lockstep node}, which are remembered for later starts; an empty value removes one
@@ -59,6 +69,13 @@ public final class LocalCluster {
     public void start(Path launcher, Map<NodeRole, Integer> nodeCounts, Map<String, String> nodeOptions)
             throws IOException, InterruptedException {
         Map<LocalNode, Process> started = new LinkedHashMap<>();
+        boolean awaitsRestore = nodeOptions.containsKey(RESTORE_OPTION);
+        if (isAwaitingRestore() && !awaitsRestore) {
+            throw LockstepException.format(
+                    ErrorCode.INVALID_REQUEST,
+                    "%s holds an unfinished restore; repeat 'lockstep restore'",
+                    directory.path());
+        }
         LocalSettings settings;
         try (var _ = directory.createAndLock()) {
             ClusterLayout layout = extendLayout(nodeCounts, nodeOptions);
@@ -78,9 +95,59 @@ public final class LocalCluster {
                 }
             }
         }
-        waitUntilServing(started);
+        if (!awaitsRestore) {
+            waitUntilServing(started);
+        }
         for (Map.Entry<LocalNode, Process> entry : started.entrySet()) {
             NodeProcess.setSessionNiceness(entry.getValue(), settings.getNiceness(entry.getKey()));
+        }
+    }
+
+    /** Checks that the directory may receive an archived cluster, and gives it the secrets in the files that are not null. */
+    public void prepareImport(@Nullable Path secretFile, @Nullable Path passwordFile)
+            throws IOException, InterruptedException {
+        if (isAwaitingRestore()) {
+            stop();
+        } else if (directory.hasLayout()) {
+            throw LockstepException.format(
+                    ErrorCode.INVALID_REQUEST, "%s already holds a cluster; use a new directory", directory.path());
+        }
+        try (var _ = directory.createAndLock()) {
+            if (secretFile != null) {
+                Secrets.writePrivateFile(directory.getSecretFile(), Secrets.readSecret(secretFile));
+            }
+            if (passwordFile != null) {
+                Secrets.writePrivateFile(directory.getPasswordFile(), Secrets.readSecret(passwordFile));
+            }
+        }
+    }
+
+    /** Runs {@code restore}, and returns when the cluster serves. If that fails or a node exits, all nodes are stopped. */
+    public void completeRestore(Callable<?> restore) throws IOException, InterruptedException {
+        FutureTask<?> task = new FutureTask<>(() -> {
+            restore.call();
+            try (var _ = directory.createAndLock()) {
+                directory.writeLayout(directory.readLayout().withoutOption(RESTORE_OPTION));
+            }
+            waitUntilServing(Map.of());
+            return true;
+        });
+        Thread.ofPlatform().daemon().start(task);
+        for (; !task.isDone(); Thread.sleep(POLL_INTERVAL)) {
+            for (LocalNode node : getNodes()) {
+                if (getProcess(node).findProcess().isEmpty() && isAwaitingRestore()) {
+                    stop();
+                    throw LockstepException.format(
+                            ErrorCode.UNAVAILABLE,
+                            "%s exited; see %s, and repeat the restore",
+                            node.id(),
+                            directory.getLogFile(node));
+                }
+            }
+        }
+        if (task.state() == Future.State.FAILED) {
+            stop();
+            throw LockstepException.from(task.exceptionNow());
         }
     }
 
@@ -168,8 +235,14 @@ public final class LocalCluster {
         return times;
     }
 
+    private boolean isAwaitingRestore() throws IOException {
+        return directory.hasLayout() && directory.readLayout().nodeOptions().containsKey(RESTORE_OPTION);
+    }
+
     private String getCredentials() throws IOException {
-        return Gateway.SUPERUSER_NAME + ":" + Secrets.readSecret(directory.getPasswordFile());
+        return Gateway.SUPERUSER_NAME + ":"
+                + URLEncoder.encode(Secrets.readSecret(directory.getPasswordFile()), UTF_8)
+                        .replace("+", "%20");
     }
 
     private ClusterLayout extendLayout(Map<NodeRole, Integer> nodeCounts, Map<String, String> nodeOptions)

@@ -8,8 +8,10 @@ import dev.lockstep.sequencer.NodeDescriptor;
 import dev.lockstep.sequencer.NodeRole;
 import dev.lockstep.sequencer.SequencerConfiguration;
 import dev.lockstep.sequencer.SequencerNode;
+import dev.lockstep.sequencer.Standby;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.rpc.Messenger;
+import dev.lockstep.transport.simulation.SimulatedEnvironment;
 import dev.lockstep.transport.simulation.SimulatedNode;
 import dev.lockstep.transport.simulation.Simulation;
 import java.time.Duration;
@@ -24,6 +26,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Real sequencers and log nodes on simulated machines, to which a scenario adds its workers and gateways. */
 public final class SimulatedCluster implements AutoCloseable {
@@ -38,11 +41,17 @@ public final class SimulatedCluster implements AutoCloseable {
             Duration retention,
             int snapshotEntryCount) {}
 
+    /** Distinguishes the clusters of one simulation. */
+    public record Site(String hostPrefix, @Nullable Standby initialStandby) {
+        public static final Site PRIMARY = new Site("", null);
+    }
+
     private static final int PORT = 7_000;
     private static final Duration LOG_NODE_TIMEOUT = Duration.ofSeconds(2);
 
     private final Simulation simulation;
     private final Settings settings;
+    private final Site site;
     private final EnvironmentDecorator decorator;
     private final BiConsumer<NodeProcess, SequencerNode> sequencerListener;
     private final Map<NodeRole, List<SimulatedNode>> nodesByRole = new EnumMap<>(NodeRole.class);
@@ -59,6 +68,16 @@ public final class SimulatedCluster implements AutoCloseable {
             Settings settings,
             EnvironmentDecorator decorator,
             BiConsumer<NodeProcess, SequencerNode> sequencerListener) {
+        this(simulation, settings, Site.PRIMARY, decorator, sequencerListener);
+    }
+
+    public SimulatedCluster(
+            Simulation simulation,
+            Settings settings,
+            Site site,
+            EnvironmentDecorator decorator,
+            BiConsumer<NodeProcess, SequencerNode> sequencerListener) {
+        this.site = site;
         this.simulation = simulation;
         this.settings = settings;
         this.decorator = decorator;
@@ -72,6 +91,16 @@ public final class SimulatedCluster implements AutoCloseable {
 
     public Simulation getSimulation() {
         return simulation;
+    }
+
+    public List<Address> getSequencerAddresses() {
+        return sequencerAddresses;
+    }
+
+    /** Adds a machine that is no node of the cluster, and so is spared by its faults. */
+    public SimulatedNode addTool(Consumer<SimulatedEnvironment> starter) {
+        return simulation.addNode(
+                new Address(site.hostPrefix + "tool-" + simulation.getNodes().size(), 0), starter);
     }
 
     /** Adds {@code count} machines of {@code role}; {@code starter} builds their processes at every start. */
@@ -160,6 +189,7 @@ public final class SimulatedCluster implements AutoCloseable {
                 LOG_NODE_TIMEOUT,
                 settings.snapshotEntryCount());
         SequencerNode sequencer = new SequencerNode(process.messenger(), configuration, process.descriptor());
+        sequencer.setInitialStandby(site.initialStandby);
         sequencers.put(address, sequencer);
         sequencerListener.accept(process, sequencer);
     }
@@ -176,7 +206,7 @@ public final class SimulatedCluster implements AutoCloseable {
                 .toList();
     }
 
-    private static Address createAddress(NodeRole role, int index) {
-        return new Address(role.name().toLowerCase(Locale.ROOT) + "-" + index, PORT);
+    private Address createAddress(NodeRole role, int index) {
+        return new Address(site.hostPrefix + role.name().toLowerCase(Locale.ROOT) + "-" + index, PORT);
     }
 }

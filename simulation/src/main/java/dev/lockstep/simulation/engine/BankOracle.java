@@ -2,6 +2,7 @@ package dev.lockstep.simulation.engine;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.sequencer.InputEntry;
 import dev.lockstep.sequencer.SequencerClient;
@@ -59,6 +60,22 @@ final class BankOracle {
                                         environment.halt(failure);
                                     }
                                 }));
+    }
+
+    /** Returns the oracle of a cluster whose log equals this one's through {@code timestamp}, and then diverges. */
+    BankOracle forkAt(long timestamp) {
+        BankOracle fork = new BankOracle(simulation);
+        fork.states.putAll(states.headMap(timestamp, true));
+        fork.positions.putAll(Maps.filterValues(positions, position -> position.timestamp <= timestamp));
+        fork.seenTimestampsByNanos.put(simulation.getNanos(), fork.getCheckedTimestamp());
+        return fork;
+    }
+
+    /** Returns the number of the producer's transactions that are known to be in the log. */
+    long countApplied(String producer) {
+        return positions.keySet().stream()
+                .filter(id -> id.producer.equals(producer))
+                .count();
     }
 
     /** Returns the newest timestamp that any client had seen {@code age} ago. */

@@ -109,6 +109,7 @@ final class BankProducer extends BankClient {
     BankProducer(Simulation simulation, BankOracle oracle, Supplier<Gateway> gateways, String name) {
         super(simulation, oracle, gateways, 40);
         this.name = name;
+        this.lastSequence = oracle.countApplied(name);
     }
 
     @Override

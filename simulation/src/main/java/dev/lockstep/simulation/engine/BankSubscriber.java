@@ -19,6 +19,7 @@ import dev.lockstep.transport.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,14 @@ import org.jspecify.annotations.Nullable;
 final class BankSubscriber extends BankClient {
     private static final List<ErrorCode> TRANSIENT_VIEW_CODES =
             List.of(ErrorCode.VIEW_DROPPED, ErrorCode.UNDEFINED_TABLE, ErrorCode.CURSOR_EXPIRED);
+
+    /** All that a subscriber needs in order to resume. */
+    record Position(
+            List<Selection> selections,
+            List<FeedView> views,
+            List<RowMultiset> contents,
+            Cursor cursor,
+            boolean hasSeenSuspension) {}
 
     private final long minIntervalMillis;
     private List<Selection> selections = List.of();
@@ -103,6 +112,24 @@ final class BankSubscriber extends BankClient {
             chooseViews(gateway.getCachedCatalog());
         }
         connection = new Connection(gateway);
+    }
+
+    Optional<Position> savePosition() {
+        return Optional.ofNullable(cursor)
+                .map(saved -> new Position(
+                        selections,
+                        views,
+                        contents.stream().map(RowMultiset::copyRows).toList(),
+                        saved,
+                        hasSeenSuspension));
+    }
+
+    void restorePosition(Position position) {
+        selections = position.selections;
+        views = position.views;
+        contents = position.contents;
+        cursor = position.cursor;
+        hasSeenSuspension = position.hasSeenSuspension;
     }
 
     /** Starts over with a snapshot of a random set of views. */

@@ -39,6 +39,15 @@ public final class EngineCluster {
     private final WorkerLimits workerLimits;
 
     public EngineCluster(Simulation simulation, EnvironmentDecorator decorator, EngineShape shape) {
+        this(simulation, decorator, shape, SimulatedCluster.Site.PRIMARY);
+    }
+
+    public EngineCluster(Simulation simulation, EngineShape shape, SimulatedCluster.Site site) {
+        this(simulation, EnvironmentDecorator.NONE, shape, site);
+    }
+
+    private EngineCluster(
+            Simulation simulation, EnvironmentDecorator decorator, EngineShape shape, SimulatedCluster.Site site) {
         this.simulation = simulation;
         this.shape = shape;
         this.backfillRowsPerStep = 16 << simulation.getRandom().nextInt(10);
@@ -47,6 +56,7 @@ public final class EngineCluster {
         this.cluster = new SimulatedCluster(
                 simulation,
                 shape.settings(),
+                site,
                 (role, environment) -> decorator.decorateEnvironment(
                         role, role == NodeRole.WORKER ? workerLimits.observeWorker(environment) : environment),
                 (process, sequencer) -> new WorkerCoordinator(process.messenger(), sequencer, shape.coordinator()));

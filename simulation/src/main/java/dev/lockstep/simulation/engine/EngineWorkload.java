@@ -118,6 +118,14 @@ public final class EngineWorkload implements Workload {
         operator.waitUntilLogNodesDrained();
     }
 
+    BankOracle getOracle() {
+        return oracle;
+    }
+
+    EngineCluster getEngine() {
+        return engine;
+    }
+
     private BankSubscriber createSubscriber(long minIntervalMillis) {
         return new BankSubscriber(simulation, oracle, engine::pickGateway, minIntervalMillis);
     }

@@ -19,8 +19,8 @@ public interface ArchiveStore {
     /** Returns the object's bytes, or nothing if it does not exist. */
     Optional<byte[]> readObject(String name) throws IOException;
 
-    /** Returns, in ascending order, the file names in {@code directory} that are greater than {@code afterFileName}. */
-    List<String> listFileNames(String directory, String afterFileName) throws IOException;
+    /** Returns, in ascending order, the file names in {@code directory} between {@code afterFileName} and {@code beforeFileName}, both exclusive. */
+    List<String> listFileNames(String directory, String afterFileName, String beforeFileName) throws IOException;
 
     /** Deletes the object if it exists. */
     void deleteObject(String name) throws IOException;

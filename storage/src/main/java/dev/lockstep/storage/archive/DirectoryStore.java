@@ -70,10 +70,11 @@ record DirectoryStore(Path root) implements ArchiveLocation, ArchiveStore {
     }
 
     @Override
-    public List<String> listFileNames(String directory, String afterFileName) throws IOException {
+    public List<String> listFileNames(String directory, String afterFileName, String beforeFileName)
+            throws IOException {
         try (Stream<Path> files = Files.list(root.resolve(directory))) {
             return files.map(file -> file.getFileName().toString())
-                    .filter(fileName -> fileName.compareTo(afterFileName) > 0)
+                    .filter(fileName -> fileName.compareTo(afterFileName) > 0 && fileName.compareTo(beforeFileName) < 0)
                     .sorted()
                     .toList();
         } catch (NoSuchFileException _) {
@@ -96,7 +97,7 @@ record DirectoryStore(Path root) implements ArchiveLocation, ArchiveStore {
         Path directory = createDirectory(root.resolve(TEMPORARY_DIRECTORY));
         Path created = Files.createTempFile(directory, null, null);
         long expiryMillis = Files.getLastModifiedTime(created).toMillis() - TEMPORARY_FILE_RETENTION.toMillis();
-        for (String fileName : listFileNames(TEMPORARY_DIRECTORY, "")) {
+        for (String fileName : listFileNames(TEMPORARY_DIRECTORY, "", "~")) {
             if (directory.resolve(fileName).toFile().lastModified() < expiryMillis) {
                 Files.deleteIfExists(directory.resolve(fileName));
             }

@@ -84,7 +84,8 @@ final class S3Store implements ArchiveStore {
     }
 
     @Override
-    public List<String> listFileNames(String directory, String afterFileName) throws IOException {
+    public List<String> listFileNames(String directory, String afterFileName, String beforeFileName)
+            throws IOException {
         String prefix = getKey(directory + "/");
         return callService(() -> client
                 .listObjectsV2Paginator(request ->
@@ -92,6 +93,7 @@ final class S3Store implements ArchiveStore {
                 .contents()
                 .stream()
                 .map(object -> object.key().substring(prefix.length()))
+                .takeWhile(fileName -> fileName.compareTo(beforeFileName) < 0)
                 .toList());
     }
 

@@ -45,7 +45,7 @@ final class ArchiveStoreTest {
     @ValueSource(booleans = {false, true})
     void writesListsAndDeletesObjects(boolean usesS3) throws Exception {
         ArchiveStore store = openStore(usesS3);
-        assertThat(store.listFileNames("log", "")).isEmpty();
+        assertThat(store.listFileNames("log", "", "9")).isEmpty();
         assertThat(store.readObject("log/1")).isEmpty();
         byte[] largeContent = new byte[3_000_001];
         new Random(1).nextBytes(largeContent);
@@ -59,8 +59,9 @@ final class ArchiveStoreTest {
 
         assertThat(store.readObject("log/1")).contains(CONTENT);
         assertThat(store.readObject("log/2")).contains(largeContent);
-        assertThat(store.listFileNames("log", "")).containsExactly("1", "2");
-        assertThat(store.listFileNames("log", "1")).containsExactly("2");
+        assertThat(store.listFileNames("log", "", "9")).containsExactly("1", "2");
+        assertThat(store.listFileNames("log", "1", "9")).containsExactly("2");
+        assertThat(store.listFileNames("log", "", "2")).containsExactly("1");
     }
 
     @ParameterizedTest

@@ -2,7 +2,6 @@ package dev.lockstep.worker.coordinator;
 
 import dev.lockstep.sequencer.SequencerNode;
 import dev.lockstep.transport.Environment;
-import dev.lockstep.transport.rpc.StoredCodec;
 import dev.lockstep.worker.topology.OutputSeal;
 import dev.lockstep.worker.topology.Topology;
 import java.util.ArrayList;
@@ -16,8 +15,6 @@ import java.util.function.Supplier;
  * lost. The seal has a register of its own, because a change of the topology reaches all workers. Concurrent requests share a commit.
  */
 final class OutputSealer {
-    private static final StoredCodec<OutputSeal> CODEC = StoredCodec.of(OutputSeal.class);
-
     private final Environment environment;
     private final SequencerNode sequencer;
     private final BooleanSupplier topologyLoader;
@@ -70,7 +67,7 @@ final class OutputSealer {
 
     private OutputSeal getDurableSeal() {
         byte[] stored = sequencer.getOutputSeal(topology.get().pool());
-        return topology.get().getSeal().advanceTo(stored.length == 0 ? OutputSeal.NONE : CODEC.decode(stored));
+        return topology.get().getSeal().advanceTo(OutputSeal.decode(stored));
     }
 
     /** The result never completes if the commit fails, so that the caller turns to the next leader. */
@@ -94,8 +91,7 @@ final class OutputSealer {
         nextCommit = new CompletableFuture<>();
         isCommitting = true;
         environment.whenComplete(
-                sequencer.commitOutputSeal(
-                        topology.get().pool(), committingSeal.timestamp(), CODEC.encode(committingSeal)),
+                sequencer.commitOutputSeal(topology.get().pool(), committingSeal.timestamp(), committingSeal.encode()),
                 _ -> finishCommit(true),
                 _ -> finishCommit(false));
     }

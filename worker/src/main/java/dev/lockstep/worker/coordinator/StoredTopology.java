@@ -2,6 +2,7 @@ package dev.lockstep.worker.coordinator;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import dev.lockstep.sequencer.WorkerState;
 import dev.lockstep.transport.rpc.StoredCodec;
 import dev.lockstep.worker.topology.Checkpoint;
 import dev.lockstep.worker.topology.Topology;
@@ -26,5 +27,13 @@ public record StoredTopology(int formatVersion, Topology topology, List<Checkpoi
 
     public static StoredTopology decode(byte[] value) {
         return CODEC.decode(value);
+    }
+
+    /** Returns the value of {@code state}, which is the empty topology of {@code pool} before the first update. */
+    public static StoredTopology fromState(String pool, WorkerState state) {
+        return state.value().length == 0
+                ? new StoredTopology(
+                        FORMAT_VERSION, Topology.createEmpty(pool, state.version()), List.of(Checkpoint.INITIAL))
+                : decode(state.value());
     }
 }

@@ -67,7 +67,7 @@ public record WorkerLeases(LeaseTable table, String pool) {
     }
 
     /** Returns the update that removes all leases of a pool other than the default one. */
-    LeaseUpdate removeAllLeases() {
+    public LeaseUpdate removeAllLeases() {
         return LeaseUpdate.forRemoval(
                 List.copyOf(table.findLeases(POOL_PREFIX + pool + "/").keySet()));
     }

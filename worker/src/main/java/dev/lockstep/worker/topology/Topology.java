@@ -7,6 +7,7 @@ import dev.lockstep.storage.BlobRanges;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.rpc.Tag;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -154,6 +155,32 @@ public record Topology(
             draft.serving = newServing;
             draft.pending = newPending;
             draft.retiring = newRetiring;
+        });
+    }
+
+    /** Returns the topology from which another cluster's workers restore the newest checkpoint. */
+    public Topology withoutWorkers() {
+        return (serving == null ? this : withLayouts(serving, null, null)).copyWith(draft -> {
+            draft.serving = null;
+            draft.rescalingBase = null;
+            draft.drainingWorkers.clear();
+            draft.evictionVersions.clear();
+            draft.isCheckpointAwaited = false;
+            draft.isDegraded = false;
+        });
+    }
+
+    /** Adds the failures of another cluster. They apply, and precede all new ones, in each generation after the returned version. */
+    public Topology withImportedFailures(Collection<ViewFailure> failures) {
+        return copyWith(draft -> {
+            for (ViewFailure failure : failures) {
+                if (viewFailures.stream()
+                        .noneMatch(
+                                known -> known.cause().id() == failure.cause().id())) {
+                    draft.viewFailures.add(failure);
+                }
+                draft.version = Math.max(draft.version, getGeneration(failure));
+            }
         });
     }
 

@@ -1,4 +1,4 @@
-package dev.lockstep.conformance.treasury;
+package dev.lockstep.testing;
 
 import com.google.common.collect.ImmutableList;
 import java.math.BigDecimal;
@@ -10,7 +10,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Treasury transactions as SQL, over so few keys and with such extreme values that every view family gets rows. */
-final class TreasuryTransactions {
+public final class TreasuryTransactions {
     private static final int BRANCH_COUNT = 20;
     private static final int COUNTERPARTY_COUNT = 40;
     private static final int CUSTOMER_COUNT = 60;
@@ -30,7 +30,7 @@ final class TreasuryTransactions {
     private final Random random = new Random(1);
     private int transactionId;
 
-    String generateLoad() {
+    public String generateLoad() {
         return repeat(
                         CURRENCIES.size(),
                         id -> "INSERT INTO fx_rates VALUES ('%s', 0.9%d1234)".formatted(CURRENCIES.get(id), id))
@@ -50,7 +50,7 @@ final class TreasuryTransactions {
     }
 
     /** Returns transfers between accounts of one currency, and changes to every reference table. */
-    String generateTraffic(int transferCount, Instant time) {
+    public String generateTraffic(int transferCount, Instant time) {
         return repeat(transferCount, _ -> generateTransfer(time)) + repeat(6, _ -> generateReferenceChange());
     }
 

@@ -1,0 +1,138 @@
+package dev.lockstep.backup;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.lockstep.backup.archive.Archive;
+import dev.lockstep.backup.archive.Base;
+import dev.lockstep.backup.archive.LogSegment;
+import dev.lockstep.backup.archive.Threads;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.sequencer.ArchiveStatus;
+import dev.lockstep.sequencer.protocol.ArchiveProtocol;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps an archive current: the log on the calling thread, and bases and their retention on another. */
+final class Archiver {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Archiver.class);
+    private static final long BASE_RETRY_DELAY_MILLIS = 2_000;
+    private static final long LOG_TIMEOUT_MILLIS = 60_000;
+
+    private final ClusterConnection cluster;
+    private final ArchiveSettings settings;
+    private final Archive archive;
+    private final Archive baseArchive;
+    private final Executor baseExecutor;
+    private final BaseWriter baseWriter;
+    private @Nullable SegmentAppender log;
+    private CompletableFuture<?> baseTask = completedFuture(true);
+    private volatile long nextBaseMillis = Long.MIN_VALUE;
+    private volatile @Nullable LogSegment lastSegment;
+    private volatile @Nullable Base lastBase;
+    private volatile @Nullable String baseError;
+
+    Archiver(ClusterConnection cluster, ArchiveSettings settings, Executor baseExecutor, Threads baseThreads) {
+        this.cluster = cluster;
+        this.settings = settings;
+        this.archive = cluster.openArchive(settings.location());
+        this.baseArchive = archive.withThreads(baseThreads);
+        this.baseExecutor = baseExecutor;
+        this.baseWriter = new BaseWriter(cluster, baseArchive);
+    }
+
+    /** Appends the next segment, starts a base if one is due, and returns whether the log has caught up. */
+    boolean advanceArchive(ArchiveProtocol.ClusterState state) {
+        if (log == null) {
+            lastBase = archive.getBases().findLastObject().orElse(null);
+            log = new SegmentAppender(cluster, archive, state.history().incarnationId());
+        }
+        boolean isCaughtUp = log.appendRecords();
+        LogSegment segment = log.getLastSegment();
+        lastSegment = segment;
+        if (segment != null && baseTask.isDone() && isBaseDue(segment, state.uptimeMillis())) {
+            baseTask = CompletableFuture.runAsync(
+                    () -> writeBase(segment, state.history().incarnationId()), baseExecutor);
+        }
+        return isCaughtUp;
+    }
+
+    /** Makes the next call read the archive's end again. */
+    void discardPosition() {
+        log = null;
+        lastSegment = null;
+    }
+
+    /** Thread-safe. */
+    ArchiveStatus getStatus(@Nullable String logError) {
+        LogSegment segment = lastSegment;
+        Base base = lastBase;
+        long archivedTimestamp = 0;
+        if (segment != null && base != null) {
+            archivedTimestamp = isRestorable(segment, base)
+                    ? segment.endTimestamp()
+                    : segment.lastGap().startTimestamp();
+        }
+        return new ArchiveStatus(
+                settings.location().formatLocation(),
+                archivedTimestamp,
+                segment == null || segment.lastGap().startTimestamp() == 0 ? null : segment.lastGap(),
+                logError != null ? logError : baseError);
+    }
+
+    private static boolean isRestorable(LogSegment segment, Base base) {
+        return base.timestamp() >= segment.lastGap().endTimestamp();
+    }
+
+    private boolean isBaseDue(LogSegment segment, long uptimeMillis) {
+        Base base = lastBase;
+        return cluster.getMonotonicMillis() >= nextBaseMillis
+                && (base == null
+                        || baseError != null
+                        || !isRestorable(segment, base)
+                        || uptimeMillis - base.uptimeMillis()
+                                >= settings.baseInterval().toMillis()
+                        || !base.poolLineages().equals(BaseWriter.listPoolLineages(segment.excerpt())));
+    }
+
+    private void writeBase(LogSegment recent, long incarnationId) {
+        try {
+            Base base = baseWriter.writeBase(recent, timestamp -> awaitSegment(timestamp, incarnationId));
+            lastBase = base;
+            baseError = null;
+            deleteExpiredObjects(base);
+        } catch (RuntimeException failure) {
+            baseError = LockstepException.from(failure).getMessage();
+            nextBaseMillis = cluster.getMonotonicMillis() + BASE_RETRY_DELAY_MILLIS;
+            LOGGER.warn("Writing a base failed and will be retried: {}", baseError);
+        }
+    }
+
+    /** A store that forbids deletion is still a complete archive. */
+    private void deleteExpiredObjects(Base newest) {
+        try {
+            baseArchive.deleteObjectsBefore(baseArchive.findBase(
+                    newest.timestamp() - settings.retention().toMillis()));
+        } catch (LockstepException failure) {
+            LOGGER.warn("Expired objects remain until the next base: {}", failure.getMessage());
+        }
+    }
+
+    private LogSegment awaitSegment(long timestamp, long incarnationId) {
+        long deadlineMillis = cluster.getMonotonicMillis() + LOG_TIMEOUT_MILLIS;
+        while (true) {
+            LogSegment last = baseArchive.getSegments().findLastObject().orElseThrow();
+            if (last.incarnationId() == incarnationId && last.endTimestamp() >= timestamp) {
+                return last;
+            }
+            if (last.incarnationId() != incarnationId || cluster.getMonotonicMillis() > deadlineMillis) {
+                throw LockstepException.format(
+                        ErrorCode.UNAVAILABLE, "this cluster has not archived timestamp=%d of the new base", timestamp);
+            }
+            cluster.sleep(ClusterConnection.POLL_INTERVAL);
+        }
+    }
+}

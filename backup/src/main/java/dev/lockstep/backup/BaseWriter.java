@@ -1,0 +1,145 @@
+package dev.lockstep.backup;
+
+import com.google.common.collect.Iterables;
+import dev.lockstep.backup.archive.Archive;
+import dev.lockstep.backup.archive.Base;
+import dev.lockstep.backup.archive.Blob;
+import dev.lockstep.backup.archive.LogSegment;
+import dev.lockstep.backup.archive.PackIndex;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.log.BlobId;
+import dev.lockstep.sequencer.LogExcerpt;
+import dev.lockstep.sequencer.protocol.ArchiveProtocol;
+import dev.lockstep.sequencer.protocol.ArchiveProtocol.SnapshotHeader;
+import dev.lockstep.sequencer.protocol.ArchiveProtocol.SnapshotPage;
+import dev.lockstep.sequencer.protocol.ArchiveProtocol.SnapshotRequest;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedSet;
+import java.util.TreeMap;
+import java.util.function.LongFunction;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/** Adds bases to an archive whose log a {@link SegmentAppender} writes. Keep it after a failure, since it reuses the packs of that attempt. */
+final class BaseWriter {
+    /** A failure loses at most the packs of this many blobs. */
+    private static final int BATCH_BLOB_COUNT = 1_024;
+
+    private final ClusterConnection cluster;
+    private final Archive archive;
+    private final RandomGenerator random;
+    private final List<PackIndex> writtenPacks = new ArrayList<>();
+    private long number = -1;
+
+    BaseWriter(ClusterConnection cluster, Archive archive) {
+        this.cluster = cluster;
+        this.archive = archive;
+        this.random = cluster.createRandom();
+    }
+
+    /** Returns, for each pool that has a checkpoint, the timestamp up to which it has discarded its output. */
+    static Map<String, Long> listPoolLineages(LogExcerpt excerpt) {
+        Map<String, Long> lineages = new TreeMap<>();
+        PoolHistory.decodeTopologies(excerpt).stream()
+                .filter(topology -> topology.checkpoint().timestamp() > 0)
+                .forEach(topology ->
+                        lineages.put(topology.pool(), topology.getSeal().discardedTimestamp()));
+        return lineages;
+    }
+
+    /**
+     * Copies the cluster's current state.
+     *
+     * @param recent a segment that this cluster has appended
+     * @param logAwaiter blocks until this cluster has archived a timestamp, and returns its last segment
+     */
+    Base writeBase(LogSegment recent, LongFunction<LogSegment> logAwaiter) {
+        Optional<Base> previous = archive.getBases().findLastObject();
+        previous.ifPresent(base -> archive.checkLink(base, recent));
+        long nextNumber = previous.map(base -> base.number() + 1).orElse(0L);
+        if (number != nextNumber) {
+            number = nextNumber;
+            writtenPacks.clear();
+            previous.ifPresent(base -> writtenPacks.addAll(base.statePacks()));
+        }
+        SnapshotHeader header;
+        List<PackIndex> snapshotPacks;
+        try {
+            SnapshotPage firstPage = leaseSnapshot();
+            header = firstPage.header();
+            snapshotPacks = archive.writePacks(Archive.STATE_DIRECTORY, number, readChunks(firstPage), random);
+            copyBlobs(cluster.listBlobs(header.lease()));
+        } finally {
+            cluster.releaseState();
+        }
+
+        LogSegment last = logAwaiter.apply(header.timestamp());
+        if (last.lastGap().endTimestamp() > header.truncatedTimestamp()) {
+            throw new LockstepException(
+                    ErrorCode.UNAVAILABLE, "the input of the new base expired before it was archived");
+        }
+        long oldestNumber = previous.map(Base::firstSegmentNumber).orElse(0L);
+        LogSegment segment = archive.findSegment(header.timestamp(), oldestNumber, last.number());
+        Base base = new Base(
+                number,
+                segment.getClusterId(),
+                header.timestamp(),
+                header.uptimeMillis(),
+                archive.findSegment(header.truncatedTimestamp() + 1, oldestNumber, segment.number())
+                        .number(),
+                segment.number(),
+                segment.id(),
+                listPoolLineages(recent.excerpt()),
+                snapshotPacks.stream().map(PackIndex::name).toList(),
+                List.copyOf(writtenPacks));
+        if (previous.map(Base::timestamp).orElse(0L) > base.timestamp()
+                || !archive.getBases().createObject(number, base)) {
+            throw LockstepException.format(
+                    ErrorCode.UNAVAILABLE, "another process has added a base to %s meanwhile", archive);
+        }
+        return base;
+    }
+
+    /** Returns the first page. The lease is refused if a checkpoint has been released since the snapshot was taken. */
+    private SnapshotPage leaseSnapshot() {
+        SnapshotPage page = fetchPage(0, 0);
+        while (!cluster.retainState(page.header().lease())) {
+            page = fetchPage(0, 0);
+        }
+        return page;
+    }
+
+    private Iterator<Blob> readChunks(SnapshotPage firstPage) {
+        Deque<byte[]> fetched = new ArrayDeque<>(firstPage.chunks());
+        return IntStream.range(0, firstPage.header().chunkCount())
+                .mapToObj(index -> {
+                    if (fetched.isEmpty()) {
+                        fetched.addAll(fetchPage(firstPage.header().id(), index).chunks());
+                    }
+                    return new Blob(new BlobId(0, index), fetched.removeFirst());
+                })
+                .iterator();
+    }
+
+    private SnapshotPage fetchPage(long snapshotId, int firstIndex) {
+        return cluster.callLeader(
+                ArchiveProtocol.EXPORT_SNAPSHOT, new SnapshotRequest(cluster.getOwner(), snapshotId, firstIndex));
+    }
+
+    /** The live blobs of a mostly dead pack are copied again, so that a long-lived run does not keep its neighbors forever. */
+    private void copyBlobs(SequencedSet<BlobId> blobs) {
+        writtenPacks.removeIf(pack -> !pack.isMostlyLive(blobs));
+        writtenPacks.forEach(pack -> pack.blobs().forEach(blobs::remove));
+        for (List<BlobId> batch : Iterables.partition(blobs, BATCH_BLOB_COUNT)) {
+            writtenPacks.addAll(
+                    archive.writePacks(Archive.STATE_DIRECTORY, number, cluster.readBlobs(batch.iterator()), random));
+        }
+    }
+}

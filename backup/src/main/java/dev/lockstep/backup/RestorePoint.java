@@ -1,0 +1,165 @@
+package dev.lockstep.backup;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import dev.lockstep.backup.archive.Archive;
+import dev.lockstep.backup.archive.Base;
+import dev.lockstep.backup.archive.LogSegment;
+import dev.lockstep.backup.archive.PackIndex;
+import dev.lockstep.core.CatalogDifference;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.core.Pools;
+import dev.lockstep.log.BlobId;
+import dev.lockstep.log.BlobKind;
+import dev.lockstep.sequencer.LogExcerpt;
+import dev.lockstep.sequencer.Standby;
+import dev.lockstep.sequencer.protocol.ArchiveProtocol;
+import dev.lockstep.sequencer.state.Command;
+import dev.lockstep.sequencer.state.LogSummary;
+import dev.lockstep.sequencer.state.SequencerState;
+import dev.lockstep.storage.BlobRanges;
+import dev.lockstep.worker.coordinator.StoredTopology;
+import dev.lockstep.worker.topology.OutputSeal;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The sequencers' state at one archived timestamp, and the packs that it needs. It is computed from the archive alone. */
+public final class RestorePoint {
+    /** The seal of a timestamp, and any failure at it, is normally in the next segment at the latest. */
+    private static final int MAX_LOOKAHEAD_COUNT = 120;
+
+    private final Archive archive;
+    private final Base base;
+    private final SequencerState state = new SequencerState();
+    private final List<String> inputPacks = new ArrayList<>();
+
+    private RestorePoint(Archive archive, Base base) {
+        this.archive = archive;
+        this.base = base;
+        List<byte[]> chunks = new ArrayList<>();
+        archive.checkLink(base, archive.getSegments().readObject(base.segmentNumber()));
+        archive.readPacks(base.snapshotPacks(), chunk -> chunks.add(chunk.data()));
+        state.applyCommand(new Command.BeginStandby(0, 0, Standby.RESTORING));
+        state.applyCommand(new Command.ImportSnapshot(0, 0, chunks, state.getLogSummary()));
+    }
+
+    /** Returns the last timestamp that is not after {@code requestedTimestamp}, or with null the newest that can be restored. */
+    public static RestorePoint read(Archive archive, @Nullable Long requestedTimestamp) {
+        long timestamp = Objects.requireNonNullElse(requestedTimestamp, Long.MAX_VALUE);
+        Base base = archive.findBase(timestamp);
+        if (timestamp < base.timestamp()) {
+            throw LockstepException.format(
+                    ErrorCode.INVALID_PARAMETER_VALUE,
+                    "timestamp=%d precedes the oldest restorable timestamp of %s, %d",
+                    timestamp,
+                    archive,
+                    base.timestamp());
+        }
+        long lastNumber = archive.getSegments().findLastNumber();
+        LogSegment target = archive.findSegmentBeforeGap(base, timestamp, lastNumber);
+        if (requestedTimestamp != null && timestamp > target.endTimestamp()) {
+            throw LockstepException.format(
+                    ErrorCode.INVALID_PARAMETER_VALUE,
+                    "timestamp=%d is %s %s; the last restorable timestamp before it is %d",
+                    timestamp,
+                    target.number() == lastNumber ? "beyond the end of" : "in a gap of",
+                    archive,
+                    target.endTimestamp());
+        }
+        RestorePoint point = new RestorePoint(archive, base);
+        point.replayLog(Math.min(timestamp, target.endTimestamp()), target, lastNumber);
+        return point;
+    }
+
+    public long getTimestamp() {
+        return state.getLatestTimestamp();
+    }
+
+    /** Returns the pools other than the default one that have views. */
+    public List<String> listPools() {
+        return state.getPools().stream()
+                .filter(pool ->
+                        !Pools.isDefault(pool) && state.getCatalogs().hasEntry(CatalogDifference.POOL_PREFIX + pool))
+                .toList();
+    }
+
+    /** Returns whether a cluster's log ends at this point. */
+    boolean isReachedBy(ArchiveProtocol.ClusterState cluster) {
+        return cluster.latestTimestamp() == getTimestamp()
+                && cluster.history().containsCursor(state.getHistory().createCursor(getTimestamp()));
+    }
+
+    /** Returns the default pool's newest seal up to this point. */
+    OutputSeal getSeal() {
+        return StoredTopology.fromState(Pools.DEFAULT, state.getWorkerState())
+                .topology()
+                .getSeal()
+                .advanceTo(OutputSeal.decode(state.getOutputSeal(Pools.DEFAULT)));
+    }
+
+    /** Copies the blobs to a cluster that has no state, and then installs the state atomically. */
+    void installIn(ClusterConnection cluster) {
+        cluster.reserveUptime(state.getUptimeMillis());
+        BlobRanges historyBlobs = state.getLeases().getLeasedBlobs();
+        cluster.uploadPacks(
+                archive,
+                base.statePacks().stream().map(PackIndex::name).toList(),
+                blob -> Optional.of(
+                        blob.hasWriter() && historyBlobs.contains(blob) ? BlobKind.HISTORY : BlobKind.CHECKPOINT));
+        Set<BlobId> missingInput = listInputBlobs();
+        cluster.uploadPacks(
+                archive, inputPacks, blob -> Optional.of(BlobKind.INPUT).filter(_ -> missingInput.remove(blob)));
+        checkState(missingInput.isEmpty(), "%s lacks blobCount=%s of the input", archive, missingInput.size());
+
+        List<byte[]> chunks = state.takeSnapshot();
+        long transferId = cluster.createRandom().nextLong();
+        for (int index = 0; index < chunks.size(); ) {
+            List<byte[]> page = ArchiveProtocol.selectPage(chunks, index);
+            LogSummary summary = index + page.size() == chunks.size() ? state.getLogSummary() : null;
+            Command.ImportSnapshot command = new Command.ImportSnapshot(transferId, index, page, summary);
+            cluster.repeatUntilAvailable(() -> cluster.callLeader(ArchiveProtocol.IMPORT_SNAPSHOT, command));
+            index += page.size();
+        }
+    }
+
+    private void replayLog(long timestamp, LogSegment target, long lastNumber) {
+        PoolHistory pools = new PoolHistory(timestamp);
+        archive.readSegments(base, base.firstSegmentNumber(), target.number(), segment -> {
+            inputPacks.addAll(segment.inputPacks());
+            pools.addExcerpt(segment.excerpt());
+            if (segment.endTimestamp() > base.timestamp()) {
+                checkState(state.applyCommand(segment.excerpt().createImport(getTimestamp(), timestamp)));
+            }
+        });
+        for (LogSegment segment = target;
+                segment.number() < Math.min(lastNumber, target.number() + MAX_LOOKAHEAD_COUNT)
+                        && !hasSeal(segment, getTimestamp()); ) {
+            LogSegment next = archive.getSegments().readObject(segment.number() + 1);
+            archive.checkLink(segment, next);
+            pools.addExcerpt(next.excerpt());
+            segment = next;
+        }
+        pools.resetPools(state);
+    }
+
+    private static boolean hasSeal(LogSegment segment, long timestamp) {
+        return segment.excerpt().seals().stream()
+                .anyMatch(seal -> Pools.isDefault(seal.pool()) && seal.timestamp() >= timestamp);
+    }
+
+    private Set<BlobId> listInputBlobs() {
+        Set<BlobId> blobs = new HashSet<>();
+        for (long timestamp = state.getTruncatedTimestamp(); timestamp < getTimestamp(); ) {
+            LogExcerpt excerpt = state.exportRecords(timestamp);
+            blobs.addAll(excerpt.listInputBlobs());
+            timestamp = excerpt.records().getLast().getTimestamp();
+        }
+        return blobs;
+    }
+}

@@ -1,0 +1,233 @@
+package dev.lockstep.backup.archive;
+
+import com.google.common.collect.Streams;
+import dev.lockstep.core.ByteReader;
+import dev.lockstep.core.ByteWriter;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.log.BlobId;
+import dev.lockstep.storage.archive.ArchiveLocation;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.function.LongPredicate;
+import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/**
+ * The objects of one archive. Each is written after those that it refers to. Calls block.
+ *
+ * <pre>
+ * log/N           a {@link LogSegment}
+ * input/N-RANDOM  a pack that was written for segment N
+ * base/N          a {@link Base}
+ * state/N-RANDOM  a pack that was written for base N
+ * head/log, head/base  see {@link ObjectSeries}
+ * </pre>
+ *
+ * <p>A pack is a sequence of {@code | blob stamp (8 bytes) | unique id (8) | varint length | data |}.
+ */
+public final class Archive {
+    public static final String INPUT_DIRECTORY = "input";
+    public static final String STATE_DIRECTORY = "state";
+
+    private static final int TARGET_PACK_BYTES = 4 << 20;
+
+    private final ChecksummedStore store;
+    private final Threads threads;
+    private final ObjectSeries<LogSegment> segments;
+    private final ObjectSeries<Base> bases;
+
+    private Archive(ChecksummedStore store, Threads threads) {
+        this.store = store;
+        this.threads = threads;
+        this.segments = new ObjectSeries<>(store, "log", LogSegment.class);
+        this.bases = new ObjectSeries<>(store, "base", Base.class);
+    }
+
+    public static Archive open(ArchiveLocation location, Threads threads) {
+        try {
+            return new Archive(new ChecksummedStore(location.openStore(), location.toString()), threads);
+        } catch (IOException failure) {
+            throw LockstepException.format(
+                    ErrorCode.UNAVAILABLE, "cannot open archive %s: %s", location, failure.getMessage());
+        }
+    }
+
+    /** Returns this archive for a task whose transfers must not queue behind those of others. */
+    public Archive withThreads(Threads otherThreads) {
+        return new Archive(store, otherThreads);
+    }
+
+    public ObjectSeries<LogSegment> getSegments() {
+        return segments;
+    }
+
+    public ObjectSeries<Base> getBases() {
+        return bases;
+    }
+
+    /** Returns the numbers of the bases in ascending order, or throws if there is none. */
+    public List<Long> listBaseNumbers() {
+        if (bases.findLastNumber() < 0) {
+            throw LockstepException.format(ErrorCode.UNDEFINED_OBJECT, "%s holds no complete backup", this);
+        }
+        return bases.listNumbers();
+    }
+
+    /** Returns the newest base that is not after {@code timestamp}, or else the oldest. */
+    public Base findBase(long timestamp) {
+        List<Long> numbers = listBaseNumbers();
+        long laterIndex = searchFirst(
+                1,
+                numbers.size(),
+                index -> bases.readObject(numbers.get((int) index)).timestamp() > timestamp);
+        return bases.readObject(numbers.get((int) laterIndex - 1));
+    }
+
+    /** Returns the first segment in an inclusive range that ends at or after {@code timestamp}, or else the last. */
+    public LogSegment findSegment(long timestamp, long firstNumber, long lastNumber) {
+        return segments.readObject(searchFirst(
+                firstNumber, lastNumber, number -> segments.readObject(number).endTimestamp() >= timestamp));
+    }
+
+    /** Returns the first segment from that of {@code base} that reaches {@code timestamp}, or else the last before a gap or the end. */
+    public LogSegment findSegmentBeforeGap(Base base, long timestamp, long lastNumber) {
+        long endNumber = searchFirst(base.segmentNumber() + 1, lastNumber + 1, number -> {
+            LogSegment segment = segments.readObject(number);
+            checkLink(base, segment);
+            return segment.startTimestamp() >= timestamp || segment.lastGap().endTimestamp() > base.timestamp();
+        });
+        return segments.readObject(endNumber - 1);
+    }
+
+    /** Passes the segments in an inclusive range to {@code receiver}, and checks that they are one chain that {@code base} belongs to. */
+    public void readSegments(Base base, long firstNumber, long lastNumber, Consumer<LogSegment> receiver) {
+        AtomicReference<LogSegment> previous = new AtomicReference<>();
+        threads.transferAll(
+                LongStream.rangeClosed(firstNumber, lastNumber).iterator(), segments::readObject, segment -> {
+                    checkLink(base, segment);
+                    LogSegment predecessor = previous.getAndSet(segment);
+                    if (predecessor != null) {
+                        checkLink(predecessor, segment);
+                    }
+                    receiver.accept(segment);
+                });
+    }
+
+    public void checkLink(LogSegment previous, LogSegment next) {
+        if (next.previousId() != previous.id()) {
+            throw createForeignError(segments.formatName(next.number()), segments.formatName(previous.number()));
+        }
+    }
+
+    public void checkLink(Base base, LogSegment segment) {
+        if (base.clusterId() != segment.getClusterId()
+                || (base.segmentNumber() == segment.number() && base.segmentId() != segment.id())) {
+            throw createForeignError(segments.formatName(segment.number()), bases.formatName(base.number()));
+        }
+    }
+
+    /** Stores {@code blobs} in packs for object {@code number} of the series that {@code directory} belongs to. */
+    public List<PackIndex> writePacks(String directory, long number, Iterator<Blob> blobs, RandomGenerator random) {
+        Iterator<Map.Entry<String, List<Blob>>> packs = Stream.generate(() -> takePack(blobs))
+                .takeWhile(pack -> !pack.isEmpty())
+                .map(pack -> Map.entry(
+                        directory + "/" + ObjectSeries.formatNumber(number) + "-"
+                                + HexFormat.of().toHexDigits(random.nextLong()),
+                        pack))
+                .iterator();
+        List<PackIndex> indexes = new ArrayList<>();
+        threads.transferAll(packs, pack -> writePack(pack.getKey(), pack.getValue()), indexes::add);
+        return indexes;
+    }
+
+    /** Passes the blobs of the packs to {@code receiver}, in order. */
+    public void readPacks(Collection<String> packNames, Consumer<Blob> receiver) {
+        threads.transferAll(packNames.iterator(), this::readPack, blobs -> blobs.forEach(receiver));
+    }
+
+    /** Deletes what only bases before {@code oldest} need, and the packs that interrupted writers left before it. */
+    public void deleteObjectsBefore(Base oldest) {
+        bases.listNumbers(0, oldest.number()).forEach(number -> store.deleteObject(bases.formatName(number)));
+        Set<String> usedPacks = new HashSet<>(oldest.listPackNames());
+        Stream<String> names = Streams.concat(
+                segments.listNumbers(0, oldest.firstSegmentNumber()).stream().map(segments::formatName),
+                listPacks(INPUT_DIRECTORY, oldest.firstSegmentNumber()),
+                listPacks(STATE_DIRECTORY, oldest.number() + 1).filter(name -> !usedPacks.contains(name)));
+        threads.transferAll(names.iterator(), store::deleteObject, _ -> {});
+    }
+
+    @Override
+    public String toString() {
+        return "archive " + store.location();
+    }
+
+    private Stream<String> listPacks(String directory, long endNumber) {
+        return store.listFileNames(directory, "", ObjectSeries.formatNumber(endNumber)).stream()
+                .filter(fileName -> fileName.matches("\\d+-\\p{XDigit}{16}"))
+                .map(fileName -> directory + "/" + fileName);
+    }
+
+    private static List<Blob> takePack(Iterator<Blob> blobs) {
+        List<Blob> pack = new ArrayList<>();
+        for (long sizeBytes = 0;
+                sizeBytes < TARGET_PACK_BYTES && blobs.hasNext();
+                sizeBytes += pack.getLast().data().length) {
+            pack.add(blobs.next());
+        }
+        return pack;
+    }
+
+    private PackIndex writePack(String name, List<Blob> blobs) {
+        List<byte[]> pieces = new ArrayList<>();
+        for (Blob blob : blobs) {
+            pieces.add(new ByteWriter()
+                    .writeLong(blob.id().stamp())
+                    .writeLong(blob.id().uniqueId())
+                    .writeVarint(blob.data().length)
+                    .toByteArray());
+            pieces.add(blob.data());
+        }
+        store.replaceObject(name, pieces);
+        return new PackIndex(
+                name,
+                blobs.stream().map(Blob::id).toList(),
+                blobs.stream().mapToLong(blob -> blob.data().length).toArray());
+    }
+
+    private List<Blob> readPack(String name) {
+        List<Blob> blobs = new ArrayList<>();
+        for (ByteReader reader = store.readObject(name); reader.hasRemaining(); ) {
+            blobs.add(new Blob(new BlobId(reader.readLong(), reader.readLong()), reader.readBytes()));
+        }
+        return blobs;
+    }
+
+    private LockstepException createForeignError(String name, String otherName) {
+        return store.createDamageError(name, "and object %s belong to different archives".formatted(otherName));
+    }
+
+    /** Returns the first number from {@code start} for which the monotonic {@code condition} holds, or else {@code end}. */
+    private static long searchFirst(long start, long end, LongPredicate condition) {
+        long low = start;
+        for (long high = end; low < high; ) {
+            long middle = (low + high) >>> 1;
+            if (condition.test(middle)) {
+                high = middle;
+            } else {
+                low = middle + 1;
+            }
+        }
+        return low;
+    }
+}

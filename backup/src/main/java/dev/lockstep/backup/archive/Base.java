@@ -1,0 +1,31 @@
+package dev.lockstep.backup.archive;
+
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * The state from which a restore replays the log: a snapshot of the sequencers at {@code timestamp}, and the blobs that its leases
+ * reach. A base shares packs only with its predecessor.
+ *
+ * @param firstSegmentNumber the oldest segment whose input the snapshot refers to
+ * @param segmentNumber the segment that contains {@code timestamp}, which has {@code segmentId}
+ * @param poolLineages for each pool with a checkpoint, the timestamp up to which it had discarded its output
+ * @param snapshotPacks their blobs are the snapshot's chunks, in order
+ */
+public record Base(
+        long number,
+        long clusterId,
+        long timestamp,
+        long uptimeMillis,
+        long firstSegmentNumber,
+        long segmentNumber,
+        long segmentId,
+        Map<String, Long> poolLineages,
+        List<String> snapshotPacks,
+        List<PackIndex> statePacks) {
+    public List<String> listPackNames() {
+        return Stream.concat(snapshotPacks.stream(), statePacks.stream().map(PackIndex::name))
+                .toList();
+    }
+}

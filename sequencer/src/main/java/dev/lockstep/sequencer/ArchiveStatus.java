@@ -1,0 +1,19 @@
+package dev.lockstep.sequencer;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the log node that writes or follows the continuous archive has last reported.
+ *
+ * @param archivedTimestamp the newest timestamp that can be restored, or 0 if that is unknown or there is none
+ * @param gap the last interval of timestamps that expired before it was archived
+ * @param error why the last attempt has failed
+ */
+public record ArchiveStatus(
+        String location,
+        long archivedTimestamp,
+        @Nullable Gap gap,
+        @Nullable String error) {
+    /** The archive lacks the timestamps after {@code startTimestamp} through {@code endTimestamp}. */
+    public record Gap(long startTimestamp, long endTimestamp) {}
+}

@@ -1,0 +1,124 @@
+package dev.lockstep.simulation.cluster;
+
+import dev.lockstep.storage.archive.ArchiveLocation;
+import dev.lockstep.storage.archive.ArchiveStore;
+import dev.lockstep.transport.Address;
+import dev.lockstep.transport.Environment;
+import dev.lockstep.transport.simulation.Simulation;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** An archive's server. A request takes time, and a failed one may have taken effect. */
+public final class SimulatedArchiveStore {
+    private final NavigableMap<String, byte[]> objects = new ConcurrentSkipListMap<>();
+    private final Simulation simulation;
+    private double failureProbability;
+    private Predicate<Address> isUnreachableFrom = _ -> false;
+
+    public SimulatedArchiveStore(Simulation simulation) {
+        this.simulation = simulation;
+    }
+
+    /** Returns the stored objects, which a test may damage. */
+    public NavigableMap<String, byte[]> getObjects() {
+        return objects;
+    }
+
+    public void setFailureProbability(double probability) {
+        failureProbability = probability;
+    }
+
+    public void setUnreachableFrom(Predicate<Address> isCutOff) {
+        isUnreachableFrom = isCutOff;
+    }
+
+    /** Returns the location for a simulated process, or with null one that answers at once. */
+    public ArchiveLocation getLocation(@Nullable Environment client) {
+        return new Connection(client);
+    }
+
+    private final class Connection implements ArchiveLocation, ArchiveStore {
+        private final @Nullable Environment client;
+
+        Connection(@Nullable Environment client) {
+            this.client = client;
+        }
+
+        @Override
+        public ArchiveStore openStore() {
+            return this;
+        }
+
+        @Override
+        public String formatLocation() {
+            return "simulated";
+        }
+
+        @Override
+        public boolean createObject(String name, byte[] bytes) throws IOException {
+            return sendRequest(() -> objects.putIfAbsent(name, bytes) == null);
+        }
+
+        @Override
+        public void replaceObject(String name, byte[] bytes) throws IOException {
+            sendRequest(() -> objects.put(name, bytes) == null);
+        }
+
+        @Override
+        public Optional<byte[]> readObject(String name) throws IOException {
+            return sendRequest(() -> Optional.ofNullable(objects.get(name)));
+        }
+
+        @Override
+        public List<String> listFileNames(String directory, String afterFileName, String beforeFileName)
+                throws IOException {
+            String prefix = directory + "/";
+            return sendRequest(() ->
+                    objects.subMap(prefix + afterFileName, false, prefix + beforeFileName, false).keySet().stream()
+                            .map(name -> name.substring(prefix.length()))
+                            .toList());
+        }
+
+        @Override
+        public void deleteObject(String name) throws IOException {
+            sendRequest(() -> objects.remove(name) == null);
+        }
+
+        @Override
+        public String toString() {
+            return formatLocation();
+        }
+
+        private <T> T sendRequest(Supplier<T> request) throws IOException {
+            crossNetwork();
+            T response = request.get();
+            crossNetwork();
+            return response;
+        }
+
+        private void crossNetwork() throws IOException {
+            if (client == null) {
+                return;
+            }
+            CompletableFuture<Boolean> arrival = new CompletableFuture<>();
+            RandomGenerator random = simulation.getRandom();
+            int maxDelayMillis = random.nextDouble() < failureProbability ? 5_000 : 20;
+            client.getScheduler()
+                    .schedule(Duration.ofMillis(random.nextInt(maxDelayMillis)), () -> arrival.complete(true));
+            client.waitUntilDone(arrival);
+            if (random.nextDouble() < failureProbability
+                    || isUnreachableFrom.test(client.getNetwork().getLocalAddress())) {
+                throw new IOException("the simulated connection has failed");
+            }
+        }
+    }
+}

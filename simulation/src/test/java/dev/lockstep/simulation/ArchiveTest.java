@@ -1,0 +1,257 @@
+package dev.lockstep.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.Lists;
+import dev.lockstep.backup.ArchiveVerifier;
+import dev.lockstep.backup.Backup;
+import dev.lockstep.backup.Restore;
+import dev.lockstep.backup.RestorePoint;
+import dev.lockstep.backup.SealCheck;
+import dev.lockstep.backup.archive.Base;
+import dev.lockstep.backup.archive.LogSegment;
+import dev.lockstep.backup.archive.ObjectSeries;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.core.Pools;
+import dev.lockstep.sequencer.ArchiveStatus;
+import dev.lockstep.sequencer.ClusterStatus;
+import dev.lockstep.sequencer.NodeRole;
+import dev.lockstep.sequencer.SequencerClient;
+import dev.lockstep.sequencer.SequencerNode;
+import dev.lockstep.sequencer.Standby;
+import dev.lockstep.sequencer.protocol.ArchiveProtocol;
+import dev.lockstep.simulation.cluster.BackupTools;
+import dev.lockstep.simulation.cluster.EnvironmentDecorator;
+import dev.lockstep.simulation.cluster.SimulatedArchiveStore;
+import dev.lockstep.simulation.cluster.SimulatedCluster;
+import dev.lockstep.simulation.engine.EngineCluster;
+import dev.lockstep.simulation.engine.EngineShape;
+import dev.lockstep.simulation.engine.EngineWorkload;
+import dev.lockstep.transport.rpc.Messenger;
+import dev.lockstep.transport.simulation.SimulatedNode;
+import dev.lockstep.transport.simulation.Simulation;
+import dev.lockstep.worker.StorageOptions;
+import dev.lockstep.worker.coordinator.CoordinatorConfiguration;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Single failures of an archive, of its writers and of its objects, on a small cluster under load. */
+class ArchiveTest {
+    private static final Duration TIMEOUT = Duration.ofMinutes(2);
+    private static final Duration LOG_RETENTION = Duration.ofSeconds(4);
+    private static final Duration ARCHIVE_RETENTION = Duration.ofDays(1);
+
+    private final Simulation simulation = new Simulation(1);
+    private final SimulatedArchiveStore store = new SimulatedArchiveStore(simulation);
+    private final EngineShape shape = new EngineShape(
+            new SimulatedCluster.Settings(1, 3, Duration.ofMillis(200), LOG_RETENTION, 100),
+            CoordinatorConfiguration.DEFAULT.withReplicaCount(1).withCheckpointInterval(Duration.ofSeconds(2)),
+            1,
+            1,
+            1,
+            64 << 20,
+            EngineShape.Resizing.NONE,
+            new StorageOptions(1_024, Long.MAX_VALUE));
+    private final SimulatedCluster cluster =
+            new EngineWorkload(simulation, EnvironmentDecorator.NONE, shape).getCluster();
+    private final BackupTools tools = new BackupTools(cluster, store);
+
+    @BeforeEach
+    void startCluster() {
+        simulation.allowBlockingTasks();
+        simulation.runFor(Duration.ofSeconds(10));
+    }
+
+    @AfterEach
+    void stopCluster() {
+        cluster.close();
+    }
+
+    @Test
+    void namesEachMissingTruncatedCorruptOrForeignObject() {
+        SimulatedArchiveStore otherStore = new SimulatedArchiveStore(simulation);
+        for (int count = 0; count < 2; count++) {
+            writeBackup(tools, null);
+            writeBackup(new BackupTools(cluster, otherStore), null);
+        }
+        NavigableMap<String, byte[]> objects = store.getObjects();
+        assertThat(objects.keySet().stream().map(name -> name.split("/")[0])).contains("base", "input", "log", "state");
+
+        for (String name : List.copyOf(objects.keySet())) {
+            byte[] intact = objects.get(name);
+            byte[] corrupt = intact.clone();
+            corrupt[corrupt.length / 2] ^= 1;
+            List<byte[]> replacements =
+                    Lists.newArrayList(corrupt, new byte[0], Arrays.copyOf(intact, intact.length - 1));
+            if (!name.startsWith("head/")) {
+                replacements.add(otherStore.getObjects().floorEntry(name).getValue());
+                // The retention deletes the oldest base in the same way.
+                replacements.add(name.equals(objects.firstKey()) ? corrupt : null);
+            }
+            for (byte[] replacement : replacements) {
+                objects.compute(name, (_, _) -> replacement);
+                assertThatThrownBy(this::verifyArchive)
+                        .as(name)
+                        .isInstanceOf(LockstepException.class)
+                        .hasMessageContaining(name);
+            }
+            objects.put(name, intact);
+        }
+        assertThat(verifyArchive()).hasSize(1);
+    }
+
+    @Test
+    void copiesOnlyNewBlobsAndDeletesThoseOfExpiredBackups() {
+        writeBackup(tools, null);
+        Base first = tools.openArchive().findBase(Long.MAX_VALUE);
+        simulation.runFor(Duration.ofSeconds(3));
+        writeBackup(tools, Duration.ZERO);
+        Base second = tools.openArchive().findBase(0);
+
+        assertThat(second.number()).isEqualTo(1);
+        assertThat(second.listPackNames())
+                .contains(first.statePacks().getFirst().name());
+        assertThat(second.statePacks().stream().flatMap(pack -> pack.blobs().stream()))
+                .doesNotHaveDuplicates();
+        assertThat(store.getObjects().tailMap("state/").keySet())
+                .containsExactlyInAnyOrderElementsOf(second.listPackNames());
+        assertThat(restoreCluster(startEmptyCluster(), null).check()).isEqualTo(SealCheck.MATCHED);
+    }
+
+    @Test
+    void retainsInputDuringOutageUntilLogSpaceIsShortAndThenReportsGap() {
+        tools.startAgents(ARCHIVE_RETENTION, Duration.ofHours(1));
+        waitUntilArchived();
+        store.setFailureProbability(1);
+        waitUntilWorkersReleaseInput();
+        store.setFailureProbability(0);
+        waitUntilArchived();
+        assertThat(verifyArchive()).hasSize(1);
+
+        store.setFailureProbability(1);
+        long lostTimestamp = waitUntilWorkersReleaseInput();
+        assertThat(fetchStatus().archive().error()).contains("cannot access archive object");
+        assertThat(fetchStatus().archiveLagMillis()).isGreaterThan(LOG_RETENTION.toMillis());
+        cluster.getNodes(NodeRole.LOG).getFirst().getDisk().setCapacityBytes(100 << 20);
+        simulation.runUntil(() -> listArchiveLeases().isEmpty(), TIMEOUT);
+        simulation.runFor(Duration.ofSeconds(1));
+        store.setFailureProbability(0);
+        waitUntilArchived();
+
+        assertThat(verifyArchive()).hasSize(2);
+        simulation.runFor(Duration.ofSeconds(1));
+        ArchiveStatus.Gap gap = fetchStatus().archive().gap();
+        assertThat(lostTimestamp).isBetween(gap.startTimestamp(), gap.endTimestamp());
+        assertThatThrownBy(() -> RestorePoint.read(tools.openArchive(), lostTimestamp))
+                .hasMessageContainingAll("in a gap", "before it is " + gap.startTimestamp());
+        assertThat(restoreCluster(startEmptyCluster(), null).check()).isEqualTo(SealCheck.MATCHED);
+    }
+
+    @Test
+    void endsLeasesOfKilledBackup() {
+        var _ = tools.startCommand((connection, archive) -> new Backup(connection, archive).writeBackup(null));
+        simulation.runUntil(() -> listArchiveLeases().size() == 2, TIMEOUT);
+        simulation.getNodes().getLast().kill();
+
+        assertThatThrownBy(this::verifyArchive).hasMessageContaining("no complete backup");
+        simulation.runUntil(() -> listArchiveLeases().isEmpty(), TIMEOUT);
+    }
+
+    @Test
+    void keepsRestoredAndForeignClustersFromAppending() {
+        writeBackup(tools, null);
+        Map<String, byte[]> objects = new TreeMap<>(store.getObjects());
+        EngineCluster restored = startEmptyCluster();
+        restoreCluster(restored, null);
+        EngineCluster foreign = new EngineCluster(simulation, shape, new SimulatedCluster.Site("foreign-", null));
+
+        assertThatThrownBy(() -> writeBackup(new BackupTools(restored.getCluster(), store), Duration.ZERO))
+                .hasMessageContaining("belongs to another history");
+        assertThatThrownBy(() -> writeBackup(new BackupTools(foreign.getCluster(), store), Duration.ZERO))
+                .hasMessageContaining("belongs to another cluster");
+        assertThatThrownBy(() -> restoreCluster(foreign, null)).hasMessageContaining("does not await a restore");
+        assertThat(store.getObjects()).isEqualTo(objects);
+    }
+
+    @Test
+    void servesNothingIfReplayContradictsSeal() {
+        List<SimulatedNode> agents = tools.startAgents(ARCHIVE_RETENTION, Duration.ofHours(1));
+        simulation.runFor(Duration.ofSeconds(8));
+        agents.forEach(SimulatedNode::kill);
+        removeInput(tools.openArchive().getSegments().readObject(5));
+        EngineCluster restored = startEmptyCluster();
+
+        assertThatThrownBy(() -> restoreCluster(restored, null)).hasMessageContaining("contradict the checksum");
+        simulation.runFor(Duration.ofSeconds(5));
+        assertThat(restored.pickGateway().getCachedCatalog().getVersion()).isZero();
+    }
+
+    /** Replaces {@code segment} by an intact object whose records have no transactions. */
+    private void removeInput(LogSegment segment) {
+        segment.excerpt().records().forEach(logged -> logged.record().entries().clear());
+        ObjectSeries<LogSegment> segments = tools.openArchive().getSegments();
+        store.getObjects().remove(segments.formatName(segment.number()));
+        segments.createObject(segment.number(), segment);
+    }
+
+    /** Returns a timestamp after the call whose input only an archive's lease can retain. */
+    private long waitUntilWorkersReleaseInput() {
+        long timestamp = simulation.getWallMillis() + 1_000;
+        SequencerNode sequencer = cluster.getSequencers().getFirst();
+        simulation.runUntil(
+                () -> sequencer.getWorkerState(Pools.DEFAULT).replayFloorTimestamp() > timestamp,
+                TIMEOUT.multipliedBy(2));
+        simulation.runFor(LOG_RETENTION.multipliedBy(2));
+        return timestamp;
+    }
+
+    private void waitUntilArchived() {
+        long timestamp = simulation.getWallMillis();
+        Scenario.waitUntil(
+                simulation, Invariant.RECOVERY, "the archive", () -> tools.findArchivedTimestamp() > timestamp);
+    }
+
+    private Set<String> listArchiveLeases() {
+        return cluster.getSequencers()
+                .getFirst()
+                .getLeases()
+                .findLeases(ArchiveProtocol.LEASE_PREFIX)
+                .keySet();
+    }
+
+    private ClusterStatus fetchStatus() {
+        List<SequencerClient> clients = new ArrayList<>();
+        cluster.addTool(
+                machine -> clients.add(new SequencerClient(new Messenger(machine), cluster.getSequencerAddresses())));
+        return simulation.runUntilComplete(clients.getFirst().getClusterStatus(), TIMEOUT);
+    }
+
+    private List<ArchiveVerifier.RestorableRange> verifyArchive() {
+        return ArchiveVerifier.verifyArchive(tools.openArchive());
+    }
+
+    private static void writeBackup(BackupTools source, Duration retention) {
+        source.runCommand((connection, archive) -> new Backup(connection, archive).writeBackup(retention));
+    }
+
+    private EngineCluster startEmptyCluster() {
+        return new EngineCluster(simulation, shape, new SimulatedCluster.Site("restored-", Standby.RESTORING));
+    }
+
+    private Restore.Result restoreCluster(EngineCluster target, Long timestamp) {
+        return new BackupTools(target.getCluster(), store)
+                .runCommand((connection, archive) -> new Restore(connection, RestorePoint.read(archive, timestamp))
+                        .restoreCluster(false, UnaryOperator.identity()));
+    }
+}
