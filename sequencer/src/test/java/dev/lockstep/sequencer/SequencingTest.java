@@ -1,5 +1,6 @@
 package dev.lockstep.sequencer;
 
+import dev.lockstep.storage.LeaseUpdate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.core.CatalogDifference;
@@ -243,5 +244,16 @@ class SequencingTest {
         cluster.simulation.runFor(Duration.ofMinutes(2));
         cluster.waitFor(client.getStrictTimestamp());
         assertThat(client.getCatchUpMillis()).isZero();
+    }
+
+    @Test
+    void commitsAnEntryThatFollowsAQuorumReadWithoutAwaitingAHeartbeat() {
+        for (int index = 0; index < 50; index++) {
+            cluster.simulation.runFor(Duration.ofMillis(37));
+            long startNanos = cluster.simulation.getNanos();
+            var _ = client.getStrictTimestamp();
+            cluster.updateLeases(LeaseUpdate.forRelease(Map.of()));
+            assertThat(Duration.ofNanos(cluster.simulation.getNanos() - startNanos)).isLessThan(Duration.ofMillis(15));
+        }
     }
 }

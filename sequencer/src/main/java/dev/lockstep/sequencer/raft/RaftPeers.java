@@ -109,7 +109,21 @@ final class RaftPeers implements Transport {
         if (passTieBreak(sender, envelope, node.state().term())) {
             node.handle(models.createMessage(sender, envelope.term(), envelope.body()));
         }
+        if (envelope.body() instanceof RaftProtocol.AppendSuccess) {
+            sendUnsentEntries(node, sender);
+        }
         transfer.observeEnvelope(node, sender, envelope);
+    }
+
+    /**
+     * MicroRaft sends a follower nothing while a request is unanswered. If the answer has no new entry, as that to a quorum read, the
+     * entries that were appended meanwhile would wait for the next heartbeat.
+     */
+    private static void sendUnsentEntries(RaftNodeImpl node, Member follower) {
+        LeaderState leader = node.state().leaderState();
+        if (leader != null && leader.getFollowerState(follower).nextIndex() <= node.state().log().lastLogOrSnapshotIndex()) {
+            node.sendAppendEntriesRequest(follower);
+        }
     }
 
     /** Discards the acknowledgments and the vote of a restarted peer. MicroRaft has no public API for this. */
