@@ -38,3 +38,25 @@ also need held changes in checkpoints, their removal when an upload is abandoned
 
 The experiment has no network. In a cluster, staging would also move the fetch of the chunks from the log nodes ahead of the
 commit; that was not measured.
+
+## Across a network
+
+That experiment had no network. On 4 workers of 8 cores, with the log on two other machines, the step of a 2,000,000-row transaction began 100 to 300 ms later than others, because
+each worker first read its half of the chunks. Every later timestamp waited too.
+
+A gateway now tells a group of each chunk as soon as it is saved, and the group reads it during the upload. A chunk's shard is therefore a function of the transaction's first
+chunk and its index, and no longer of the timestamp. The staged bytes are only a cache of immutable blobs, so checkpoints, replays and rescaling do not know of them.
+
+`bench --url ... --scale 0.1 --settlement-rows 2000000 --subscribers 500 --duration 40s`, with one log copy, in two alternating pairs:
+
+| ms | Unstaged | Staged |
+|---|---|---|
+| Slowest other transaction | 942, 542 | 450, 383 |
+| Visible p99, with every transaction | 639, 426 | 327, 261 |
+| Slowest large transaction, with its upload | 2,167, 855 | 823, 647 |
+
+The first run had busy hosts. The slowest transaction had been 1,177 ms, with three log copies, before the [packed exchange format](exchange-format.md) and the other changes of that day.
+The goal of 300 ms is missed: the step itself takes 300 to 350 ms, of which the stages take about 125 and the exchanges, limited by the network's bandwidth, the rest.
+
+These figures are from a prototype that predates the seal. It assigned the small segments by their offset among all bytes, so beside a large transaction one or two shards
+decoded them all. They are now divided by themselves.

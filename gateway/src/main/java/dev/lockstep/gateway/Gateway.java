@@ -102,7 +102,7 @@ public final class Gateway implements Backend {
         cursors = new CursorValidator(timeline, viewStates, sequencer::getHistory);
         scanRouter = new ScanRouter(workers, timeline);
         snapshots = new SnapshotChooser(environment, sequencer, catalogs, timeline, cursors);
-        ingest = new IngestService(environment, sequencer, catalogs);
+        ingest = new IngestService(environment, sequencer, workers, catalogs);
         ingest.getAdmission().pollCapacity(workers.getCoordinator()::getWriteCapacity);
         writeOutcomes = new WriteOutcomes(environment, workers);
         feeds = new FeedHub(

@@ -54,7 +54,8 @@ public final class SequencerClient {
     private final StrictReads strictReads;
     private final LogClient logClient;
     private final List<Consumer<TimestampRecord>> recordListeners = new ArrayList<>();
-    private final long incarnation;
+    private final List<Consumer<SequencerProtocol.Proposal>> proposalListeners = new ArrayList<>();
+private final long incarnation;
     private Supplier<Map<String, String>> attributes = Map::of;
     private @Nullable Address recordSource;
     private Duration heartbeatInterval = Duration.ZERO;
@@ -83,6 +84,7 @@ public final class SequencerClient {
         this.logClient = new LogClient(messenger);
         this.incarnation = environment.getRandom().nextLong();
         messenger.register(SequencerProtocol.RECORD, this::handleRecord);
+ messenger.register(SequencerProtocol.PROPOSAL, (_, proposal) -> proposalListeners.forEach(listener -> listener.accept(proposal)));
     }
 
     void joinCluster(NodeDescriptor descriptor) {
@@ -292,6 +294,12 @@ public final class SequencerClient {
             renewal.cancel();
             recordListeners.remove(listener);
         };
+    }
+
+    /** Passes the leader's proposals to {@code listener} until cancelled. They arrive only while this node follows the records. */
+    public Cancellable followProposals(Consumer<SequencerProtocol.Proposal> listener) {
+        proposalListeners.add(listener);
+        return () -> proposalListeners.remove(listener);
     }
 
     /**

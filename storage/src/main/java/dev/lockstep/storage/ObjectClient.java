@@ -111,7 +111,10 @@ public final class ObjectClient implements AutoCloseable {
         return store.readBlob(blob);
     }
 
-    public void readUntilDone(BlobSlice slice, Lane lane, Consumer<byte[]> receiver) {
+    /** Reads a slice once. */
+    public CompletableFuture<byte[]> readSlice(BlobSlice slice, Lane lane) { return store.readSlice(slice, lane); }
+
+public void readUntilDone(BlobSlice slice, Lane lane, Consumer<byte[]> receiver) {
         readUntilDone(() -> store.readSlice(slice, lane), receiver);
     }
 

@@ -185,7 +185,9 @@ final class Replica implements ReplicaSupervisor.Listener {
         return exchange;
     }
 
-    RecordStream getRecords() {
+    InputPrefetcher getInputs() { return inputs; }
+
+RecordStream getRecords() {
         return records;
     }
 

@@ -1,5 +1,6 @@
 package dev.lockstep.worker;
 
+import dev.lockstep.worker.input.ChunkNotice;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.sequencer.NodeDescriptor;
@@ -134,7 +135,8 @@ public final class WorkerNode {
                 ExchangeStatus.TYPE,
                 ExchangeStatus::generation,
                 (replica, source, status) -> replica.getExchange().handleStatus(source, status));
-        registerMessage(
+        registerMessage(ChunkNotice.TYPE, ChunkNotice::generation, (replica, _, notice) -> replica.getInputs().stageChunk(notice.chunk()));
+registerMessage(
                 RecordMessage.TYPE,
                 RecordMessage::generation,
                 (replica, _, message) -> replica.getRecords().handleRecord(message.record()));

@@ -88,6 +88,21 @@ final class BankClient {
         return messenger;
     }
 
+    /** Saves a chunk of a transaction that leaves the accounts unchanged. */
+    CompletableFuture<BlobSlice> saveChunk(BiConsumer<Catalog, ChangeSegmentBuilder> writer) {
+        ChangeSegmentBuilder builder = new ChangeSegmentBuilder();
+        writer.accept(catalog, builder);
+        byte[] bytes = builder.buildChunk().getBytes();
+        return sequencers
+                .getLogClient()
+                .write(bytes, BlobKind.INPUT)
+                .thenApply(blob -> new BlobSlice(blob, 0, bytes.length));
+    }
+
+    CompletableFuture<List<EntryOutcome>> commitChunks(List<BlobSlice> chunks) {
+        return sequencers.submit(List.of(new InputEntry(null, 0, 1, 0, chunks)), catalog.getVersion());
+    }
+
     WorkerClient getWorkers() {
         return workers;
     }
@@ -96,12 +111,12 @@ final class BankClient {
         return catalog.getMaterializedView(name).id();
     }
 
-    long getPublishedTimestamp() {
-        return published.timestamp();
-    }
-
     long getAcknowledgedTimestamp() {
         return acknowledged.lastKey();
+    }
+
+    long getPublishedTimestamp() {
+        return published.timestamp();
     }
 
     CompletedTimestamp getPublished() {

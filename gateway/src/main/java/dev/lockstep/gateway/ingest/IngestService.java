@@ -1,5 +1,6 @@
 package dev.lockstep.gateway.ingest;
 
+import dev.lockstep.worker.client.WorkerClient;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.lockstep.core.ErrorCode;
@@ -40,6 +41,7 @@ public final class IngestService {
     final WriteAdmission admission;
     final RetryHasher retryHasher;
     final SequencerClient sequencer;
+ final WorkerClient workers;
 
     private record Submission(InputEntry entry, CompletableFuture<EntryOutcome> outcome) {}
 
@@ -56,9 +58,9 @@ public final class IngestService {
     private boolean isSubmissionScheduled;
     private long submissionNumber;
 
-    public IngestService(Environment environment, SequencerClient sequencer, CatalogCache catalogs) {
+    public IngestService(Environment environment, SequencerClient sequencer, WorkerClient workers, CatalogCache catalogs) {
         this.environment = environment;
-        this.sequencer = sequencer;
+        this.sequencer = sequencer; this.workers = workers;
         this.catalogs = catalogs;
         this.epochs = new ProducerEpochs(environment, sequencer);
         this.admission = new WriteAdmission(environment);

@@ -1,5 +1,6 @@
 package dev.lockstep.gateway.ingest;
 
+import dev.lockstep.log.BlobSlice;
 import static dev.lockstep.change.ChangeSegmentBuilder.MAX_SEGMENT_BYTES;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -252,6 +253,7 @@ public final class IngestStream {
         });
         entry.chunks.add(stored);
         entry.unstoredChunkCount++;
+ if (!entry.hasContent() || entry.chunks.size() > 1) { stageLastChunk(entry); }
         Consumer<Object> completion = _ -> {
             entry.unstoredChunkCount--;
             windowBytes -= releasedWindowBytes;
@@ -260,7 +262,16 @@ public final class IngestStream {
         service.environment.whenComplete(stored, completion, completion::accept);
     }
 
-    private void addRefusal(LockstepException refusal) {
+    private void stageLastChunk(PendingEntry entry) {
+        int chunkIndex = entry.chunks.size() - 1;
+        entry.chunks.getFirst().thenAcceptBoth(entry.chunks.getLast(), (first, last) -> {
+            if (first instanceof PendingEntry.SavedChunk(BlobSlice firstChunk) && last instanceof PendingEntry.SavedChunk(BlobSlice chunk)) {
+                service.workers.stageChunk(firstChunk, chunkIndex, chunk);
+            }
+        });
+    }
+
+private void addRefusal(LockstepException refusal) {
         PendingEntry entry = new PendingEntry(nextSequence);
         entry.refusal = refusal;
         entries.add(entry);

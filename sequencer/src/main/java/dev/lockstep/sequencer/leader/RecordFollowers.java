@@ -1,8 +1,12 @@
 package dev.lockstep.sequencer.leader;
 
+import java.util.List;
+import java.util.ArrayList;
+import dev.lockstep.sequencer.InputEntry;
 import dev.lockstep.sequencer.TimestampRecord;
 import dev.lockstep.sequencer.protocol.SequencerProtocol;
 import dev.lockstep.sequencer.protocol.SequencerProtocol.Progress;
+import dev.lockstep.sequencer.protocol.Submission;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.rpc.Messenger;
 import java.util.LinkedHashMap;
@@ -41,7 +45,16 @@ public final class RecordFollowers {
         return progress.readyTimestamp();
     }
 
-    void publishRecord(TimestampRecord record) {
+    /** Lets the followers read the input of {@code submissions} during its commit. */
+    void publishProposal(long timestamp, long previousTimestamp, List<Submission> submissions) {
+        List<InputEntry> entries = new ArrayList<>();
+        submissions.forEach(submission -> entries.addAll(submission.entries()));
+        if (!entries.isEmpty()) {
+            messenger.multicast(leaseEndMillis.keySet(), SequencerProtocol.PROPOSAL, new SequencerProtocol.Proposal(timestamp, previousTimestamp, entries));
+        }
+    }
+
+void publishRecord(TimestampRecord record) {
         lastRecord = record;
         long nowMillis = getNowMillis();
         leaseEndMillis.values().removeIf(endMillis -> endMillis < nowMillis);

@@ -284,6 +284,7 @@ public final class TimestampIssuer {
         isCheckpointRequested = false;
         isCommitting = true;
         pacer.recordIssue();
+ followers.publishProposal(timestamp, previousTimestamp, selected);
         issueNanos = environment.getClock().getNanos();
         environment.whenComplete(
                 replica.replicateCommand(Command.CODEC.encode(command)),

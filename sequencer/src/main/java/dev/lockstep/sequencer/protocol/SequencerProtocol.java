@@ -1,5 +1,6 @@
 package dev.lockstep.sequencer.protocol;
 
+import dev.lockstep.sequencer.InputEntry;
 import dev.lockstep.log.LogView;
 import dev.lockstep.sequencer.CatalogUpdate;
 import dev.lockstep.sequencer.ClusterHistory;
@@ -102,7 +103,10 @@ public final class SequencerProtocol {
     /** Asks for the records that follow {@code afterTimestamp}. */
     public record FetchRequest(long afterTimestamp, int maxCount) {}
 
-    /** Consecutive records. */
+    /** The input that the leader is committing. The record may have other entries, or never be committed. */
+    public record Proposal(long timestamp, long previousTimestamp, List<InputEntry> entries) {}
+
+/** Consecutive records. */
     public record FetchResponse(List<TimestampRecord> records) {}
 
     /** The garbage fence of the cluster whose log began at {@code firstTimestamp}, which is 0 until it has begun.
@@ -183,6 +187,7 @@ public final class SequencerProtocol {
     public static final MessageType<Progress> PROGRESS = MessageType.of(221, Lane.LIVE, Progress.class);
     public static final MessageType<Presence> PRESENCE = MessageType.of(223, Lane.LIVE, Presence.class);
     public static final MessageType<TimestampRecord> RECORD = MessageType.of(222, Lane.LIVE, TimestampRecord.class);
+ public static final MessageType<Proposal> PROPOSAL = MessageType.of(661, Lane.LIVE, Proposal.class);
 
     /** The interval at which a follower of the records renews its lease. */
     public static final Duration LEASE_RENEWAL_INTERVAL = Duration.ofMillis(500);

@@ -1,5 +1,7 @@
 package dev.lockstep.worker.client;
 
+import dev.lockstep.worker.input.ChunkNotice;
+import dev.lockstep.log.BlobSlice;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.Hashing;
 import dev.lockstep.core.LockstepException;
@@ -61,7 +63,8 @@ public final class WorkerClient {
     private static final long RETRY_TIMEOUT_MILLIS = 10_000;
     private static final int MAX_PARALLEL_SHARD_COUNT = 32;
 
-    private final Environment environment;
+    private final Messenger messenger;
+private final Environment environment;
     private final CoordinatorClient coordinator;
     private final ReplicaCaller caller;
     private final LiveOutput liveOutput;
@@ -70,7 +73,8 @@ public final class WorkerClient {
     private LongConsumer discardListener = _ -> {};
 
     public WorkerClient(Messenger messenger, SequencerClient sequencers) {
-        this.environment = messenger.getEnvironment();
+        this.messenger = messenger;
+this.environment = messenger.getEnvironment();
         this.coordinator = new CoordinatorClient(messenger, sequencers);
         this.caller = new ReplicaCaller(messenger);
         this.liveOutput = new LiveOutput(messenger, coordinator, this::readChecksum);
@@ -91,7 +95,13 @@ public final class WorkerClient {
         liveOutput.setListener(listener);
     }
 
-    /** Sets the only listener for {@link OutputSeal#discardedTimestamp}. It runs before any contradicting output arrives. */
+    /** Lets the workers read a saved chunk of the uncommitted transaction that begins with {@code firstChunk}. */
+    public void stageChunk(BlobSlice firstChunk, int chunkIndex, BlobSlice chunk) {
+        Layout layout = topology.serving();
+        if (layout != null) { ChunkNotice.sendNotice(messenger, layout, firstChunk, chunkIndex, chunk); }
+    }
+
+/** Sets the only listener for {@link OutputSeal#discardedTimestamp}. It runs before any contradicting output arrives. */
     public void setDiscardListener(LongConsumer listener) {
         discardListener = listener;
     }

@@ -1,5 +1,7 @@
 package dev.lockstep.worker.input;
 
+import java.time.Duration;
+import dev.lockstep.sequencer.protocol.SequencerProtocol;
 import dev.lockstep.log.BlobSlice;
 import dev.lockstep.sequencer.TimestampRecord;
 import dev.lockstep.storage.ObjectClient;
@@ -16,12 +18,17 @@ import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the input of the next timestamps from the log while the current one is computed. */
+/**
+ * Reads the input of the next timestamps from the log while the current one is computed. The reads of a proposed record start
+ * during its commit, and those of a large transaction during its upload.
+ */
 public final class InputPrefetcher {
     private static final int MAX_TIMESTAMP_COUNT = 32;
     private static final long MAX_PREFETCHED_BYTES = 16 << 20;
     private static final int MAX_READ_BYTES = 1 << 20;
     private static final int MAX_CONCURRENT_READS = 12;
+    private static final Duration CHUNK_EXPIRY = Duration.ofSeconds(10);
+    private static final Duration PROPOSAL_EXPIRY = Duration.ofSeconds(1);
 
     /** A record with the segments of one part of its input that this group's shards decode, in no particular order. */
     public record Input(TimestampRecord record, int partIndex, int partCount, List<FetchedSegment> segments) {}
@@ -46,16 +53,16 @@ public final class InputPrefetcher {
     }
 
     /** Segments that are adjacent in one blob. */
-    private record Read(PendingInput pending, List<AssignedSegment> segments) {
+    private record Read(List<AssignedSegment> segments) {
         BlobSlice getSlice() {
             BlobSlice first = segments.getFirst().slice();
             BlobSlice last = segments.getLast().slice();
             return new BlobSlice(first.blob(), first.offset(), last.offset() + last.length() - first.offset());
         }
 
-        boolean canAppend(BlobSlice next) {
-            BlobSlice slice = getSlice();
-            return slice.blob().equals(next.blob())
+        boolean isStaged() { return segments.getFirst().isStaged(); }
+
+ boolean canAppend(AssignedSegment segment) { BlobSlice next = segment.slice(); BlobSlice slice = getSlice(); return !segment.isStaged() && !isStaged() && slice.blob().equals(next.blob())
                     && slice.offset() + slice.length() == next.offset()
                     && slice.length() + next.length() <= MAX_READ_BYTES;
         }
@@ -65,14 +72,16 @@ public final class InputPrefetcher {
     private final StageTimer readTimer;
     private final StageTimer queueTimer;
     private final ObjectClient blobs;
-    private final RecordStream records;
+    private final StagedReads chunkReads;
+private final StagedReads proposalReads;
+private final RecordStream records;
     private final int shardCount;
     private final int firstShard;
     private final int shardsPerGroup;
     private final Runnable listener;
     private final Deque<PendingInput> pendingInputs = new ArrayDeque<>();
     private final Deque<PendingInput> unreadParts = new ArrayDeque<>();
-    private final Deque<Read> queuedReads = new ArrayDeque<>();
+    private final Deque<Runnable> queuedReads = new ArrayDeque<>();
     private long prefetchedBytes;
     private int activeReadCount;
 
@@ -88,12 +97,18 @@ public final class InputPrefetcher {
         this.readTimer = LatencyStage.INPUT_READ.createTimer(environment);
         this.queueTimer = LatencyStage.INPUT_QUEUE.createTimer(environment);
         this.blobs = blobs;
-        this.records = records;
+        this.chunkReads = new StagedReads(environment, blobs, "chunk", CHUNK_EXPIRY);
+this.proposalReads = new StagedReads(environment, blobs, "proposal", PROPOSAL_EXPIRY);
+this.records = records;
         this.shardCount = layout.getShardCount();
         this.shardsPerGroup = layout.shardsPerGroup();
         this.firstShard = groupIndex * shardsPerGroup;
         this.listener = listener;
+        records.setProposalListener(this::readProposal);
     }
+
+    /** Reads a chunk that a later record will probably assign to this group. */
+    public void stageChunk(BlobSlice chunk) { chunkReads.startRead(chunk); }
 
     /** Starts the reads of the records that have arrived, as far as the limits allow. */
     public void prefetchInput() {
@@ -104,7 +119,7 @@ public final class InputPrefetcher {
             queueReads(unreadParts.remove());
         }
         while (activeReadCount < MAX_CONCURRENT_READS && !queuedReads.isEmpty()) {
-            startRead(queuedReads.remove());
+            queuedReads.remove().run();
         }
     }
 
@@ -133,7 +148,7 @@ public final class InputPrefetcher {
         TimestampRecord record = records.pollRecord();
         if (record != null) {
             List<List<AssignedSegment>> parts =
-                    InputAssignment.assignSegments(record, shardCount, firstShard, shardsPerGroup);
+                    InputAssignment.assignSegments(record.timestamp(), record.entries(), shardCount, firstShard, shardsPerGroup);
             for (int index = 0; index < parts.size(); index++) {
                 unreadParts.add(new PendingInput(record, parts, index));
             }
@@ -145,24 +160,37 @@ public final class InputPrefetcher {
         pendingInputs.add(pending);
         pending.phaseStartNanos = clock.getNanos();
         prefetchedBytes += pending.sizeBytes;
-        Read read = null;
-        for (AssignedSegment segment : pending.segments) {
-            if (read == null || !read.canAppend(segment.slice())) {
-                read = new Read(pending, new ArrayList<>());
-                queuedReads.add(read);
-            }
-            read.segments.add(segment);
-        }
+        mergeSegments(pending.segments).forEach(read -> queuedReads.add(() -> startRead(pending, read)));
     }
 
-    private void startRead(Read read) {
+    private static List<Read> mergeSegments(List<AssignedSegment> segments) {
+        List<Read> reads = new ArrayList<>();
+        for (AssignedSegment segment : segments) {
+            if (reads.isEmpty() || !reads.getLast().canAppend(segment)) {
+                reads.add(new Read(new ArrayList<>()));
+            }
+            reads.getLast().segments.add(segment);
+        }
+        return reads;
+    }
+
+    private void readProposal(SequencerProtocol.Proposal proposal) {
+        List<AssignedSegment> segments = InputAssignment.assignSegments(proposal.timestamp(), proposal.entries(), shardCount, firstShard, shardsPerGroup).getFirst();
+        mergeSegments(segments).stream()
+                .filter(read -> !read.isStaged())
+                .limit(MAX_CONCURRENT_READS)
+                .forEach(read -> proposalReads.startRead(read.getSlice()));
+    }
+
+    private void startRead(PendingInput pending, Read read) {
         BlobSlice slice = read.getSlice();
         activeReadCount++;
-        blobs.readUntilDone(slice, Lane.LIVE, bytes -> {
+        StagedReads source = read.isStaged() ? chunkReads : proposalReads;
+ blobs.readUntilDone(() -> source.takeRead(slice), bytes -> {
             activeReadCount--;
             for (AssignedSegment segment : read.segments) {
                 int offset = segment.slice().offset() - slice.offset();
-                read.pending.input.segments.add(new FetchedSegment(
+                pending.input.segments.add(new FetchedSegment(
                         segment.shardIndex(),
                         segment.order(),
                         segment.skipCount(),
@@ -170,9 +198,9 @@ public final class InputPrefetcher {
                         offset,
                         segment.slice().length()));
             }
-            if (read.pending.isComplete()) {
-                readTimer.recordSince(read.pending.phaseStartNanos);
-                read.pending.phaseStartNanos = clock.getNanos();
+            if (pending.isComplete()) {
+                readTimer.recordSince(pending.phaseStartNanos);
+                pending.phaseStartNanos = clock.getNanos();
             }
             prefetchInput();
             listener.run();

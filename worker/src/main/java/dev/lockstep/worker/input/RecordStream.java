@@ -1,5 +1,6 @@
 package dev.lockstep.worker.input;
 
+import dev.lockstep.sequencer.protocol.SequencerProtocol;
 import dev.lockstep.core.CatchUpSteps;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
@@ -39,7 +40,9 @@ public final class RecordStream implements AutoCloseable {
     private final int groupIndex;
     private final Runnable listener;
     private Consumer<StoredCatalog> catalogListener = _ -> {};
-    private final Cancellable subscription;
+    private Consumer<SequencerProtocol.Proposal> proposalListener = _ -> {};
+private final Cancellable subscription;
+private final Cancellable proposalSubscription;
     private final TreeMap<Long, TimestampRecord> recordsByPrevious = new TreeMap<>();
     private List<Address> children;
     private long deliveredTimestamp;
@@ -71,7 +74,11 @@ public final class RecordStream implements AutoCloseable {
         this.latestTimestamp = startTimestamp;
         this.nextFetchMillis = getNowMillis();
         this.subscription = GroupTree.isRoot(groupIndex) ? sequencers.followRecords(this::handleRecord) : () -> {};
+        this.proposalSubscription = sequencers.followProposals(this::handleProposal);
     }
+
+    /** Passes to {@code receiver} the proposals that follow the last delivered record. They are not committed. */
+    void setProposalListener(Consumer<SequencerProtocol.Proposal> receiver) { proposalListener = receiver; }
 
     /** Passes each catalog change to {@code receiver} as it arrives, which may be long before its delivery. */
     public void setCatalogListener(Consumer<StoredCatalog> receiver) {
@@ -146,7 +153,10 @@ public final class RecordStream implements AutoCloseable {
 
     @Override
     public void close() {
-        subscription.cancel();
+        subscription.cancel(); proposalSubscription.cancel(); }
+
+    private void handleProposal(SequencerProtocol.Proposal proposal) {
+        if (proposal.previousTimestamp() == deliveredTimestamp) { proposalListener.accept(proposal); }
     }
 
     private void forwardRecord(TimestampRecord record) {
