@@ -77,6 +77,10 @@ final class FieldCodecs {
     static final FieldCodecs UNTAGGED_MEMBERS = new FieldCodecs(false);
 
     private final boolean includesTaggedMembers;
+    private final ClassValue<FieldCodec> recordCodecs = new ClassValue<>() {
+        @Override
+        protected FieldCodec computeValue(Class<?> type) { return RecordCodecGenerator.generateCodec(type, FieldCodecs.this); }
+    };
 
     private FieldCodecs(boolean includesTaggedMembers) {
         this.includesTaggedMembers = includesTaggedMembers;
@@ -96,7 +100,7 @@ final class FieldCodecs {
     FieldCodec forType(Type type) {
         return switch (type) {
             case Class<?> enumeration when enumeration.isEnum() -> forEnum(enumeration.getEnumConstants());
-            case Class<?> record when record.isRecord() -> new RecordFieldCodec(record, this);
+            case Class<?> record when record.isRecord() -> recordCodecs.get(record);
             case Class<?> simple
             when SIMPLE_CODECS.containsKey(Primitives.wrap(simple)) ->
                 requireNonNull(SIMPLE_CODECS.get(Primitives.wrap(simple)));

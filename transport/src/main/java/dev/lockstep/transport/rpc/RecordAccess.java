@@ -76,7 +76,9 @@ final class RecordAccess {
         return Objects.requireNonNull(invokeHandle(constructor, values));
     }
 
-    private static Object getDefaultValue(RecordComponent component) {
+    static boolean isNullable(RecordComponent component) { return component.getAnnotatedType().isAnnotationPresent(Nullable.class); }
+
+static Object getDefaultValue(RecordComponent component) {
         Class<?> type = component.getType();
         if (type.isArray()) {
             return Array.newInstance(type.getComponentType(), 0);
@@ -96,8 +98,7 @@ final class RecordAccess {
         accessor.setAccessible(true);
         return new Component(
                 component,
-                MethodHandles.lookup().unreflect(accessor).asType(UNARY),
-                component.getAnnotatedType().isAnnotationPresent(Nullable.class));
+                MethodHandles.lookup().unreflect(accessor).asType(UNARY), isNullable(component));
     }
 
     private static @Nullable Object invokeHandle(MethodHandle handle, Object argument) {
