@@ -1,5 +1,6 @@
 package dev.lockstep.sequencer;
 
+import dev.lockstep.transport.rpc.MessageType;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.sequencer.protocol.SequencerProtocol;
@@ -131,7 +132,10 @@ final class LeaderChannel {
         return call.result;
     }
 
-    private void schedulePoll() {
+    /** Sends {@code message} once to the leader, if one is known. */
+    <M> void sendMessage(MessageType<M> type, M message) { if (leader != null) { messenger.send(leader, type, message); } }
+
+private void schedulePoll() {
         if (!isPollScheduled && !pendingCalls.isEmpty()) {
             isPollScheduled = true;
             environment.getScheduler().schedule(POLL_INTERVAL, () -> {

@@ -148,7 +148,15 @@ private final long incarnation;
         return batchInterval;
     }
 
-    /** Returns false while {@link #submit} would be refused, so that the caller need not write the blob. */
+    /** Sets the only receiver of the leader's requests for input. */
+    public void setBatchRequestHandler(Consumer<SequencerProtocol.BatchRequest> handler) {
+        messenger.register(SequencerProtocol.BATCH_REQUEST, (_, request) -> handler.accept(request));
+    }
+
+    /** Tells the leader that a batch has been passed to {@link #submit}. The message may be lost. */
+    public void reportBatchEnd(SequencerProtocol.BatchEnd end) { channel.sendMessage(SequencerProtocol.BATCH_END, end); }
+
+/** Returns false while {@link #submit} would be refused, so that the caller need not write the blob. */
     public boolean isAcceptingSubmissions() {
         return session.isAccepting();
     }

@@ -325,7 +325,11 @@ public final class SequencerNode {
                 SequencerProtocol.PAUSE_INPUT,
                 (leader, pause) ->
                         leader.getIssuer().pauseInput(pause.pauseId()).thenApply(_ -> new Empty()));
-        messenger.register(SequencerProtocol.RESUME_INPUT, (_, pause) -> {
+        messenger.register(SequencerProtocol.BATCH_END, (source, end) -> {
+            Leadership leader = getLeadership();
+            if (leader != null) { leader.getIssuer().handleBatchEnd(source, end); }
+        });
+messenger.register(SequencerProtocol.RESUME_INPUT, (_, pause) -> {
             Leadership leader = getLeadership();
             if (leader != null) {
                 leader.getIssuer().resumeInput(pause.pauseId());

@@ -1,5 +1,7 @@
 package dev.lockstep.gateway.ingest;
 
+import dev.lockstep.sequencer.SequencerClient;
+import java.util.ArrayList;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
 import com.google.common.primitives.Bytes;
@@ -18,14 +20,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
- * Writes segments to the log. Small segments share a blob, so that the cost of fsyncs and messages does not grow with
+ * Writes segments to the log. The small segments of a batch share a blob, so that the cost of fsyncs and messages does not grow with
  * the number of producers. Large ones get blobs of their own, only a few at a time, and small ones overtake them.
  * A stream's segments are adjacent in a shared blob, as they are in the timestamp, so that workers read them together.
  * Confined to the event loop.
  */
 final class BlobWriter {
-    private static final long MIN_BLOB_SPACING_NANOS = Duration.ofMillis(3).toNanos();
-    private static final long MAX_BLOB_SPACING_NANOS = Duration.ofMillis(12).toNanos();
+    
     private static final int LARGE_SEGMENT_BYTES = 48 << 10;
     private static final int SHARED_BLOB_BYTES = 512 << 10;
     private static final int MAX_SHARED_WRITE_COUNT = 8;
@@ -38,35 +39,37 @@ final class BlobWriter {
 
     private final Environment environment;
     private final LogClient log;
-    private final Supplier<Duration> batchInterval;
+    private final BatchScheduler scheduler;
     private final StageTimer batchTimer;
     private final StageTimer writeTimer;
     private final Deque<Item> smallItems = new ArrayDeque<>();
     private final Deque<Item> largeItems = new ArrayDeque<>();
-    private int sharedWriteCount;
+    private final List<CompletableFuture<BlobSlice>> openBatchSlices = new ArrayList<>();
+private int sharedWriteCount;
     private int largeWriteCount;
     private long largeWriteBytes;
     private long smallItemBytes;
-    private long nextSharedWriteNanos;
-    private boolean isTimerSet;
+    /** The number of leading {@link #smallItems} whose batch is closed. */
+    private int closedItemCount;
 
-    BlobWriter(Environment environment, LogClient log, Supplier<Duration> batchInterval) {
+    BlobWriter(Environment environment, SequencerClient sequencer) {
         this.environment = environment;
-        this.log = log;
-        this.batchInterval = batchInterval;
+        this.log = sequencer.getLogClient();
+        this.scheduler = new BatchScheduler(environment, sequencer::getBatchInterval, this::writeBatch, sequencer::reportBatchEnd);
         this.batchTimer = LatencyStage.BATCH.createTimer(environment);
         this.writeTimer = LatencyStage.LOG_WRITE.createTimer(environment);
-        this.nextSharedWriteNanos = environment.getClock().getNanos();
-    }
+        sequencer.setBatchRequestHandler(scheduler::handleRequest); }
+
+ BatchScheduler getScheduler() { return scheduler; }
 
     /** Completes once a majority of the segment's copies is durable. */
-    CompletableFuture<BlobSlice> writeSegment(IngestStream stream, byte[] bytes) {
+    CompletableFuture<BlobSlice> writeSegment(IngestStream stream, byte[] bytes, boolean isSynchronous) {
 
         Item item = new Item(stream, bytes, environment.getClock().getNanos(), new CompletableFuture<>());
 
         if (bytes.length < LARGE_SEGMENT_BYTES) {
             smallItems.add(item);
-            smallItemBytes += bytes.length;
+            smallItemBytes += bytes.length; openBatchSlices.add(item.slice()); scheduler.addSegment(isSynchronous);
         } else {
             largeItems.add(item);
         }
@@ -87,23 +90,15 @@ final class BlobWriter {
                 largeWriteBytes -= item.bytes().length;
             });
         }
-        while (sharedWriteCount < MAX_SHARED_WRITE_COUNT && smallItemBytes >= SHARED_BLOB_BYTES) {
-            writeSharedBlob();
-        }
-        if (!isTimerSet && sharedWriteCount < MAX_SHARED_WRITE_COUNT && !smallItems.isEmpty()) {
-            isTimerSet = true;
-            long delayNanos =
-                    Math.max(0, nextSharedWriteNanos - environment.getClock().getNanos());
-            environment.getScheduler().schedule(Duration.ofNanos(delayNanos), this::handleTimer);
-        }
-    }
+        while (sharedWriteCount < MAX_SHARED_WRITE_COUNT && (closedItemCount > 0 || smallItemBytes >= SHARED_BLOB_BYTES)) { writeSharedBlob(); } }
 
-    private void handleTimer() {
-        isTimerSet = false;
-        if (sharedWriteCount < MAX_SHARED_WRITE_COUNT && !smallItems.isEmpty()) {
-            writeSharedBlob();
-        }
+    private CompletableFuture<?> writeBatch() {
+        CompletableFuture<?> written = CompletableFuture.allOf(openBatchSlices.toArray(CompletableFuture<?>[]::new));
+        openBatchSlices.clear();
+        closedItemCount = smallItems.size();
         startWrites();
+        // The streams' own callbacks on the last slice may run after this one.
+        return written.whenCompleteAsync((_, _) -> {}, environment.getScheduler());
     }
 
     private void writeSharedBlob() {
@@ -116,8 +111,7 @@ final class BlobWriter {
             sizeBytes += item.bytes().length;
         }
         smallItemBytes -= sizeBytes;
-        nextSharedWriteNanos = environment.getClock().getNanos()
-                + Math.clamp(batchInterval.get().toNanos(), MIN_BLOB_SPACING_NANOS, MAX_BLOB_SPACING_NANOS);
+        closedItemCount = Math.max(0, closedItemCount - itemsByStream.size());
         sharedWriteCount++;
         List<Item> items = List.copyOf(itemsByStream.values());
         writeBlob(

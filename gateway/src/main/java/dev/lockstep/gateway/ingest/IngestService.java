@@ -53,7 +53,8 @@ public final class IngestService {
     private final Counter transactionCounter;
     private final Counter byteCounter;
     private final Timer submissionTimer;
-    private volatile DroppedTables droppedTables = DroppedTables.EMPTY;
+    private int submittedEntryCount;
+private volatile DroppedTables droppedTables = DroppedTables.EMPTY;
     private CompletableFuture<?> droppedTableLoad = completedFuture(null);
     private boolean isSubmissionScheduled;
     private long submissionNumber;
@@ -64,7 +65,7 @@ public final class IngestService {
         this.catalogs = catalogs;
         this.epochs = new ProducerEpochs(environment, sequencer);
         this.admission = new WriteAdmission(environment);
-        this.blobWriter = new BlobWriter(environment, sequencer.getLogClient(), sequencer::getBatchInterval);
+        this.blobWriter = new BlobWriter(environment, sequencer);
         this.retryHasher = new RetryHasher(this, sequencer.getLogClient());
         this.lastStreamId = new AtomicLong(environment.getRandom().nextLong(Long.MAX_VALUE / 2));
         environment.getMetrics().gauge("lockstep.gateway.ingest.memory.bytes", memory, IngestMemory::getUsedBytes);
@@ -223,16 +224,22 @@ public final class IngestService {
         List<Submission> batch = List.copyOf(submissions);
         submissions.clear();
         if (!batch.isEmpty()) {
-            long startNanos = environment.getClock().getNanos();
+            long startNanos = environment.getClock().getNanos(); submittedEntryCount += batch.size();
             environment.whenComplete(
-                    sequencer.submit(batch.stream().map(Submission::entry).toList(), catalog.getVersion()),
-                    outcomes -> completeSubmissions(batch, outcomes, startNanos),
+                    sequencer.submit(batch.stream().map(Submission::entry).toList(), catalog.getVersion()).whenComplete((_, _) -> finishSubmission(batch.size(), startNanos)),
+                    outcomes -> completeSubmissions(batch, outcomes),
                     failure -> batch.forEach(submission -> submission.outcome().completeExceptionally(failure)));
         }
     }
 
-    private void completeSubmissions(List<Submission> batch, List<EntryOutcome> outcomes, long startNanos) {
-        submissionTimer.record(environment.getClock().getNanos() - startNanos, TimeUnit.NANOSECONDS);
+    private void finishSubmission(int entryCount, long startNanos) {
+        long durationNanos = environment.getClock().getNanos() - startNanos;
+        submissionTimer.record(durationNanos, TimeUnit.NANOSECONDS);
+        blobWriter.getScheduler().recordAcknowledgment(submittedEntryCount, durationNanos);
+        submittedEntryCount -= entryCount;
+    }
+
+    private void completeSubmissions(List<Submission> batch, List<EntryOutcome> outcomes) {
         for (int index = 0; index < batch.size(); index++) {
             if (outcomes.get(index) instanceof EntryOutcome.Accepted) {
                 transactionCounter.increment(batch.get(index).entry().getAppliedCount());

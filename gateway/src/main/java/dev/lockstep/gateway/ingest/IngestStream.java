@@ -1,5 +1,6 @@
 package dev.lockstep.gateway.ingest;
 
+import java.util.concurrent.Executor;
 import dev.lockstep.log.BlobSlice;
 import static dev.lockstep.change.ChangeSegmentBuilder.MAX_SEGMENT_BYTES;
 import static java.util.Objects.requireNonNull;
@@ -39,6 +40,7 @@ public final class IngestStream {
     private static final int MAX_CHUNK_COUNT = 1 << 15;
     private static final long MAX_UPLOAD_MILLIS = Duration.ofMinutes(10).toMillis();
     private static final long WINDOW_BYTES = 2 << 20;
+ private static final int MAX_LAZY_SEGMENT_BYTES = 32 << 10;
 
     /** Bounds the number of tiny entries in the window too. */
     private static final long ENTRY_OVERHEAD_BYTES = 512;
@@ -166,8 +168,9 @@ public final class IngestStream {
             return end.copy();
         }
         CompletableFuture<Void> capacity = new CompletableFuture<>();
-        service.environment.getScheduler().execute(() -> {
-            capacityWaiters.add(capacity);
+        // The Java client's session does not wait for the capacity of each segment.
+        Executor executor = hasClientStream && segment.bytes().length <= MAX_LAZY_SEGMENT_BYTES ? service.blobWriter.getScheduler()::executeBeforeClose : service.environment.getScheduler();
+        executor.execute(() -> { capacityWaiters.add(capacity);
             CompletableFuture<?> stored =
                     isAcceptingInput() ? addSegment(segment, isLast, refusal) : completedFuture(null);
             stored.whenComplete((_, _) -> segmentMemory.close());
@@ -242,9 +245,10 @@ public final class IngestStream {
 
     /** Writes a chunk to the log. If its entry is refused, a producer's chunk is hashed instead. */
     private void storeChunk(PendingEntry entry, byte[] bytes, long releasedWindowBytes) {
-        CompletableFuture<PendingEntry.Chunk> saved = entry.refusal != null
+        boolean isSynchronous = producerId == null && entries.size() <= 1 && entry.transactionCount <= 1;
+CompletableFuture<PendingEntry.Chunk> saved = entry.refusal != null
                 ? failedFuture(entry.refusal)
-                : service.blobWriter.writeSegment(this, bytes).thenApply(PendingEntry.SavedChunk::new);
+                : service.blobWriter.writeSegment(this, bytes, isSynchronous).thenApply(PendingEntry.SavedChunk::new);
         CompletableFuture<PendingEntry.Chunk> stored = saved.exceptionallyCompose(failure -> {
             entry.refuse(LockstepException.from(failure));
             return resolver == null || state == State.CLOSED

@@ -73,7 +73,7 @@ public final class Leadership {
         this.registry = new NodeRegistry(replica, state, directory);
         this.logMembership = new LogMembership(directory, configuration);
         Pacer pacer = new Pacer(environment.getClock(), configuration.timestampInterval(), directory::getNodeCount);
-        this.issuer = new TimestampIssuer(environment, configuration, replica, state, followers, pacer);
+        this.issuer = new TimestampIssuer(messenger, configuration, replica, state, followers, pacer);
         this.archiveExport = new ArchiveExport(environment, state);
         this.archiveImport = new ArchiveImport(this, replica, state, followers, configuration.retention());
         this.membershipTimer = environment.getScheduler().scheduleRepeating(MEMBERSHIP_INTERVAL, this::updateMembers);

@@ -1,5 +1,9 @@
 package dev.lockstep.sequencer.leader;
 
+import dev.lockstep.transport.Address;
+import dev.lockstep.sequencer.protocol.SequencerProtocol;
+import java.util.Objects;
+import dev.lockstep.transport.rpc.Messenger;
 import com.google.common.primitives.Longs;
 import dev.lockstep.core.CatalogDifference;
 import dev.lockstep.core.Pools;
@@ -53,7 +57,8 @@ public final class TimestampIssuer {
     private final RecordFollowers followers;
     private final SubmissionQueue submissions;
     private final StageTimer commitTimer;
-    private final Pacer pacer;
+    private final BatchCollector batches;
+private final Pacer pacer;
     private final PoolSchedule pools;
     private final RecordBudget budget;
     private final RecordBudget catalogBudget;
@@ -70,14 +75,14 @@ public final class TimestampIssuer {
     private long timerDueMillis = Pacer.NEVER;
     private Cancellable timer = () -> {};
 
-    TimestampIssuer(
-            Environment environment,
+    TimestampIssuer(Messenger messenger,
             SequencerConfiguration configuration,
             RaftReplica replica,
             SequencerState state,
             RecordFollowers followers,
             Pacer pacer) {
-        this.environment = environment;
+        this.environment = messenger.getEnvironment();
+ this.batches = new BatchCollector(messenger);
         this.configuration = configuration;
         this.replica = replica;
         this.state = state;
@@ -97,7 +102,12 @@ public final class TimestampIssuer {
         return result;
     }
 
-    /** Catalog changes bypass the backlog limit, so that a view that stalls the workers can be dropped. */
+    public void handleBatchEnd(Address gateway, SequencerProtocol.BatchEnd end) {
+        batches.recordBatchEnd(gateway, end, getNowMillis());
+        issueWhenDue();
+    }
+
+/** Catalog changes bypass the backlog limit, so that a view that stalls the workers can be dropped. */
     public CompletableFuture<CatalogChangeResponse> changeCatalog(CatalogChange change) {
         // A malformed difference must fail this request, not every member that applies it.
         CatalogDifference difference = CatalogDifference.decode(change.bytes());
@@ -172,7 +182,12 @@ public final class TimestampIssuer {
             return;
         }
         long nowMillis = getNowMillis();
-        // A change must not commit long after its client has timed out.
+        if (nowMillis < batches.getDeadlineMillis()) {
+            setTimer(batches.getDeadlineMillis());
+            return;
+        }
+        Long collectionStartMillis = batches.finishCollection(nowMillis);
+// A change must not commit long after its client has timed out.
         catalogChanges
                 .values()
                 .removeIf(pending -> nowMillis - pending.receivedMillis() > SubmissionQueue.EXPIRY_MILLIS);
@@ -183,7 +198,8 @@ public final class TimestampIssuer {
                 && isWithinBudget
                 && !pacer.isBacklogFull()
                 && state.getRetainedRecordBytes() < RecordBudget.MAX_RETAINED_BYTES;
-        boolean hasWork = hasCatalogChange
+        boolean isCollectionNeeded = isAdmitting && collectionStartMillis == null && batches.hasRegisteredGateway();
+boolean hasWork = isCollectionNeeded || hasCatalogChange
                 || nextControl.length > 0
                 || (pools.hasControl() && followers.getReadyTimestamp() >= state.getLatestTimestamp())
                 || (isAdmitting && submissions.hasReadySubmission());
@@ -203,7 +219,7 @@ public final class TimestampIssuer {
         } else {
             dueMillis = pacer.getDueMillis(
                     hasWork,
-                    isAdmitting && submissions.hasOnlySynchronousInput(),
+                    isAdmitting && !isCollectionNeeded && submissions.hasOnlySynchronousInput(),
                     Pacer.isCatchingUp(state.getLatestTimestamp(), wallMillis));
         }
         long wakeMillis = Longs.min(
@@ -220,12 +236,16 @@ public final class TimestampIssuer {
                     isNearEnd ? List.of() : submissions.selectOverdueRefusals(),
                     null,
                     List.of());
+        } else if (dueMillis <= nowMillis && isCollectionNeeded) {
+            batches.requestBatches(nowMillis, pacer.getIntervalMillis());
+            setTimer(batches.getDeadlineMillis());
         } else if (dueMillis <= nowMillis) {
             selectWork(
                     timestamp,
                     wallMillis,
                     isAdmitting && submissions.hasReadySubmission(),
                     hasCatalogChange ? catalogChanges.values().iterator().next() : null);
+ pacer.setIntervalStartMillis(Objects.requireNonNullElse(collectionStartMillis, nowMillis));
         } else if (wakeMillis < timerDueMillis) {
             setTimer(wakeMillis);
         }
@@ -253,7 +273,7 @@ public final class TimestampIssuer {
                 pending == null ? List.of() : pending.pools);
     }
 
-    private void setTimer(long dueMillis) {
+    private void setTimer(long dueMillis) { if (dueMillis == timerDueMillis) { return; }
         timer.cancel();
         timerDueMillis = dueMillis;
         timer = environment.getScheduler().schedule(Duration.ofMillis(dueMillis - getNowMillis()), () -> {

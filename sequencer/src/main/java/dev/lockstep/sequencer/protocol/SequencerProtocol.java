@@ -106,6 +106,17 @@ public final class SequencerProtocol {
     /** The input that the leader is committing. The record may have other entries, or never be committed. */
     public record Proposal(long timestamp, long previousTimestamp, List<InputEntry> entries) {}
 
+/** Asks a gateway to submit its input, because a timestamp is due. It may hold later input for {@code maxHoldMillis}. */
+    public record BatchRequest(long maxHoldMillis) {}
+
+    /**
+     * Follows the submission of a gateway's batch.
+     *
+     * @param isResponse whether a {@link BatchRequest} has closed the batch
+     * @param expectsRequest whether the leader should request another batch before its next timestamp
+     */
+    public record BatchEnd(boolean isResponse, boolean expectsRequest) {}
+
 /** Consecutive records. */
     public record FetchResponse(List<TimestampRecord> records) {}
 
@@ -188,6 +199,8 @@ public final class SequencerProtocol {
     public static final MessageType<Presence> PRESENCE = MessageType.of(223, Lane.LIVE, Presence.class);
     public static final MessageType<TimestampRecord> RECORD = MessageType.of(222, Lane.LIVE, TimestampRecord.class);
  public static final MessageType<Proposal> PROPOSAL = MessageType.of(661, Lane.LIVE, Proposal.class);
+ public static final MessageType<BatchRequest> BATCH_REQUEST = MessageType.of(662, Lane.LIVE, BatchRequest.class);
+ public static final MessageType<BatchEnd> BATCH_END = MessageType.of(663, Lane.LIVE, BatchEnd.class);
 
     /** The interval at which a follower of the records renews its lease. */
     public static final Duration LEASE_RENEWAL_INTERVAL = Duration.ofMillis(500);

@@ -2,8 +2,9 @@ package dev.lockstep.transport.runtime;
 
 import dev.lockstep.transport.Cancellable;
 import dev.lockstep.transport.Scheduler;
-import io.netty.channel.EventLoop;
+import io.netty.channel.SingleThreadEventLoop;
 import java.time.Duration;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -11,18 +12,27 @@ import java.util.function.Consumer;
 
 /** A {@link Scheduler} on the Netty event loop that also does the node's network I/O. */
 final class EventLoopScheduler implements Scheduler {
-    private final EventLoop loop;
+    private final SingleThreadEventLoop loop;
     private final Consumer<Throwable> onFailure;
 
-    EventLoopScheduler(EventLoop loop, Consumer<Throwable> onFailure) {
+    EventLoopScheduler(SingleThreadEventLoop loop, Consumer<Throwable> onFailure) {
         this.loop = loop;
         this.onFailure = onFailure;
     }
 
     @Override
     public void execute(Runnable task) {
+        submitTask(loop, task);
+    }
+
+    @Override
+    public void executeLazily(Runnable task) {
+        submitTask(loop::lazyExecute, task);
+    }
+
+    private void submitTask(Executor executor, Runnable task) {
         try {
-            loop.execute(() -> runGuarded(task));
+            executor.execute(() -> runGuarded(task));
         } catch (RejectedExecutionException _) {
             // The node is closed, and its remaining tasks are dropped as they would be by a crash.
         }
