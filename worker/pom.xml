@@ -19,6 +19,10 @@
       <artifactId>lockstep-sequencer</artifactId>
     </dependency>
     <dependency>
+      <groupId>com.github.luben</groupId>
+      <artifactId>zstd-jni</artifactId>
+    </dependency>
+    <dependency>
       <groupId>dev.lockstep</groupId>
       <artifactId>lockstep-sql</artifactId>
       <scope>test</scope>

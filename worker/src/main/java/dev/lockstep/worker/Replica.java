@@ -147,7 +147,7 @@ final class Replica implements ReplicaSupervisor.Listener {
         history = new FeedHistory(
                 environment.getClock(),
                 blobs,
-                context.historyFilter(),
+                context.historyThreads(),
                 configuration.historyBufferBytes(),
                 new FeedHistory.Callbacks(
                         this::startNextStep, pendingRetentions::isDropped, context.coordinator()::reportFullDisks));

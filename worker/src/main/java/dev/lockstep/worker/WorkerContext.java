@@ -9,7 +9,7 @@ import dev.lockstep.transport.rpc.Messenger;
 import dev.lockstep.worker.checkpoint.PartAccess;
 import dev.lockstep.worker.coordinator.CoordinatorClient;
 import dev.lockstep.worker.exchange.ExchangeSpool;
-import dev.lockstep.worker.history.HistoryFilter;
+import dev.lockstep.worker.history.HistoryThreads;
 import dev.lockstep.worker.rpc.ReplicaCaller;
 import dev.lockstep.worker.shard.ReplicaSupervisor;
 import dev.lockstep.worker.shard.ShardThread;
@@ -29,7 +29,7 @@ record WorkerContext(
         SequencerClient sequencers,
         CoordinatorClient coordinator,
         ReplicaCaller caller,
-        HistoryFilter historyFilter,
+        HistoryThreads historyThreads,
         ExchangeSpool exchangeSpool,
         ObjectCache cache,
         WorkerConfiguration configuration,

@@ -18,7 +18,7 @@ import dev.lockstep.worker.exchange.Exchange;
 import dev.lockstep.worker.exchange.ExchangeMessage;
 import dev.lockstep.worker.exchange.ExchangeSpool;
 import dev.lockstep.worker.exchange.ExchangeStatus;
-import dev.lockstep.worker.history.HistoryFilter;
+import dev.lockstep.worker.history.HistoryThreads;
 import dev.lockstep.worker.history.HistoryPage;
 import dev.lockstep.worker.history.HistoryRequest;
 import dev.lockstep.worker.input.RecordMessage;
@@ -71,7 +71,7 @@ public final class WorkerNode {
                 sequencers,
                 new CoordinatorClient(messenger, sequencers).selectPool(configuration.getPool()),
                 new ReplicaCaller(messenger),
-                new HistoryFilter(messenger.getEnvironment(), Math.ceilDiv(configuration.threadCount(), 2)),
+                new HistoryThreads(messenger.getEnvironment(), Math.ceilDiv(configuration.threadCount(), 2)),
                 new ExchangeSpool(messenger.getEnvironment()),
                 new ObjectCache(
                         messenger.getEnvironment(), configuration.storage().cacheLimitBytes()),

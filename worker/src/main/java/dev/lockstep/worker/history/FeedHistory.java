@@ -56,7 +56,7 @@ public final class FeedHistory implements AutoCloseable {
 
     private final ServiceTime serviceTime;
     private final ObjectClient blobs;
-    private final HistoryFilter filter;
+    private final HistoryThreads threads;
     private long budgetBytes;
     private final Callbacks callbacks;
     private final List<HistoryChunk> chunks = new ArrayList<>();
@@ -85,10 +85,10 @@ public final class FeedHistory implements AutoCloseable {
     private @Nullable UploadWaiter waiter;
 
     /** Keeps about {@code budgetBytes} of unsaved chunks. */
-    public FeedHistory(Clock clock, ObjectClient blobs, HistoryFilter filter, long budgetBytes, Callbacks callbacks) {
+    public FeedHistory(Clock clock, ObjectClient blobs, HistoryThreads threads, long budgetBytes, Callbacks callbacks) {
         this.serviceTime = new ServiceTime(clock);
         this.blobs = blobs;
-        this.filter = filter;
+        this.threads = threads;
         this.budgetBytes = budgetBytes;
         this.callbacks = callbacks;
     }
@@ -149,9 +149,11 @@ public final class FeedHistory implements AutoCloseable {
         serviceMillis += elapsedMillis;
         openDurationMillis += elapsedMillis;
         openTimestamps.add(output);
-        openBytes += output.getSizeBytes();
+        long sizeBytes = output.getSizeBytes();
+ openBytes += sizeBytes;
         completedTimestamp = output.timestamp();
-        if (openBytes >= CHUNK_BYTES) {
+        // An array just above this size would take a second heap region.
+ if (openBytes + sizeBytes >= CHUNK_BYTES) {
             sealChunk();
         }
     }
@@ -160,7 +162,8 @@ public final class FeedHistory implements AutoCloseable {
     public void sealChunk() {
         if (!openTimestamps.isEmpty()) {
             chunks.add(HistoryChunk.seal(openTimestamps, openDurationMillis, serviceMillis, policy));
-            cacheChunk(chunks.getLast());
+            chunks.getLast().sections().forEach(section -> section.startEncoding(threads));
+cacheChunk(chunks.getLast());
             openTimestamps.clear();
             openBytes = 0;
             openDurationMillis = 0;
@@ -289,7 +292,7 @@ public final class FeedHistory implements AutoCloseable {
             List<HistoryChunk> found, ViewSelection selection, long cursor, long maxBytes) {
         return Futures.collectAll(found.stream()
                         .map(chunk -> chunk.fetch(blobs, selection.views(), cursor)
-                                .thenCompose(decoder -> filter.selectRows(decoder, selection, maxBytes)))
+                                .thenCompose(decoder -> threads.selectRows(decoder, selection, maxBytes)))
                         .toList())
                 .thenApply(HistoryPage::merge);
     }
@@ -314,7 +317,7 @@ public final class FeedHistory implements AutoCloseable {
                 openTimestamps.stream()
                         .filter(entry -> entry.timestamp() > cursor)
                         .toList());
-        return filter.selectRows(() -> page, selection, maxBytes);
+        return threads.selectRows(() -> page, selection, maxBytes);
     }
 
     private HistoryManifest describeChunks(long timestamp, long checkpointServiceMillis) {
@@ -362,7 +365,14 @@ public final class FeedHistory implements AutoCloseable {
     private void startUpload(SectionUpload started) {
         upload = started;
         started.client().setFullDisksListener(this::handleFullDisks);
-        started.section().upload(started.client(), started.kind(), () -> {
+        started.section().compress(threads, compressed -> {
+            if (started.equals(upload)) { writeSection(started, compressed); }
+        });
+    }
+
+    private void writeSection(SectionUpload started, SectionCodec.EncodedSection compressed) {
+        started.client().writeObject(compressed.bytes(), started.kind(), object -> {
+            started.section().markSaved(compressed.headerBytes(), object.blobs());
             leasedUploads.add(started);
             upload = null;
             areDisksFull = false;
@@ -394,9 +404,9 @@ public final class FeedHistory implements AutoCloseable {
     private void discardExpired() {
         for (int index = 0; index < chunks.size(); index++) {
             HistoryChunk chunk = chunks.get(index);
-            chunks.set(
-                    index, chunk.discardUnsaved(serviceMillis, policy.getFullDisksPolicy(), callbacks.hasPendingDrop));
-            if (chunks.get(index).getMemoryBytes() < chunk.getMemoryBytes()) {
+            HistoryChunk remaining = chunk.discardUnsaved(serviceMillis, policy.getFullDisksPolicy(), callbacks.hasPendingDrop);
+ chunks.set(index, remaining);
+            if (chunk.sections().stream().anyMatch(section -> section.getUnsavedBytes() > 0 && !remaining.sections().contains(section))) {
                 recentChunks.clear();
             }
         }

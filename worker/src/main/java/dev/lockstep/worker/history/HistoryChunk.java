@@ -1,5 +1,6 @@
 package dev.lockstep.worker.history;
 
+import java.util.Comparator;
 import com.google.common.collect.Iterables;
 import dev.lockstep.core.ByteReader;
 import dev.lockstep.log.BlobId;
@@ -38,17 +39,17 @@ record HistoryChunk(
     /** Blocks with no more than this between them are fetched by one read. */
     private static final int MAX_READ_GAP_BYTES = 128 << 10;
 
-    private record FetchedSection(Header header, Map<Integer, ByteReader> blocksByView) {}
+    private record FetchedSection(Header header, Map<Block, ByteReader> bytesByBlock) {}
 
-    static HistoryChunk seal(
-            List<CompletedTimestamp> timestamps, long durationMillis, long endServiceMillis, RetentionPolicy policy) {
-        List<ViewSet> separateSets = policy.getSeparateViewSets();
+    static HistoryChunk seal(List<CompletedTimestamp> openTimestamps, long durationMillis, long endServiceMillis, RetentionPolicy policy) {
+        List<CompletedTimestamp> timestamps = List.copyOf(openTimestamps);
+List<ViewSet> separateSets = policy.getSeparateViewSets();
         List<HistorySection> sections = new ArrayList<>();
         separateSets.forEach(
-                views -> sections.add(new HistorySection(views, SectionCodec.encode(timestamps, views::contains))));
+                views -> sections.add(new HistorySection(views, timestamps, views::contains)));
         IntPredicate isOther =
                 viewId -> separateSets.isEmpty() || separateSets.stream().noneMatch(views -> views.contains(viewId));
-        sections.add(new HistorySection(ViewSet.EMPTY, SectionCodec.encode(timestamps, isOther)));
+        sections.add(new HistorySection(ViewSet.EMPTY, timestamps, isOther));
         return new HistoryChunk(
                 timestamps.getFirst().previousTimestamp(),
                 timestamps.getLast().timestamp(),
@@ -178,15 +179,14 @@ record HistoryChunk(
         int startIndex = (int)
                 timestamps.stream().filter(entry -> entry.timestamp() <= cursor).count();
         for (FetchedSection section : fetched) {
-            section.blocksByView.forEach(
-                    (viewId, block) -> SectionCodec.decodeBlock(viewId, block, timestamps, startIndex));
+            section.bytesByBlock.forEach((block, bytes) -> SectionCodec.decodeBlock(block, bytes, timestamps, startIndex));
         }
         return new HistoryPage(throughTimestamp, timestamps.subList(startIndex, timestamps.size()));
     }
 
     private static CompletableFuture<FetchedSection> fetchBlocks(
             ObjectClient access, HistorySection section, Header header, ViewSet views) {
-        Map<Integer, ByteReader> blocksByView = new TreeMap<>();
+        Map<Block, ByteReader> bytesByBlock = new TreeMap<>(Comparator.comparingInt(Block::viewId));
         List<CompletableFuture<Void>> reads = new ArrayList<>();
         for (List<Block> run : findRuns(header.blocks(), views)) {
             int start = run.getFirst().offset();
@@ -194,11 +194,11 @@ record HistoryChunk(
             reads.add(section.readRange(access, start, length).thenAccept(reader -> {
                 for (Block block : run) {
                     int offset = reader.getPosition() + block.offset() - start;
-                    blocksByView.put(block.viewId(), new ByteReader(reader.getArray(), offset, block.length()));
+                    bytesByBlock.put(block, new ByteReader(reader.getArray(), offset, block.length()));
                 }
             }));
         }
-        return Futures.collectAll(reads).thenApply(_ -> new FetchedSection(header, blocksByView));
+        return Futures.collectAll(reads).thenApply(_ -> new FetchedSection(header, bytesByBlock));
     }
 
     private static List<List<Block>> findRuns(List<Block> blocks, ViewSet views) {

@@ -1,5 +1,9 @@
 package dev.lockstep.worker.history;
 
+import dev.lockstep.worker.output.CompletedTimestamp;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import com.google.common.base.Suppliers;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -19,20 +23,21 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
-/** The bytes of one {@link SectionCodec section}: in memory until they are uploaded, and in the blob store afterward. */
+/** The bytes of one {@link SectionCodec} section: in memory until they are uploaded, and compressed in the blob store afterward. */
 final class HistorySection {
+    /** Uncompressed bytes, which the first thread that needs them encodes. */
+    private record UnsavedBytes(Supplier<EncodedSection> encoding, long estimatedSize) {}
 
     private final ViewSet views;
-    private final int headerBytes;
-    private final List<BlobId> blobs;
-    private byte @Nullable [] bytes;
+    private int headerBytes;
+    private List<BlobId> blobs = List.of();
+    private @Nullable UnsavedBytes bytes;
 
-    HistorySection(ViewSet views, EncodedSection encoded) {
-        this.views = views;
-        this.headerBytes = encoded.headerBytes();
-        this.blobs = new ArrayList<>();
-        this.bytes = encoded.bytes();
+    HistorySection(ViewSet views, List<CompletedTimestamp> timestamps, IntPredicate viewFilter) {
+        this(views, new UnsavedBytes(Suppliers.memoize(() -> SectionCodec.encode(timestamps, viewFilter)), SectionCodec.estimateSizeBytes(timestamps, viewFilter)));
     }
+
+    private HistorySection(ViewSet views, UnsavedBytes bytes) { this.views = views; this.bytes = bytes; }
 
     HistorySection(HistoryManifest.Section stored) {
         this.views = stored.views();
@@ -52,7 +57,8 @@ final class HistorySection {
         if (bytes == null) {
             return List.of(this);
         }
-        Header header = SectionCodec.decodeHeader(new ByteReader(bytes, 0, headerBytes));
+        EncodedSection encoded = bytes.encoding.get();
+ Header header = encoded.decodeHeader();
         ViewSet discarded = ViewSet.of(header.blocks().stream()
                 .map(Block::viewId)
                 .filter(isDiscarded::test)
@@ -63,14 +69,13 @@ final class HistorySection {
         List<Block> remaining = header.blocks().stream()
                 .filter(block -> !discarded.contains(block.viewId()))
                 .toList();
-        return List.of(
-                createExpired(discarded),
-                new HistorySection(views, SectionCodec.copyBlocks(bytes, header.timestamps(), remaining)));
+        EncodedSection copy = SectionCodec.copyBlocks(encoded.bytes(), header.timestamps(), remaining);
+ return List.of(createExpired(discarded), new HistorySection(views, new UnsavedBytes(() -> copy, copy.bytes().length)));
     }
 
     /** Returns a section that shares this one's bytes, which must not be uploaded yet, and keeps them. */
     HistorySection copyInMemory() {
-        return new HistorySection(views, new EncodedSection(requireNonNull(bytes), headerBytes));
+        return new HistorySection(views, requireNonNull(bytes));
     }
 
     ViewSet getViews() {
@@ -86,7 +91,7 @@ final class HistorySection {
     }
 
     long getUnsavedBytes() {
-        return bytes == null ? 0 : bytes.length;
+        return bytes == null ? 0 : bytes.estimatedSize;
     }
 
     /** Describes an uploaded section, as expired unless {@code isNeeded}. */
@@ -95,22 +100,26 @@ final class HistorySection {
         return new HistoryManifest.Section(views, headerBytes, isNeeded ? blobs : List.of(), 0);
     }
 
-    /** Uploads the bytes, frees the memory and runs {@code listener}. Call it once. */
-    void upload(ObjectClient access, BlobKind kind, Runnable listener) {
-        access.writeObject(requireNonNull(bytes), kind, object -> {
-            blobs.addAll(object.blobs());
-            bytes = null;
-            listener.run();
-        });
+    /** Encodes the unsaved bytes in the background, which frees the timestamps. */
+    void startEncoding(HistoryThreads threads) { threads.runEncoder(requireNonNull(bytes).encoding, _ -> {}); }
+
+    /** Passes the form in which the unsaved bytes are uploaded to {@code receiver}. */
+    void compress(HistoryThreads threads, Consumer<EncodedSection> receiver) {
+        Supplier<EncodedSection> encoding = requireNonNull(bytes).encoding;
+        threads.runEncoder(() -> SectionCodec.compressBlocks(encoding.get()), receiver);
     }
 
-    CompletableFuture<ByteReader> readHeader(ObjectClient access) {
-        return readRange(access, 0, headerBytes);
+    /** Replaces the memory by the uploaded result of {@link #compress}. */
+    void markSaved(int savedHeaderBytes, List<BlobId> savedBlobs) { headerBytes = savedHeaderBytes; blobs = savedBlobs; bytes = null; }
+
+    /** The header of unsaved bytes is returned at once, and its offsets are valid only until {@link #markSaved}. */
+CompletableFuture<ByteReader> readHeader(ObjectClient access) {
+        return readRange(access, 0, bytes == null ? headerBytes : bytes.encoding.get().headerBytes());
     }
 
     CompletableFuture<ByteReader> readRange(ObjectClient access, int offset, int length) {
         if (bytes != null) {
-            return CompletableFuture.completedFuture(new ByteReader(bytes, offset, length));
+            return CompletableFuture.completedFuture(new ByteReader(bytes.encoding.get().bytes(), offset, length));
         }
         return access.readRange(new ObjectLocator(blobs), offset, length, Lane.BULK)
                 .thenApply(ByteReader::new);

@@ -1,5 +1,7 @@
 package dev.lockstep.worker.history;
 
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdCompressCtx;
 import com.google.common.collect.Maps;
 import dev.lockstep.core.ByteReader;
 import dev.lockstep.core.ByteWriter;
@@ -24,21 +26,28 @@ import java.util.function.IntPredicate;
  * <pre>
  * header: format version
  *         | count | (timestamp, distance to the previous, active catalog version, errors, checksum) ...
- *         | count | (view id, block length) ...
+ *         | count | (view id, block length, its length before Zstandard compression or 0) ...
  * blocks: for each view in the header's order: (index of the timestamp, row count, length, rows of all shards) ...
  * </pre>
  */
 final class SectionCodec {
-    private static final int FORMAT_VERSION = 3;
+    private static final int FORMAT_VERSION = 4;
+ private static final int FIRST_COMPRESSED_VERSION = 4;
+ private static final int COMPRESSION_LEVEL = 1;
+ private static final int ESTIMATED_TIMESTAMP_BYTES = 20;
+ private static final int ESTIMATED_ERROR_BYTES = 32;
 
-    /** The version without checksums and the causes of failures. */
+    /** Compression needs two more copies of a section, which the heap may not hold after a very large timestamp. */
+ private static final int MAX_COMPRESSED_SECTION_BYTES = 32 << 20;
+
+/** The version without checksums and the causes of failures. */
     private static final int RELEASED_VERSION = 2;
 
     /** A whole section, which starts with a header of {@code headerBytes}. */
-    record EncodedSection(byte[] bytes, int headerBytes) {}
+    record EncodedSection(byte[] bytes, int headerBytes) { Header decodeHeader() { return SectionCodec.decodeHeader(new ByteReader(bytes, 0, headerBytes)); } }
 
-    /** The position of one view's deltas in a section. */
-    record Block(int viewId, int offset, int length) {}
+    /** The position of one view's deltas in a section. {@code decompressedLength} is 0 unless they are compressed. */
+ record Block(int viewId, int offset, int length, int decompressedLength) {}
 
     /** The timestamps, each with an empty and mutable list of deltas, and the blocks. */
     record Header(List<CompletedTimestamp> timestamps, List<Block> blocks) {}
@@ -88,37 +97,61 @@ final class SectionCodec {
                 }
             }
         }
-        Map<Integer, Integer> lengthsByView = Maps.transformValues(
-                entriesByView,
-                entries -> entries.stream().mapToInt(Entry::getSizeBytes).sum());
-        return buildSection(
-                timestamps,
-                lengthsByView,
+        List<Block> blocks = new ArrayList<>();
+        entriesByView.forEach((viewId, entries) -> blocks.add(new Block(viewId, 0, entries.stream().mapToInt(Entry::getSizeBytes).sum(), 0)));
+        return buildSection(timestamps, blocks,
                 section -> entriesByView.values().forEach(entries -> entries.forEach(entry -> entry.writeTo(section))));
     }
 
     /** Returns a section with the {@code timestamps} and the {@code blocks} of the section {@code source}. */
     static EncodedSection copyBlocks(byte[] source, List<CompletedTimestamp> timestamps, List<Block> blocks) {
-        Map<Integer, Integer> lengthsByView = new LinkedHashMap<>();
-        blocks.forEach(block -> lengthsByView.put(block.viewId, block.length));
-        return buildSection(
-                timestamps,
-                lengthsByView,
+        return buildSection(timestamps, blocks,
                 section -> blocks.forEach(block -> section.put(source, block.offset, block.length)));
     }
 
-    private static EncodedSection buildSection(
+    /** Returns about the size of the result of {@link #encode}. */
+    static long estimateSizeBytes(List<CompletedTimestamp> timestamps, IntPredicate viewFilter) {
+        long sizeBytes = 0;
+        for (CompletedTimestamp timestamp : timestamps) {
+            sizeBytes += ESTIMATED_TIMESTAMP_BYTES + (long) ESTIMATED_ERROR_BYTES * timestamp.errors().size();
+            for (ViewDelta delta : timestamp.deltas()) {
+                sizeBytes += viewFilter.test(delta.viewId()) ? Entry.HEADER_BYTES + delta.bytes().length : 0;
+            }
+        }
+        return sizeBytes;
+    }
+
+    /** Compresses each block of an uncompressed section by itself, unless it would not shrink. */
+    static EncodedSection compressBlocks(EncodedSection section) {
+        Header header = section.decodeHeader();
+        long capacity = header.blocks.stream().mapToLong(block -> Zstd.compressBound(block.length)).sum();
+        if (capacity > MAX_COMPRESSED_SECTION_BYTES) { return section; }
+        byte[] target = new byte[(int) capacity];
+        List<Block> blocks = new ArrayList<>();
+        int offset = 0;
+        try (ZstdCompressCtx compressor = new ZstdCompressCtx().setLevel(COMPRESSION_LEVEL)) {
+            for (Block block : header.blocks) {
+                int length = compressor.compressByteArray(target, offset, target.length - offset, section.bytes, block.offset, block.length);
+                boolean isSmaller = length < block.length;
+                if (!isSmaller) { System.arraycopy(section.bytes, block.offset, target, offset, block.length); }
+                blocks.add(new Block(block.viewId, offset, Math.min(length, block.length), isSmaller ? block.length : 0));
+                offset += blocks.getLast().length;
+            }
+        }
+        return copyBlocks(target, header.timestamps, blocks);
+    }
+
+    /** Ignores the offsets of {@code blocks}. */
+private static EncodedSection buildSection(
             List<CompletedTimestamp> timestamps,
-            Map<Integer, Integer> lengthsByView,
-            Consumer<ByteBuffer> blockWriter) {
+            List<Block> blocks, Consumer<ByteBuffer> blockWriter) {
         ByteWriter header =
                 new ByteWriter().writeVarint(FORMAT_VERSION).writeList(timestamps, SectionCodec::writeTimestamp);
-        header.writeVarint(lengthsByView.size());
+        header.writeVarint(blocks.size());
         int blocksBytes = 0;
-        for (Map.Entry<Integer, Integer> view : lengthsByView.entrySet()) {
-            int blockBytes = view.getValue();
-            header.writeVarint(view.getKey()).writeVarint(blockBytes);
-            blocksBytes = Math.addExact(blocksBytes, blockBytes);
+        for (Block block : blocks) {
+            header.writeVarint(block.viewId).writeVarint(block.length).writeVarint(block.decompressedLength);
+            blocksBytes = Math.addExact(blocksBytes, block.length);
         }
         ByteBuffer section = ByteBuffer.allocate(header.getSize() + blocksBytes).order(ByteOrder.LITTLE_ENDIAN);
         section.put(header.getArray(), 0, header.getSize());
@@ -132,14 +165,15 @@ final class SectionCodec {
         List<CompletedTimestamp> timestamps = reader.readList(_ -> readTimestamp(reader, formatVersion));
         List<Block> blocks = new ArrayList<>();
         for (int remaining = reader.readCount(); remaining > 0; remaining--) {
-            blocks.add(new Block(reader.readVarintAsInt(), offset, reader.readVarintAsInt()));
+            blocks.add(new Block(reader.readVarintAsInt(), offset, reader.readVarintAsInt(), formatVersion >= FIRST_COMPRESSED_VERSION ? reader.readVarintAsInt() : 0));
             offset += blocks.getLast().length;
         }
         return new Header(timestamps, blocks);
     }
 
     /** Adds a block's deltas, without checksums, to the timestamps from {@code startIndex} on of its chunk's header. */
-    static void decodeBlock(int viewId, ByteReader reader, List<CompletedTimestamp> timestamps, int startIndex) {
+    static void decodeBlock(Block block, ByteReader stored, List<CompletedTimestamp> timestamps, int startIndex) {
+        ByteReader reader = block.decompressedLength == 0 ? stored : new ByteReader(Zstd.decompress(stored.readRaw(block.length), block.decompressedLength));
         while (reader.hasRemaining()) {
             int timestampIndex = reader.readInt();
             int rowCount = reader.readInt();
@@ -147,7 +181,7 @@ final class SectionCodec {
             if (timestampIndex < startIndex) {
                 reader.skip(length);
             } else {
-                timestamps.get(timestampIndex).deltas().add(new ViewDelta(viewId, rowCount, 0, reader.readRaw(length)));
+                timestamps.get(timestampIndex).deltas().add(new ViewDelta(block.viewId, rowCount, 0, reader.readRaw(length)));
             }
         }
     }

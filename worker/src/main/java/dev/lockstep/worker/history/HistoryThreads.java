@@ -1,5 +1,6 @@
 package dev.lockstep.worker.history;
 
+import java.util.function.Consumer;
 import dev.lockstep.transport.Environment;
 import dev.lockstep.worker.output.CompletedTimestamp;
 import dev.lockstep.worker.output.DeltaSplitter;
@@ -11,20 +12,29 @@ import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
-/** Decodes history and cuts it to a selection on threads of its own, so that a reconnection storm delays no step. */
-public final class HistoryFilter {
+/** The threads that encode and decode history, so that neither a full chunk nor a reconnection storm delays a step. */
+public final class HistoryThreads {
     private final Environment environment;
     private final List<Executor> executors;
+ private final Executor encoder;
     private int taskCount;
 
-    public HistoryFilter(Environment environment, int threadCount) {
-        this.environment = environment;
+    public HistoryThreads(Environment environment, int threadCount) {
+        this.environment = environment; this.encoder = environment.createComputeExecutor("history-encoder");
         this.executors = IntStream.range(0, threadCount)
                 .mapToObj(index -> environment.createComputeExecutor("history-" + index))
                 .toList();
     }
 
-    /** Returns, on the event loop, the selected rows of the decoder's page until they reach {@code maxBytes}. */
+    /** Runs {@code task} on a thread that no reader uses, and passes its result to {@code receiver} on the event loop. */
+    <T> void runEncoder(Supplier<T> task, Consumer<T> receiver) {
+        encoder.execute(() -> {
+            T result = task.get();
+            environment.getScheduler().execute(() -> receiver.accept(result));
+        });
+    }
+
+/** Returns, on the event loop, the selected rows of the decoder's page until they reach {@code maxBytes}. */
     CompletableFuture<HistoryPage> selectRows(Supplier<HistoryPage> decoder, ViewSelection selection, long maxBytes) {
         Executor executor = executors.get(Math.floorMod(taskCount++, executors.size()));
         return CompletableFuture.supplyAsync(() -> cutPage(decoder.get(), selection, maxBytes), executor)
