@@ -1,12 +1,12 @@
 package dev.lockstep.sequencer;
 
-import dev.lockstep.transport.rpc.MessageType;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.sequencer.protocol.SequencerProtocol;
 import dev.lockstep.sequencer.protocol.SequencerProtocol.LeaderStatus;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.Environment;
+import dev.lockstep.transport.rpc.MessageType;
 import dev.lockstep.transport.rpc.Messenger;
 import dev.lockstep.transport.rpc.RpcType;
 import java.time.Duration;
@@ -133,9 +133,13 @@ final class LeaderChannel {
     }
 
     /** Sends {@code message} once to the leader, if one is known. */
-    <M> void sendMessage(MessageType<M> type, M message) { if (leader != null) { messenger.send(leader, type, message); } }
+    <M> void sendMessage(MessageType<M> type, M message) {
+        if (leader != null) {
+            messenger.send(leader, type, message);
+        }
+    }
 
-private void schedulePoll() {
+    private void schedulePoll() {
         if (!isPollScheduled && !pendingCalls.isEmpty()) {
             isPollScheduled = true;
             environment.getScheduler().schedule(POLL_INTERVAL, () -> {

@@ -55,7 +55,7 @@ public final class SequencerClient {
     private final LogClient logClient;
     private final List<Consumer<TimestampRecord>> recordListeners = new ArrayList<>();
     private final List<Consumer<SequencerProtocol.Proposal>> proposalListeners = new ArrayList<>();
-private final long incarnation;
+    private final long incarnation;
     private Supplier<Map<String, String>> attributes = Map::of;
     private @Nullable Address recordSource;
     private Duration heartbeatInterval = Duration.ZERO;
@@ -84,7 +84,9 @@ private final long incarnation;
         this.logClient = new LogClient(messenger);
         this.incarnation = environment.getRandom().nextLong();
         messenger.register(SequencerProtocol.RECORD, this::handleRecord);
- messenger.register(SequencerProtocol.PROPOSAL, (_, proposal) -> proposalListeners.forEach(listener -> listener.accept(proposal)));
+        messenger.register(
+                SequencerProtocol.PROPOSAL,
+                (_, proposal) -> proposalListeners.forEach(listener -> listener.accept(proposal)));
     }
 
     void joinCluster(NodeDescriptor descriptor) {
@@ -154,9 +156,11 @@ private final long incarnation;
     }
 
     /** Tells the leader that a batch has been passed to {@link #submit}. The message may be lost. */
-    public void reportBatchEnd(SequencerProtocol.BatchEnd end) { channel.sendMessage(SequencerProtocol.BATCH_END, end); }
+    public void reportBatchEnd(SequencerProtocol.BatchEnd end) {
+        channel.sendMessage(SequencerProtocol.BATCH_END, end);
+    }
 
-/** Returns false while {@link #submit} would be refused, so that the caller need not write the blob. */
+    /** Returns false while {@link #submit} would be refused, so that the caller need not write the blob. */
     public boolean isAcceptingSubmissions() {
         return session.isAccepting();
     }

@@ -327,9 +327,11 @@ public final class SequencerNode {
                         leader.getIssuer().pauseInput(pause.pauseId()).thenApply(_ -> new Empty()));
         messenger.register(SequencerProtocol.BATCH_END, (source, end) -> {
             Leadership leader = getLeadership();
-            if (leader != null) { leader.getIssuer().handleBatchEnd(source, end); }
+            if (leader != null) {
+                leader.getIssuer().handleBatchEnd(source, end);
+            }
         });
-messenger.register(SequencerProtocol.RESUME_INPUT, (_, pause) -> {
+        messenger.register(SequencerProtocol.RESUME_INPUT, (_, pause) -> {
             Leadership leader = getLeadership();
             if (leader != null) {
                 leader.getIssuer().resumeInput(pause.pauseId());

@@ -1,6 +1,5 @@
 package dev.lockstep.sequencer;
 
-import dev.lockstep.storage.LeaseUpdate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.core.CatalogDifference;
@@ -8,6 +7,7 @@ import dev.lockstep.core.ErrorCode;
 import dev.lockstep.log.BlobKind;
 import dev.lockstep.sequencer.EntryOutcome.Accepted;
 import dev.lockstep.sequencer.EntryOutcome.Mismatch;
+import dev.lockstep.storage.LeaseUpdate;
 import dev.lockstep.transport.Cancellable;
 import dev.lockstep.transport.simulation.SimulatedNetwork;
 import dev.lockstep.transport.simulation.SimulatedNode;
@@ -253,7 +253,8 @@ class SequencingTest {
             long startNanos = cluster.simulation.getNanos();
             var _ = client.getStrictTimestamp();
             cluster.updateLeases(LeaseUpdate.forRelease(Map.of()));
-            assertThat(Duration.ofNanos(cluster.simulation.getNanos() - startNanos)).isLessThan(Duration.ofMillis(15));
+            assertThat(Duration.ofNanos(cluster.simulation.getNanos() - startNanos))
+                    .isLessThan(Duration.ofMillis(15));
         }
     }
 }

@@ -112,9 +112,11 @@ public final class ObjectClient implements AutoCloseable {
     }
 
     /** Reads a slice once. */
-    public CompletableFuture<byte[]> readSlice(BlobSlice slice, Lane lane) { return store.readSlice(slice, lane); }
+    public CompletableFuture<byte[]> readSlice(BlobSlice slice, Lane lane) {
+        return store.readSlice(slice, lane);
+    }
 
-public void readUntilDone(BlobSlice slice, Lane lane, Consumer<byte[]> receiver) {
+    public void readUntilDone(BlobSlice slice, Lane lane, Consumer<byte[]> receiver) {
         readUntilDone(() -> store.readSlice(slice, lane), receiver);
     }
 

@@ -18,6 +18,8 @@ public enum LatencyStage {
     COMPUTE("lockstep.worker.step.compute"),
     /** The shards wait for the messages of other groups. */
     EXCHANGE("lockstep.worker.step.exchange"),
+    /** A worker selects and encodes the output for its subscribers. */
+    OUTPUT("lockstep.worker.output"),
     /** A gateway waits until the output's seal is durable. */
     SEAL("lockstep.gateway.seal"),
     /** A gateway queues the events of the feeds that are due. */

@@ -10,7 +10,9 @@ public interface Scheduler extends Executor {
     void execute(Runnable task);
 
     /** Like {@link #execute}, but {@code task} may wait until another task, a timer or a message wakes the event loop. */
-    default void executeLazily(Runnable task) { execute(task); }
+    default void executeLazily(Runnable task) {
+        execute(task);
+    }
 
     /** Runs {@code task} once after {@code delay} on the monotonic clock. */
     Cancellable schedule(Duration delay, Runnable task);

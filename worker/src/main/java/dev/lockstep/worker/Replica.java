@@ -185,9 +185,11 @@ final class Replica implements ReplicaSupervisor.Listener {
         return exchange;
     }
 
-    InputPrefetcher getInputs() { return inputs; }
+    InputPrefetcher getInputs() {
+        return inputs;
+    }
 
-RecordStream getRecords() {
+    RecordStream getRecords() {
         return records;
     }
 

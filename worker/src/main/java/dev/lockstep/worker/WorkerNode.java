@@ -1,6 +1,5 @@
 package dev.lockstep.worker;
 
-import dev.lockstep.worker.input.ChunkNotice;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.sequencer.NodeDescriptor;
@@ -18,9 +17,10 @@ import dev.lockstep.worker.exchange.Exchange;
 import dev.lockstep.worker.exchange.ExchangeMessage;
 import dev.lockstep.worker.exchange.ExchangeSpool;
 import dev.lockstep.worker.exchange.ExchangeStatus;
-import dev.lockstep.worker.history.HistoryThreads;
 import dev.lockstep.worker.history.HistoryPage;
 import dev.lockstep.worker.history.HistoryRequest;
+import dev.lockstep.worker.history.HistoryThreads;
+import dev.lockstep.worker.input.ChunkNotice;
 import dev.lockstep.worker.input.RecordMessage;
 import dev.lockstep.worker.output.OutputMessage;
 import dev.lockstep.worker.output.Subscription;
@@ -135,8 +135,11 @@ public final class WorkerNode {
                 ExchangeStatus.TYPE,
                 ExchangeStatus::generation,
                 (replica, source, status) -> replica.getExchange().handleStatus(source, status));
-        registerMessage(ChunkNotice.TYPE, ChunkNotice::generation, (replica, _, notice) -> replica.getInputs().stageChunk(notice.chunk()));
-registerMessage(
+        registerMessage(
+                ChunkNotice.TYPE,
+                ChunkNotice::generation,
+                (replica, _, notice) -> replica.getInputs().stageChunk(notice.chunk()));
+        registerMessage(
                 RecordMessage.TYPE,
                 RecordMessage::generation,
                 (replica, _, message) -> replica.getRecords().handleRecord(message.record()));

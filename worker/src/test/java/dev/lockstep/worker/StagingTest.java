@@ -51,7 +51,7 @@ class StagingTest {
         cluster.verifyResults();
     }
 
-private void restartWorkers() {
+    private void restartWorkers() {
         cluster.setWorkerDecorator(environment -> {
             environments.add(environment);
             return environment;

@@ -1,14 +1,13 @@
 package dev.lockstep.gateway.ingest;
 
-import dev.lockstep.transport.Cancellable;
-import java.util.function.Supplier;
-import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
-import dev.lockstep.transport.Environment;
-import java.util.function.Consumer;
-
 import dev.lockstep.sequencer.protocol.SequencerProtocol.BatchEnd;
 import dev.lockstep.sequencer.protocol.SequencerProtocol.BatchRequest;
+import dev.lockstep.transport.Cancellable;
+import dev.lockstep.transport.Environment;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * Decides when a gateway closes its batch of small segments, which it then writes and submits. Confined to the event loop.
@@ -48,7 +47,11 @@ final class BatchScheduler {
     private Cancellable timer = () -> {};
 
     /** {@code batchWriter} writes the open batch. Its future completes after the segments' submission is scheduled. */
-    BatchScheduler(Environment environment, Supplier<Duration> batchInterval, Supplier<CompletableFuture<?>> batchWriter, Consumer<BatchEnd> endReporter) {
+    BatchScheduler(
+            Environment environment,
+            Supplier<Duration> batchInterval,
+            Supplier<CompletableFuture<?>> batchWriter,
+            Consumer<BatchEnd> endReporter) {
         this.environment = environment;
         this.batchInterval = batchInterval;
         this.batchWriter = batchWriter;
@@ -60,7 +63,9 @@ final class BatchScheduler {
     void addSegment(boolean isSynchronous) {
         hasStreamInput |= !isSynchronous;
         segmentCount++;
-        if (!isHolding) { advanceTimer(getDueNanos()); }
+        if (!isHolding) {
+            advanceTimer(getDueNanos());
+        }
     }
 
     void handleRequest(BatchRequest request) {
@@ -68,7 +73,8 @@ final class BatchScheduler {
         environment.getScheduler().execute(() -> {
             if (closeBatch(true)) {
                 isHolding = true;
-                advanceTimer(getNanos() + Duration.ofMillis(request.maxHoldMillis()).toNanos());
+                advanceTimer(
+                        getNanos() + Duration.ofMillis(request.maxHoldMillis()).toNanos());
             }
         });
     }
@@ -76,7 +82,9 @@ final class BatchScheduler {
     /** Runs {@code task} on the event loop, which is not woken for it while the open batch is held anyway. Thread-safe. */
     void executeBeforeClose(Runnable task) {
         environment.getScheduler().executeLazily(task);
-        if (!isHolding) { environment.getScheduler().execute(() -> {}); }
+        if (!isHolding) {
+            environment.getScheduler().execute(() -> {});
+        }
     }
 
     /** Notes that a submission was answered after {@code durationNanos}, while {@code submittedCount} entries were in flight. */
@@ -92,14 +100,19 @@ final class BatchScheduler {
         if (hasStreamInput) {
             return lastCloseNanos + Math.clamp(batchInterval.get().toNanos(), MIN_SPACING_NANOS, MAX_SPACING_NANOS);
         }
-        return getNanos() + (segmentCount >= expectedSegmentCount ? 0 : Math.min(MAX_SPACING_NANOS, 2 * (writeNanos + submissionNanos)));
+        return getNanos()
+                + (segmentCount >= expectedSegmentCount
+                        ? 0
+                        : Math.min(MAX_SPACING_NANOS, 2 * (writeNanos + submissionNanos)));
     }
 
     private void advanceTimer(long dueNanos) {
         if (dueNanos < timerDueNanos) {
             timer.cancel();
             timerDueNanos = dueNanos;
-            timer = environment.getScheduler().schedule(Duration.ofNanos(Math.max(0, dueNanos - getNanos())), () -> closeBatch(false));
+            timer = environment
+                    .getScheduler()
+                    .schedule(Duration.ofNanos(Math.max(0, dueNanos - getNanos())), () -> closeBatch(false));
         }
     }
 
@@ -109,8 +122,12 @@ final class BatchScheduler {
         timerDueNanos = NEVER;
         isHolding = false;
         BatchEnd end = new BatchEnd(isRequested, hasStreamInput && writeNanos <= MAX_REQUESTED_WRITE_NANOS);
-        if (segmentCount > 0) { lastWrite = CompletableFuture.allOf(lastWrite, writeBatch()); }
-        if (end.isResponse() || end.expectsRequest()) { lastWrite.thenRun(() -> endReporter.accept(end)); }
+        if (segmentCount > 0) {
+            lastWrite = CompletableFuture.allOf(lastWrite, writeBatch());
+        }
+        if (end.isResponse() || end.expectsRequest()) {
+            lastWrite.thenRun(() -> endReporter.accept(end));
+        }
         return end.expectsRequest();
     }
 
@@ -122,13 +139,19 @@ final class BatchScheduler {
         hasStreamInput = false;
         segmentCount = 0;
         writingSegmentCount += closedCount;
-        return batchWriter.get().handleAsync((_, _) -> {
+        return batchWriter
+                .get()
+                .handleAsync(
+                        (_, _) -> {
                             writingSegmentCount -= closedCount;
                             long sampleNanos = Math.min(getNanos() - closeNanos, 2 * MAX_REQUESTED_WRITE_NANOS);
                             writeNanos += (sampleNanos - writeNanos) / WRITE_SMOOTHING_DIVISOR;
                             return null;
-                        }, environment.getScheduler());
+                        },
+                        environment.getScheduler());
     }
 
-    private long getNanos() { return environment.getClock().getNanos(); }
+    private long getNanos() {
+        return environment.getClock().getNanos();
+    }
 }

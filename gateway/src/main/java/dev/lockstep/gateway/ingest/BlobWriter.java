@@ -1,7 +1,5 @@
 package dev.lockstep.gateway.ingest;
 
-import dev.lockstep.sequencer.SequencerClient;
-import java.util.ArrayList;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
 import com.google.common.primitives.Bytes;
@@ -9,15 +7,15 @@ import dev.lockstep.log.BlobId;
 import dev.lockstep.log.BlobKind;
 import dev.lockstep.log.BlobSlice;
 import dev.lockstep.log.LogClient;
+import dev.lockstep.sequencer.SequencerClient;
 import dev.lockstep.transport.Environment;
 import dev.lockstep.transport.LatencyStage;
 import dev.lockstep.transport.StageTimer;
-import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 
 /**
  * Writes segments to the log. The small segments of a batch share a blob, so that the cost of fsyncs and messages does not grow with
@@ -26,7 +24,7 @@ import java.util.function.Supplier;
  * Confined to the event loop.
  */
 final class BlobWriter {
-    
+
     private static final int LARGE_SEGMENT_BYTES = 48 << 10;
     private static final int SHARED_BLOB_BYTES = 512 << 10;
     private static final int MAX_SHARED_WRITE_COUNT = 8;
@@ -45,7 +43,7 @@ final class BlobWriter {
     private final Deque<Item> smallItems = new ArrayDeque<>();
     private final Deque<Item> largeItems = new ArrayDeque<>();
     private final List<CompletableFuture<BlobSlice>> openBatchSlices = new ArrayList<>();
-private int sharedWriteCount;
+    private int sharedWriteCount;
     private int largeWriteCount;
     private long largeWriteBytes;
     private long smallItemBytes;
@@ -55,12 +53,16 @@ private int sharedWriteCount;
     BlobWriter(Environment environment, SequencerClient sequencer) {
         this.environment = environment;
         this.log = sequencer.getLogClient();
-        this.scheduler = new BatchScheduler(environment, sequencer::getBatchInterval, this::writeBatch, sequencer::reportBatchEnd);
+        this.scheduler = new BatchScheduler(
+                environment, sequencer::getBatchInterval, this::writeBatch, sequencer::reportBatchEnd);
         this.batchTimer = LatencyStage.BATCH.createTimer(environment);
         this.writeTimer = LatencyStage.LOG_WRITE.createTimer(environment);
-        sequencer.setBatchRequestHandler(scheduler::handleRequest); }
+        sequencer.setBatchRequestHandler(scheduler::handleRequest);
+    }
 
- BatchScheduler getScheduler() { return scheduler; }
+    BatchScheduler getScheduler() {
+        return scheduler;
+    }
 
     /** Completes once a majority of the segment's copies is durable. */
     CompletableFuture<BlobSlice> writeSegment(IngestStream stream, byte[] bytes, boolean isSynchronous) {
@@ -69,7 +71,9 @@ private int sharedWriteCount;
 
         if (bytes.length < LARGE_SEGMENT_BYTES) {
             smallItems.add(item);
-            smallItemBytes += bytes.length; openBatchSlices.add(item.slice()); scheduler.addSegment(isSynchronous);
+            smallItemBytes += bytes.length;
+            openBatchSlices.add(item.slice());
+            scheduler.addSegment(isSynchronous);
         } else {
             largeItems.add(item);
         }
@@ -90,7 +94,11 @@ private int sharedWriteCount;
                 largeWriteBytes -= item.bytes().length;
             });
         }
-        while (sharedWriteCount < MAX_SHARED_WRITE_COUNT && (closedItemCount > 0 || smallItemBytes >= SHARED_BLOB_BYTES)) { writeSharedBlob(); } }
+        while (sharedWriteCount < MAX_SHARED_WRITE_COUNT
+                && (closedItemCount > 0 || smallItemBytes >= SHARED_BLOB_BYTES)) {
+            writeSharedBlob();
+        }
+    }
 
     private CompletableFuture<?> writeBatch() {
         CompletableFuture<?> written = CompletableFuture.allOf(openBatchSlices.toArray(CompletableFuture<?>[]::new));

@@ -1,6 +1,5 @@
 package dev.lockstep.gateway.ingest;
 
-import dev.lockstep.worker.client.WorkerClient;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.lockstep.core.ErrorCode;
@@ -16,6 +15,7 @@ import dev.lockstep.sequencer.ProducerList;
 import dev.lockstep.sequencer.SequencedEntry;
 import dev.lockstep.sequencer.SequencerClient;
 import dev.lockstep.transport.Environment;
+import dev.lockstep.worker.client.WorkerClient;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
@@ -41,7 +41,7 @@ public final class IngestService {
     final WriteAdmission admission;
     final RetryHasher retryHasher;
     final SequencerClient sequencer;
- final WorkerClient workers;
+    final WorkerClient workers;
 
     private record Submission(InputEntry entry, CompletableFuture<EntryOutcome> outcome) {}
 
@@ -54,14 +54,16 @@ public final class IngestService {
     private final Counter byteCounter;
     private final Timer submissionTimer;
     private int submittedEntryCount;
-private volatile DroppedTables droppedTables = DroppedTables.EMPTY;
+    private volatile DroppedTables droppedTables = DroppedTables.EMPTY;
     private CompletableFuture<?> droppedTableLoad = completedFuture(null);
     private boolean isSubmissionScheduled;
     private long submissionNumber;
 
-    public IngestService(Environment environment, SequencerClient sequencer, WorkerClient workers, CatalogCache catalogs) {
+    public IngestService(
+            Environment environment, SequencerClient sequencer, WorkerClient workers, CatalogCache catalogs) {
         this.environment = environment;
-        this.sequencer = sequencer; this.workers = workers;
+        this.sequencer = sequencer;
+        this.workers = workers;
         this.catalogs = catalogs;
         this.epochs = new ProducerEpochs(environment, sequencer);
         this.admission = new WriteAdmission(environment);
@@ -224,9 +226,12 @@ private volatile DroppedTables droppedTables = DroppedTables.EMPTY;
         List<Submission> batch = List.copyOf(submissions);
         submissions.clear();
         if (!batch.isEmpty()) {
-            long startNanos = environment.getClock().getNanos(); submittedEntryCount += batch.size();
+            long startNanos = environment.getClock().getNanos();
+            submittedEntryCount += batch.size();
             environment.whenComplete(
-                    sequencer.submit(batch.stream().map(Submission::entry).toList(), catalog.getVersion()).whenComplete((_, _) -> finishSubmission(batch.size(), startNanos)),
+                    sequencer
+                            .submit(batch.stream().map(Submission::entry).toList(), catalog.getVersion())
+                            .whenComplete((_, _) -> finishSubmission(batch.size(), startNanos)),
                     outcomes -> completeSubmissions(batch, outcomes),
                     failure -> batch.forEach(submission -> submission.outcome().completeExceptionally(failure)));
         }

@@ -1,7 +1,5 @@
 package dev.lockstep.gateway.ingest;
 
-import java.util.concurrent.Executor;
-import dev.lockstep.log.BlobSlice;
 import static dev.lockstep.change.ChangeSegmentBuilder.MAX_SEGMENT_BYTES;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -11,6 +9,7 @@ import dev.lockstep.change.ChangeSegment;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.MemoryAccount;
+import dev.lockstep.log.BlobSlice;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.sequencer.EntryOutcome;
 import dev.lockstep.sequencer.InputEntry;
@@ -20,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +40,7 @@ public final class IngestStream {
     private static final int MAX_CHUNK_COUNT = 1 << 15;
     private static final long MAX_UPLOAD_MILLIS = Duration.ofMinutes(10).toMillis();
     private static final long WINDOW_BYTES = 2 << 20;
- private static final int MAX_LAZY_SEGMENT_BYTES = 32 << 10;
+    private static final int MAX_LAZY_SEGMENT_BYTES = 32 << 10;
 
     /** Bounds the number of tiny entries in the window too. */
     private static final long ENTRY_OVERHEAD_BYTES = 512;
@@ -169,8 +169,11 @@ public final class IngestStream {
         }
         CompletableFuture<Void> capacity = new CompletableFuture<>();
         // The Java client's session does not wait for the capacity of each segment.
-        Executor executor = hasClientStream && segment.bytes().length <= MAX_LAZY_SEGMENT_BYTES ? service.blobWriter.getScheduler()::executeBeforeClose : service.environment.getScheduler();
-        executor.execute(() -> { capacityWaiters.add(capacity);
+        Executor executor = hasClientStream && segment.bytes().length <= MAX_LAZY_SEGMENT_BYTES
+                ? service.blobWriter.getScheduler()::executeBeforeClose
+                : service.environment.getScheduler();
+        executor.execute(() -> {
+            capacityWaiters.add(capacity);
             CompletableFuture<?> stored =
                     isAcceptingInput() ? addSegment(segment, isLast, refusal) : completedFuture(null);
             stored.whenComplete((_, _) -> segmentMemory.close());
@@ -246,7 +249,7 @@ public final class IngestStream {
     /** Writes a chunk to the log. If its entry is refused, a producer's chunk is hashed instead. */
     private void storeChunk(PendingEntry entry, byte[] bytes, long releasedWindowBytes) {
         boolean isSynchronous = producerId == null && entries.size() <= 1 && entry.transactionCount <= 1;
-CompletableFuture<PendingEntry.Chunk> saved = entry.refusal != null
+        CompletableFuture<PendingEntry.Chunk> saved = entry.refusal != null
                 ? failedFuture(entry.refusal)
                 : service.blobWriter.writeSegment(this, bytes, isSynchronous).thenApply(PendingEntry.SavedChunk::new);
         CompletableFuture<PendingEntry.Chunk> stored = saved.exceptionallyCompose(failure -> {
@@ -257,7 +260,9 @@ CompletableFuture<PendingEntry.Chunk> saved = entry.refusal != null
         });
         entry.chunks.add(stored);
         entry.unstoredChunkCount++;
- if (!entry.hasContent() || entry.chunks.size() > 1) { stageLastChunk(entry); }
+        if (!entry.hasContent() || entry.chunks.size() > 1) {
+            stageLastChunk(entry);
+        }
         Consumer<Object> completion = _ -> {
             entry.unstoredChunkCount--;
             windowBytes -= releasedWindowBytes;
@@ -269,13 +274,14 @@ CompletableFuture<PendingEntry.Chunk> saved = entry.refusal != null
     private void stageLastChunk(PendingEntry entry) {
         int chunkIndex = entry.chunks.size() - 1;
         entry.chunks.getFirst().thenAcceptBoth(entry.chunks.getLast(), (first, last) -> {
-            if (first instanceof PendingEntry.SavedChunk(BlobSlice firstChunk) && last instanceof PendingEntry.SavedChunk(BlobSlice chunk)) {
+            if (first instanceof PendingEntry.SavedChunk(BlobSlice firstChunk)
+                    && last instanceof PendingEntry.SavedChunk(BlobSlice chunk)) {
                 service.workers.stageChunk(firstChunk, chunkIndex, chunk);
             }
         });
     }
 
-private void addRefusal(LockstepException refusal) {
+    private void addRefusal(LockstepException refusal) {
         PendingEntry entry = new PendingEntry(nextSequence);
         entry.refusal = refusal;
         entries.add(entry);

@@ -1,16 +1,15 @@
 package dev.lockstep.sequencer.leader;
 
-import dev.lockstep.transport.Address;
 import dev.lockstep.sequencer.protocol.SequencerProtocol;
-import java.util.Set;
-import dev.lockstep.transport.rpc.Messenger;
-import org.jspecify.annotations.Nullable;
-import java.util.LinkedHashSet;
-import java.util.HashMap;
-import java.util.Map;
-
 import dev.lockstep.sequencer.protocol.SequencerProtocol.BatchEnd;
 import dev.lockstep.sequencer.protocol.SequencerProtocol.BatchRequest;
+import dev.lockstep.transport.Address;
+import dev.lockstep.transport.rpc.Messenger;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Requests the gateways' batches when a timestamp is due, so that input waits once, and each gateway writes one blob for each
@@ -35,24 +34,35 @@ final class BatchCollector {
     private final Map<Address, Misses> missesByGateway = new HashMap<>();
     private @Nullable Long requestMillis;
 
-    BatchCollector(Messenger messenger) { this.messenger = messenger; }
+    BatchCollector(Messenger messenger) {
+        this.messenger = messenger;
+    }
 
     /** Returns whether a gateway may hold input until it is requested. */
-    boolean hasRegisteredGateway() { return !registeredGateways.isEmpty(); }
+    boolean hasRegisteredGateway() {
+        return !registeredGateways.isEmpty();
+    }
 
     /** Starts a collection. The next is expected after {@code intervalMillis}. */
     void requestBatches(long nowMillis, long intervalMillis) {
         requestMillis = nowMillis;
         awaitedGateways.addAll(registeredGateways);
         registeredGateways.clear();
-        messenger.multicast(awaitedGateways, SequencerProtocol.BATCH_REQUEST, new BatchRequest(MAX_HOLD_INTERVAL_COUNT * intervalMillis));
+        messenger.multicast(
+                awaitedGateways,
+                SequencerProtocol.BATCH_REQUEST,
+                new BatchRequest(MAX_HOLD_INTERVAL_COUNT * intervalMillis));
     }
 
     void recordBatchEnd(Address gateway, BatchEnd end, long nowMillis) {
-        if (end.isResponse() && awaitedGateways.remove(gateway)) { missesByGateway.remove(gateway); }
+        if (end.isResponse() && awaitedGateways.remove(gateway)) {
+            missesByGateway.remove(gateway);
+        }
         missesByGateway.values().removeIf(misses -> nowMillis - misses.lastMillis > BACKOFF_MILLIS);
         Misses misses = missesByGateway.get(gateway);
-        if (end.expectsRequest() && (misses == null || misses.count < MAX_MISS_COUNT)) { registeredGateways.add(gateway); }
+        if (end.expectsRequest() && (misses == null || misses.count < MAX_MISS_COUNT)) {
+            registeredGateways.add(gateway);
+        }
     }
 
     /** Returns the monotonic time until which the next timestamp waits for a requested batch. */
@@ -64,7 +74,8 @@ final class BatchCollector {
     @Nullable
     Long finishCollection(long nowMillis) {
         for (Address gateway : awaitedGateways) {
-            missesByGateway.compute(gateway, (_, misses) -> new Misses(misses == null ? 1 : misses.count + 1, nowMillis));
+            missesByGateway.compute(
+                    gateway, (_, misses) -> new Misses(misses == null ? 1 : misses.count + 1, nowMillis));
         }
         awaitedGateways.clear();
         Long startMillis = requestMillis;

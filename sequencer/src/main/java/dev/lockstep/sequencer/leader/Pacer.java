@@ -41,7 +41,7 @@ final class Pacer {
     private final IntSupplier nodeCount;
     private final Backlog backlog = new Backlog(this::getMaxTimestampBytes);
     private long lastIssueMillis;
- private long intervalStartMillis;
+    private long intervalStartMillis;
     private long lastCommitDurationMillis;
     private long stepStartMillis;
     private long stepMillis;
@@ -51,7 +51,8 @@ final class Pacer {
         this.nodeCount = nodeCount;
         this.clock = clock;
         this.intervalMillis = interval.toMillis();
-        this.lastIssueMillis = clock.getMonotonicMillis() - intervalMillis; this.intervalStartMillis = lastIssueMillis;
+        this.lastIssueMillis = clock.getMonotonicMillis() - intervalMillis;
+        this.intervalStartMillis = lastIssueMillis;
     }
 
     /**
@@ -100,13 +101,20 @@ final class Pacer {
         backlog.recordOutage(logFreeBytes);
     }
 
-    void recordIssue() { lastIssueMillis = clock.getMonotonicMillis(); intervalStartMillis = lastIssueMillis; }
+    void recordIssue() {
+        lastIssueMillis = clock.getMonotonicMillis();
+        intervalStartMillis = lastIssueMillis;
+    }
 
     /** Counts the interval after the last timestamp from the request for its input, so that the collection does not lengthen it. */
-    void setIntervalStartMillis(long startMillis) { intervalStartMillis = startMillis; }
+    void setIntervalStartMillis(long startMillis) {
+        intervalStartMillis = startMillis;
+    }
 
     /** Returns the interval between timestamps for streams of input. */
-    long getIntervalMillis() { return intervalMillis; }
+    long getIntervalMillis() {
+        return intervalMillis;
+    }
 
     void recordCommit(long timestamp, long inputBytes, boolean isCatchUpStep) {
         lastCommitDurationMillis = clock.getMonotonicMillis() - lastIssueMillis;

@@ -1,7 +1,5 @@
 package dev.lockstep.sequencer.leader;
 
-import java.util.List;
-import java.util.ArrayList;
 import dev.lockstep.sequencer.InputEntry;
 import dev.lockstep.sequencer.TimestampRecord;
 import dev.lockstep.sequencer.protocol.SequencerProtocol;
@@ -9,7 +7,9 @@ import dev.lockstep.sequencer.protocol.SequencerProtocol.Progress;
 import dev.lockstep.sequencer.protocol.Submission;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.rpc.Messenger;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -50,11 +50,14 @@ public final class RecordFollowers {
         List<InputEntry> entries = new ArrayList<>();
         submissions.forEach(submission -> entries.addAll(submission.entries()));
         if (!entries.isEmpty()) {
-            messenger.multicast(leaseEndMillis.keySet(), SequencerProtocol.PROPOSAL, new SequencerProtocol.Proposal(timestamp, previousTimestamp, entries));
+            messenger.multicast(
+                    leaseEndMillis.keySet(),
+                    SequencerProtocol.PROPOSAL,
+                    new SequencerProtocol.Proposal(timestamp, previousTimestamp, entries));
         }
     }
 
-void publishRecord(TimestampRecord record) {
+    void publishRecord(TimestampRecord record) {
         lastRecord = record;
         long nowMillis = getNowMillis();
         leaseEndMillis.values().removeIf(endMillis -> endMillis < nowMillis);

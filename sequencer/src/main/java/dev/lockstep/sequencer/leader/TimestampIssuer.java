@@ -1,9 +1,5 @@
 package dev.lockstep.sequencer.leader;
 
-import dev.lockstep.transport.Address;
-import dev.lockstep.sequencer.protocol.SequencerProtocol;
-import java.util.Objects;
-import dev.lockstep.transport.rpc.Messenger;
 import com.google.common.primitives.Longs;
 import dev.lockstep.core.CatalogDifference;
 import dev.lockstep.core.Pools;
@@ -11,6 +7,7 @@ import dev.lockstep.sequencer.InputEntry;
 import dev.lockstep.sequencer.SequencerConfiguration;
 import dev.lockstep.sequencer.TimestampRecord;
 import dev.lockstep.sequencer.protocol.CatalogChange;
+import dev.lockstep.sequencer.protocol.SequencerProtocol;
 import dev.lockstep.sequencer.protocol.SequencerProtocol.CatalogChangeResponse;
 import dev.lockstep.sequencer.protocol.SequencerProtocol.SubmissionResponse;
 import dev.lockstep.sequencer.protocol.Submission;
@@ -18,14 +15,17 @@ import dev.lockstep.sequencer.raft.RaftReplica;
 import dev.lockstep.sequencer.state.Command;
 import dev.lockstep.sequencer.state.Command.CommitTimestamp;
 import dev.lockstep.sequencer.state.SequencerState;
+import dev.lockstep.transport.Address;
 import dev.lockstep.transport.Cancellable;
 import dev.lockstep.transport.Environment;
 import dev.lockstep.transport.LatencyStage;
 import dev.lockstep.transport.StageTimer;
+import dev.lockstep.transport.rpc.Messenger;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -58,7 +58,7 @@ public final class TimestampIssuer {
     private final SubmissionQueue submissions;
     private final StageTimer commitTimer;
     private final BatchCollector batches;
-private final Pacer pacer;
+    private final Pacer pacer;
     private final PoolSchedule pools;
     private final RecordBudget budget;
     private final RecordBudget catalogBudget;
@@ -75,14 +75,15 @@ private final Pacer pacer;
     private long timerDueMillis = Pacer.NEVER;
     private Cancellable timer = () -> {};
 
-    TimestampIssuer(Messenger messenger,
+    TimestampIssuer(
+            Messenger messenger,
             SequencerConfiguration configuration,
             RaftReplica replica,
             SequencerState state,
             RecordFollowers followers,
             Pacer pacer) {
         this.environment = messenger.getEnvironment();
- this.batches = new BatchCollector(messenger);
+        this.batches = new BatchCollector(messenger);
         this.configuration = configuration;
         this.replica = replica;
         this.state = state;
@@ -107,7 +108,7 @@ private final Pacer pacer;
         issueWhenDue();
     }
 
-/** Catalog changes bypass the backlog limit, so that a view that stalls the workers can be dropped. */
+    /** Catalog changes bypass the backlog limit, so that a view that stalls the workers can be dropped. */
     public CompletableFuture<CatalogChangeResponse> changeCatalog(CatalogChange change) {
         // A malformed difference must fail this request, not every member that applies it.
         CatalogDifference difference = CatalogDifference.decode(change.bytes());
@@ -187,7 +188,7 @@ private final Pacer pacer;
             return;
         }
         Long collectionStartMillis = batches.finishCollection(nowMillis);
-// A change must not commit long after its client has timed out.
+        // A change must not commit long after its client has timed out.
         catalogChanges
                 .values()
                 .removeIf(pending -> nowMillis - pending.receivedMillis() > SubmissionQueue.EXPIRY_MILLIS);
@@ -199,7 +200,8 @@ private final Pacer pacer;
                 && !pacer.isBacklogFull()
                 && state.getRetainedRecordBytes() < RecordBudget.MAX_RETAINED_BYTES;
         boolean isCollectionNeeded = isAdmitting && collectionStartMillis == null && batches.hasRegisteredGateway();
-boolean hasWork = isCollectionNeeded || hasCatalogChange
+        boolean hasWork = isCollectionNeeded
+                || hasCatalogChange
                 || nextControl.length > 0
                 || (pools.hasControl() && followers.getReadyTimestamp() >= state.getLatestTimestamp())
                 || (isAdmitting && submissions.hasReadySubmission());
@@ -245,7 +247,7 @@ boolean hasWork = isCollectionNeeded || hasCatalogChange
                     wallMillis,
                     isAdmitting && submissions.hasReadySubmission(),
                     hasCatalogChange ? catalogChanges.values().iterator().next() : null);
- pacer.setIntervalStartMillis(Objects.requireNonNullElse(collectionStartMillis, nowMillis));
+            pacer.setIntervalStartMillis(Objects.requireNonNullElse(collectionStartMillis, nowMillis));
         } else if (wakeMillis < timerDueMillis) {
             setTimer(wakeMillis);
         }
@@ -273,7 +275,10 @@ boolean hasWork = isCollectionNeeded || hasCatalogChange
                 pending == null ? List.of() : pending.pools);
     }
 
-    private void setTimer(long dueMillis) { if (dueMillis == timerDueMillis) { return; }
+    private void setTimer(long dueMillis) {
+        if (dueMillis == timerDueMillis) {
+            return;
+        }
         timer.cancel();
         timerDueMillis = dueMillis;
         timer = environment.getScheduler().schedule(Duration.ofMillis(dueMillis - getNowMillis()), () -> {
@@ -304,7 +309,7 @@ boolean hasWork = isCollectionNeeded || hasCatalogChange
         isCheckpointRequested = false;
         isCommitting = true;
         pacer.recordIssue();
- followers.publishProposal(timestamp, previousTimestamp, selected);
+        followers.publishProposal(timestamp, previousTimestamp, selected);
         issueNanos = environment.getClock().getNanos();
         environment.whenComplete(
                 replica.replicateCommand(Command.CODEC.encode(command)),

@@ -1,12 +1,12 @@
 package dev.lockstep.sequencer.protocol;
 
-import dev.lockstep.sequencer.InputEntry;
 import dev.lockstep.log.LogView;
 import dev.lockstep.sequencer.CatalogUpdate;
 import dev.lockstep.sequencer.ClusterHistory;
 import dev.lockstep.sequencer.ClusterStatus;
 import dev.lockstep.sequencer.EntryOutcome;
 import dev.lockstep.sequencer.HistoryPosition;
+import dev.lockstep.sequencer.InputEntry;
 import dev.lockstep.sequencer.NodeDescriptor;
 import dev.lockstep.sequencer.ProducerHistory;
 import dev.lockstep.sequencer.ProducerList;
@@ -106,7 +106,7 @@ public final class SequencerProtocol {
     /** The input that the leader is committing. The record may have other entries, or never be committed. */
     public record Proposal(long timestamp, long previousTimestamp, List<InputEntry> entries) {}
 
-/** Asks a gateway to submit its input, because a timestamp is due. It may hold later input for {@code maxHoldMillis}. */
+    /** Asks a gateway to submit its input, because a timestamp is due. It may hold later input for {@code maxHoldMillis}. */
     public record BatchRequest(long maxHoldMillis) {}
 
     /**
@@ -117,7 +117,7 @@ public final class SequencerProtocol {
      */
     public record BatchEnd(boolean isResponse, boolean expectsRequest) {}
 
-/** Consecutive records. */
+    /** Consecutive records. */
     public record FetchResponse(List<TimestampRecord> records) {}
 
     /** The garbage fence of the cluster whose log began at {@code firstTimestamp}, which is 0 until it has begun.
@@ -198,9 +198,9 @@ public final class SequencerProtocol {
     public static final MessageType<Progress> PROGRESS = MessageType.of(221, Lane.LIVE, Progress.class);
     public static final MessageType<Presence> PRESENCE = MessageType.of(223, Lane.LIVE, Presence.class);
     public static final MessageType<TimestampRecord> RECORD = MessageType.of(222, Lane.LIVE, TimestampRecord.class);
- public static final MessageType<Proposal> PROPOSAL = MessageType.of(661, Lane.LIVE, Proposal.class);
- public static final MessageType<BatchRequest> BATCH_REQUEST = MessageType.of(662, Lane.LIVE, BatchRequest.class);
- public static final MessageType<BatchEnd> BATCH_END = MessageType.of(663, Lane.LIVE, BatchEnd.class);
+    public static final MessageType<Proposal> PROPOSAL = MessageType.of(661, Lane.LIVE, Proposal.class);
+    public static final MessageType<BatchRequest> BATCH_REQUEST = MessageType.of(662, Lane.LIVE, BatchRequest.class);
+    public static final MessageType<BatchEnd> BATCH_END = MessageType.of(663, Lane.LIVE, BatchEnd.class);
 
     /** The interval at which a follower of the records renews its lease. */
     public static final Duration LEASE_RENEWAL_INTERVAL = Duration.ofMillis(500);

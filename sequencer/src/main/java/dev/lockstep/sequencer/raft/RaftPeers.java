@@ -121,7 +121,9 @@ final class RaftPeers implements Transport {
      */
     private static void sendUnsentEntries(RaftNodeImpl node, Member follower) {
         LeaderState leader = node.state().leaderState();
-        if (leader != null && leader.getFollowerState(follower).nextIndex() <= node.state().log().lastLogOrSnapshotIndex()) {
+        if (leader != null
+                && leader.getFollowerState(follower).nextIndex()
+                        <= node.state().log().lastLogOrSnapshotIndex()) {
             node.sendAppendEntriesRequest(follower);
         }
     }

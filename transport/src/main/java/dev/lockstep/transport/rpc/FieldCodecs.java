@@ -79,7 +79,9 @@ final class FieldCodecs {
     private final boolean includesTaggedMembers;
     private final ClassValue<FieldCodec> recordCodecs = new ClassValue<>() {
         @Override
-        protected FieldCodec computeValue(Class<?> type) { return RecordCodecGenerator.generateCodec(type, FieldCodecs.this); }
+        protected FieldCodec computeValue(Class<?> type) {
+            return RecordCodecGenerator.generateCodec(type, FieldCodecs.this);
+        }
     };
 
     private FieldCodecs(boolean includesTaggedMembers) {

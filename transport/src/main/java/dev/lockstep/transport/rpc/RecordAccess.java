@@ -76,9 +76,11 @@ final class RecordAccess {
         return Objects.requireNonNull(invokeHandle(constructor, values));
     }
 
-    static boolean isNullable(RecordComponent component) { return component.getAnnotatedType().isAnnotationPresent(Nullable.class); }
+    static boolean isNullable(RecordComponent component) {
+        return component.getAnnotatedType().isAnnotationPresent(Nullable.class);
+    }
 
-static Object getDefaultValue(RecordComponent component) {
+    static Object getDefaultValue(RecordComponent component) {
         Class<?> type = component.getType();
         if (type.isArray()) {
             return Array.newInstance(type.getComponentType(), 0);
@@ -97,8 +99,7 @@ static Object getDefaultValue(RecordComponent component) {
         Method accessor = component.getAccessor();
         accessor.setAccessible(true);
         return new Component(
-                component,
-                MethodHandles.lookup().unreflect(accessor).asType(UNARY), isNullable(component));
+                component, MethodHandles.lookup().unreflect(accessor).asType(UNARY), isNullable(component));
     }
 
     private static @Nullable Object invokeHandle(MethodHandle handle, Object argument) {

@@ -1,14 +1,5 @@
 package dev.lockstep.transport.rpc;
 
-import java.util.Map;
-import java.util.ArrayList;
-import java.util.Objects;
-import dev.lockstep.transport.rpc.RecordAccess.Component;
-import java.nio.ByteBuffer;
-import java.util.List;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
-
 import static java.lang.constant.ConstantDescs.CD_Object;
 import static java.lang.constant.ConstantDescs.CD_String;
 import static java.lang.constant.ConstantDescs.CD_byte;
@@ -27,6 +18,12 @@ import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.lang.invoke.MethodHandles;
 import java.lang.reflect.RecordComponent;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Generates the codec of a record, which writes its components in order; a nullable component is preceded by a presence byte. Each
@@ -49,22 +46,30 @@ final class RecordCodecGenerator {
 
     private record NullableCodec(FieldCodec codec) implements FieldCodec {
         @Override
-        public long getSizeBytes(@Nullable Object value) { return 1 + (value == null ? 0 : codec.getSizeBytes(value)); }
+        public long getSizeBytes(@Nullable Object value) {
+            return 1 + (value == null ? 0 : codec.getSizeBytes(value));
+        }
 
         @Override
         public void write(ByteBuffer buffer, @Nullable Object value) {
             buffer.put((byte) (value == null ? 0 : 1));
-            if (value != null) { codec.write(buffer, value); }
+            if (value != null) {
+                codec.write(buffer, value);
+            }
         }
 
         @Override
-        public @Nullable Object read(ByteBuffer buffer) { return buffer.get() == 0 ? null : codec.read(buffer); }
+        public @Nullable Object read(ByteBuffer buffer) {
+            return buffer.get() == 0 ? null : codec.read(buffer);
+        }
     }
 
     /** The codec of a component that is not written, and is read as its default. */
     private record OmittedCodec(RecordComponent component) implements FieldCodec {
         @Override
-        public long getSizeBytes(@Nullable Object value) { return 0; }
+        public long getSizeBytes(@Nullable Object value) {
+            return 0;
+        }
 
         @Override
         public void write(ByteBuffer buffer, @Nullable Object value) {}
@@ -88,12 +93,16 @@ final class RecordCodecGenerator {
         recordClass = describeClass(type);
         codecClass = ClassDesc.of(type.getName() + "$Codec");
         components = List.of(type.getRecordComponents());
-        references = components.stream().filter(component -> !PRIMITIVES.containsKey(component.getType())).toList();
+        references = components.stream()
+                .filter(component -> !PRIMITIVES.containsKey(component.getType()))
+                .toList();
     }
 
     static FieldCodec generateCodec(Class<?> type, FieldCodecs codecs) {
         RecordCodecGenerator generator = new RecordCodecGenerator(type, codecs);
-        FieldCodec[] referenceCodecs = generator.references.stream().map(generator::createComponentCodec).toArray(FieldCodec[]::new);
+        FieldCodec[] referenceCodecs = generator.references.stream()
+                .map(generator::createComponentCodec)
+                .toArray(FieldCodec[]::new);
         byte[] classFile = ClassFile.of().build(generator.codecClass, generator::emitClass);
         try {
             return (FieldCodec) MethodHandles.privateLookupIn(type, MethodHandles.lookup())
@@ -107,7 +116,9 @@ final class RecordCodecGenerator {
     }
 
     private FieldCodec createComponentCodec(RecordComponent component) {
-        if (!codecs.includesMember(component)) { return new OmittedCodec(component); }
+        if (!codecs.includesMember(component)) {
+            return new OmittedCodec(component);
+        }
         FieldCodec codec = codecs.forType(component.getGenericType());
         return RecordAccess.isNullable(component) ? new NullableCodec(codec) : codec;
     }
@@ -116,7 +127,11 @@ final class RecordCodecGenerator {
         references.forEach(component -> builder.withField(component.getName(), CODEC, ClassFile.ACC_FINAL));
         builder.withFlags(ClassFile.ACC_PUBLIC | ClassFile.ACC_FINAL)
                 .withInterfaceSymbols(CODEC)
-                .withMethodBody(INIT_NAME, MethodTypeDesc.of(CD_void, CODEC.arrayType()), ClassFile.ACC_PUBLIC, this::emitConstructor)
+                .withMethodBody(
+                        INIT_NAME,
+                        MethodTypeDesc.of(CD_void, CODEC.arrayType()),
+                        ClassFile.ACC_PUBLIC,
+                        this::emitConstructor)
                 .withMethodBody("getSizeBytes", SIZE_METHOD, ClassFile.ACC_PUBLIC, this::emitSizeMethod)
                 .withMethodBody("write", WRITE_METHOD, ClassFile.ACC_PUBLIC, this::emitWriteMethod)
                 .withMethodBody("read", READ_METHOD, ClassFile.ACC_PUBLIC, this::emitReadMethod);
@@ -125,7 +140,11 @@ final class RecordCodecGenerator {
     private void emitConstructor(CodeBuilder code) {
         code.aload(0).invokespecial(CD_Object, INIT_NAME, MTD_void);
         for (int index = 0; index < references.size(); index++) {
-            code.aload(0).aload(1).loadConstant(index).aaload().putfield(codecClass, references.get(index).getName(), CODEC);
+            code.aload(0)
+                    .aload(1)
+                    .loadConstant(index)
+                    .aaload()
+                    .putfield(codecClass, references.get(index).getName(), CODEC);
         }
         code.return_();
     }
@@ -140,7 +159,11 @@ final class RecordCodecGenerator {
         for (RecordComponent component : references) {
             loadComponent(loadCodec(code, component), 1, component);
             if (!RecordAccess.isNullable(component)) {
-                code.ldc(component.getName()).invokestatic(describeClass(Objects.class), "requireNonNull", MethodTypeDesc.of(CD_Object, CD_Object, CD_String));
+                code.ldc(component.getName())
+                        .invokestatic(
+                                describeClass(Objects.class),
+                                "requireNonNull",
+                                MethodTypeDesc.of(CD_Object, CD_Object, CD_String));
             }
             code.invokeinterface(CODEC, "getSizeBytes", SIZE_METHOD).ladd();
         }
@@ -151,10 +174,12 @@ final class RecordCodecGenerator {
         for (RecordComponent component : components) {
             Primitive primitive = PRIMITIVES.get(component.getType());
             if (primitive == null) {
-                loadComponent(loadCodec(code, component).aload(1), 2, component).invokeinterface(CODEC, "write", WRITE_METHOD);
+                loadComponent(loadCodec(code, component).aload(1), 2, component)
+                        .invokeinterface(CODEC, "write", WRITE_METHOD);
             } else if (codecs.includesMember(component)) {
                 loadComponent(code.aload(1), 2, component)
-                        .invokevirtual(BUFFER, "put" + primitive.methodSuffix, MethodTypeDesc.of(BUFFER, primitive.storedType))
+                        .invokevirtual(
+                                BUFFER, "put" + primitive.methodSuffix, MethodTypeDesc.of(BUFFER, primitive.storedType))
                         .pop();
             }
         }
@@ -168,14 +193,21 @@ final class RecordCodecGenerator {
             parameterTypes.add(describeClass(component.getType()));
             Primitive primitive = PRIMITIVES.get(component.getType());
             if (primitive == null) {
-                loadCodec(code, component).aload(1).invokeinterface(CODEC, "read", READ_METHOD).checkcast(parameterTypes.getLast());
+                loadCodec(code, component)
+                        .aload(1)
+                        .invokeinterface(CODEC, "read", READ_METHOD)
+                        .checkcast(parameterTypes.getLast());
             } else if (codecs.includesMember(component)) {
-                code.aload(1).invokevirtual(BUFFER, "get" + primitive.methodSuffix, MethodTypeDesc.of(primitive.storedType));
+                code.aload(1)
+                        .invokevirtual(BUFFER, "get" + primitive.methodSuffix, MethodTypeDesc.of(primitive.storedType));
             } else {
-                code.iconst_0().conversion(TypeKind.INT, TypeKind.from(component.getType()).asLoadable());
+                code.iconst_0()
+                        .conversion(
+                                TypeKind.INT, TypeKind.from(component.getType()).asLoadable());
             }
         }
-        code.invokespecial(recordClass, INIT_NAME, MethodTypeDesc.of(CD_void, parameterTypes)).areturn();
+        code.invokespecial(recordClass, INIT_NAME, MethodTypeDesc.of(CD_void, parameterTypes))
+                .areturn();
     }
 
     private CodeBuilder loadCodec(CodeBuilder code, RecordComponent component) {
@@ -183,8 +215,12 @@ final class RecordCodecGenerator {
     }
 
     private CodeBuilder loadComponent(CodeBuilder code, int recordSlot, RecordComponent component) {
-        return code.aload(recordSlot).checkcast(recordClass).invokevirtual(recordClass, component.getName(), MethodTypeDesc.of(describeClass(component.getType())));
+        return code.aload(recordSlot)
+                .checkcast(recordClass)
+                .invokevirtual(recordClass, component.getName(), MethodTypeDesc.of(describeClass(component.getType())));
     }
 
-    private static ClassDesc describeClass(Class<?> type) { return ClassDesc.ofDescriptor(type.descriptorString()); }
+    private static ClassDesc describeClass(Class<?> type) {
+        return ClassDesc.ofDescriptor(type.descriptorString());
+    }
 }

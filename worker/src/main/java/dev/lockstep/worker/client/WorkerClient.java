@@ -1,7 +1,5 @@
 package dev.lockstep.worker.client;
 
-import dev.lockstep.worker.input.ChunkNotice;
-import dev.lockstep.log.BlobSlice;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.Hashing;
 import dev.lockstep.core.LockstepException;
@@ -10,6 +8,7 @@ import dev.lockstep.dataflow.output.OutputChecksum;
 import dev.lockstep.dataflow.read.ReadPage;
 import dev.lockstep.dataflow.read.ReadRequest;
 import dev.lockstep.expression.Expressions;
+import dev.lockstep.log.BlobSlice;
 import dev.lockstep.sequencer.SequencerClient;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.Environment;
@@ -18,6 +17,7 @@ import dev.lockstep.worker.client.ScanPosition.ShardPosition;
 import dev.lockstep.worker.coordinator.CoordinatorClient;
 import dev.lockstep.worker.history.HistoryPage;
 import dev.lockstep.worker.history.HistoryRequest;
+import dev.lockstep.worker.input.ChunkNotice;
 import dev.lockstep.worker.output.CompletedTimestamp;
 import dev.lockstep.worker.output.ViewSelection;
 import dev.lockstep.worker.read.GroupStatistics;
@@ -64,7 +64,7 @@ public final class WorkerClient {
     private static final int MAX_PARALLEL_SHARD_COUNT = 32;
 
     private final Messenger messenger;
-private final Environment environment;
+    private final Environment environment;
     private final CoordinatorClient coordinator;
     private final ReplicaCaller caller;
     private final LiveOutput liveOutput;
@@ -74,7 +74,7 @@ private final Environment environment;
 
     public WorkerClient(Messenger messenger, SequencerClient sequencers) {
         this.messenger = messenger;
-this.environment = messenger.getEnvironment();
+        this.environment = messenger.getEnvironment();
         this.coordinator = new CoordinatorClient(messenger, sequencers);
         this.caller = new ReplicaCaller(messenger);
         this.liveOutput = new LiveOutput(messenger, coordinator, this::readChecksum);
@@ -98,10 +98,12 @@ this.environment = messenger.getEnvironment();
     /** Lets the workers read a saved chunk of the uncommitted transaction that begins with {@code firstChunk}. */
     public void stageChunk(BlobSlice firstChunk, int chunkIndex, BlobSlice chunk) {
         Layout layout = topology.serving();
-        if (layout != null) { ChunkNotice.sendNotice(messenger, layout, firstChunk, chunkIndex, chunk); }
+        if (layout != null) {
+            ChunkNotice.sendNotice(messenger, layout, firstChunk, chunkIndex, chunk);
+        }
     }
 
-/** Sets the only listener for {@link OutputSeal#discardedTimestamp}. It runs before any contradicting output arrives. */
+    /** Sets the only listener for {@link OutputSeal#discardedTimestamp}. It runs before any contradicting output arrives. */
     public void setDiscardListener(LongConsumer listener) {
         discardListener = listener;
     }

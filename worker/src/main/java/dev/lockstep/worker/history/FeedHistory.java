@@ -150,10 +150,10 @@ public final class FeedHistory implements AutoCloseable {
         openDurationMillis += elapsedMillis;
         openTimestamps.add(output);
         long sizeBytes = output.getSizeBytes();
- openBytes += sizeBytes;
+        openBytes += sizeBytes;
         completedTimestamp = output.timestamp();
         // An array just above this size would take a second heap region.
- if (openBytes + sizeBytes >= CHUNK_BYTES) {
+        if (openBytes + sizeBytes >= CHUNK_BYTES) {
             sealChunk();
         }
     }
@@ -163,7 +163,7 @@ public final class FeedHistory implements AutoCloseable {
         if (!openTimestamps.isEmpty()) {
             chunks.add(HistoryChunk.seal(openTimestamps, openDurationMillis, serviceMillis, policy));
             chunks.getLast().sections().forEach(section -> section.startEncoding(threads));
-cacheChunk(chunks.getLast());
+            cacheChunk(chunks.getLast());
             openTimestamps.clear();
             openBytes = 0;
             openDurationMillis = 0;
@@ -366,7 +366,9 @@ cacheChunk(chunks.getLast());
         upload = started;
         started.client().setFullDisksListener(this::handleFullDisks);
         started.section().compress(threads, compressed -> {
-            if (started.equals(upload)) { writeSection(started, compressed); }
+            if (started.equals(upload)) {
+                writeSection(started, compressed);
+            }
         });
     }
 
@@ -404,9 +406,12 @@ cacheChunk(chunks.getLast());
     private void discardExpired() {
         for (int index = 0; index < chunks.size(); index++) {
             HistoryChunk chunk = chunks.get(index);
-            HistoryChunk remaining = chunk.discardUnsaved(serviceMillis, policy.getFullDisksPolicy(), callbacks.hasPendingDrop);
- chunks.set(index, remaining);
-            if (chunk.sections().stream().anyMatch(section -> section.getUnsavedBytes() > 0 && !remaining.sections().contains(section))) {
+            HistoryChunk remaining =
+                    chunk.discardUnsaved(serviceMillis, policy.getFullDisksPolicy(), callbacks.hasPendingDrop);
+            chunks.set(index, remaining);
+            if (chunk.sections().stream()
+                    .anyMatch(section -> section.getUnsavedBytes() > 0
+                            && !remaining.sections().contains(section))) {
                 recentChunks.clear();
             }
         }

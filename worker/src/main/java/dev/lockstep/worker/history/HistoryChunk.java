@@ -1,6 +1,5 @@
 package dev.lockstep.worker.history;
 
-import java.util.Comparator;
 import com.google.common.collect.Iterables;
 import dev.lockstep.core.ByteReader;
 import dev.lockstep.log.BlobId;
@@ -13,6 +12,7 @@ import dev.lockstep.worker.output.ViewSet;
 import dev.lockstep.worker.rpc.Futures;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -41,12 +41,15 @@ record HistoryChunk(
 
     private record FetchedSection(Header header, Map<Block, ByteReader> bytesByBlock) {}
 
-    static HistoryChunk seal(List<CompletedTimestamp> openTimestamps, long durationMillis, long endServiceMillis, RetentionPolicy policy) {
+    static HistoryChunk seal(
+            List<CompletedTimestamp> openTimestamps,
+            long durationMillis,
+            long endServiceMillis,
+            RetentionPolicy policy) {
         List<CompletedTimestamp> timestamps = List.copyOf(openTimestamps);
-List<ViewSet> separateSets = policy.getSeparateViewSets();
+        List<ViewSet> separateSets = policy.getSeparateViewSets();
         List<HistorySection> sections = new ArrayList<>();
-        separateSets.forEach(
-                views -> sections.add(new HistorySection(views, timestamps, views::contains)));
+        separateSets.forEach(views -> sections.add(new HistorySection(views, timestamps, views::contains)));
         IntPredicate isOther =
                 viewId -> separateSets.isEmpty() || separateSets.stream().noneMatch(views -> views.contains(viewId));
         sections.add(new HistorySection(ViewSet.EMPTY, timestamps, isOther));
@@ -179,7 +182,8 @@ List<ViewSet> separateSets = policy.getSeparateViewSets();
         int startIndex = (int)
                 timestamps.stream().filter(entry -> entry.timestamp() <= cursor).count();
         for (FetchedSection section : fetched) {
-            section.bytesByBlock.forEach((block, bytes) -> SectionCodec.decodeBlock(block, bytes, timestamps, startIndex));
+            section.bytesByBlock.forEach(
+                    (block, bytes) -> SectionCodec.decodeBlock(block, bytes, timestamps, startIndex));
         }
         return new HistoryPage(throughTimestamp, timestamps.subList(startIndex, timestamps.size()));
     }

@@ -1,26 +1,24 @@
 package dev.lockstep.worker.history;
 
-import dev.lockstep.worker.output.CompletedTimestamp;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
-import com.google.common.base.Suppliers;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Suppliers;
 import dev.lockstep.core.ByteReader;
 import dev.lockstep.log.BlobId;
-import dev.lockstep.log.BlobKind;
 import dev.lockstep.storage.ObjectClient;
 import dev.lockstep.storage.ObjectLocator;
 import dev.lockstep.transport.Lane;
 import dev.lockstep.worker.history.SectionCodec.Block;
 import dev.lockstep.worker.history.SectionCodec.EncodedSection;
 import dev.lockstep.worker.history.SectionCodec.Header;
+import dev.lockstep.worker.output.CompletedTimestamp;
 import dev.lockstep.worker.output.ViewSet;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The bytes of one {@link SectionCodec} section: in memory until they are uploaded, and compressed in the blob store afterward. */
@@ -34,10 +32,17 @@ final class HistorySection {
     private @Nullable UnsavedBytes bytes;
 
     HistorySection(ViewSet views, List<CompletedTimestamp> timestamps, IntPredicate viewFilter) {
-        this(views, new UnsavedBytes(Suppliers.memoize(() -> SectionCodec.encode(timestamps, viewFilter)), SectionCodec.estimateSizeBytes(timestamps, viewFilter)));
+        this(
+                views,
+                new UnsavedBytes(
+                        Suppliers.memoize(() -> SectionCodec.encode(timestamps, viewFilter)),
+                        SectionCodec.estimateSizeBytes(timestamps, viewFilter)));
     }
 
-    private HistorySection(ViewSet views, UnsavedBytes bytes) { this.views = views; this.bytes = bytes; }
+    private HistorySection(ViewSet views, UnsavedBytes bytes) {
+        this.views = views;
+        this.bytes = bytes;
+    }
 
     HistorySection(HistoryManifest.Section stored) {
         this.views = stored.views();
@@ -58,7 +63,7 @@ final class HistorySection {
             return List.of(this);
         }
         EncodedSection encoded = bytes.encoding.get();
- Header header = encoded.decodeHeader();
+        Header header = encoded.decodeHeader();
         ViewSet discarded = ViewSet.of(header.blocks().stream()
                 .map(Block::viewId)
                 .filter(isDiscarded::test)
@@ -70,7 +75,8 @@ final class HistorySection {
                 .filter(block -> !discarded.contains(block.viewId()))
                 .toList();
         EncodedSection copy = SectionCodec.copyBlocks(encoded.bytes(), header.timestamps(), remaining);
- return List.of(createExpired(discarded), new HistorySection(views, new UnsavedBytes(() -> copy, copy.bytes().length)));
+        return List.of(
+                createExpired(discarded), new HistorySection(views, new UnsavedBytes(() -> copy, copy.bytes().length)));
     }
 
     /** Returns a section that shares this one's bytes, which must not be uploaded yet, and keeps them. */
@@ -101,7 +107,9 @@ final class HistorySection {
     }
 
     /** Encodes the unsaved bytes in the background, which frees the timestamps. */
-    void startEncoding(HistoryThreads threads) { threads.runEncoder(requireNonNull(bytes).encoding, _ -> {}); }
+    void startEncoding(HistoryThreads threads) {
+        threads.runEncoder(requireNonNull(bytes).encoding, _ -> {});
+    }
 
     /** Passes the form in which the unsaved bytes are uploaded to {@code receiver}. */
     void compress(HistoryThreads threads, Consumer<EncodedSection> receiver) {
@@ -110,16 +118,22 @@ final class HistorySection {
     }
 
     /** Replaces the memory by the uploaded result of {@link #compress}. */
-    void markSaved(int savedHeaderBytes, List<BlobId> savedBlobs) { headerBytes = savedHeaderBytes; blobs = savedBlobs; bytes = null; }
+    void markSaved(int savedHeaderBytes, List<BlobId> savedBlobs) {
+        headerBytes = savedHeaderBytes;
+        blobs = savedBlobs;
+        bytes = null;
+    }
 
     /** The header of unsaved bytes is returned at once, and its offsets are valid only until {@link #markSaved}. */
-CompletableFuture<ByteReader> readHeader(ObjectClient access) {
-        return readRange(access, 0, bytes == null ? headerBytes : bytes.encoding.get().headerBytes());
+    CompletableFuture<ByteReader> readHeader(ObjectClient access) {
+        return readRange(
+                access, 0, bytes == null ? headerBytes : bytes.encoding.get().headerBytes());
     }
 
     CompletableFuture<ByteReader> readRange(ObjectClient access, int offset, int length) {
         if (bytes != null) {
-            return CompletableFuture.completedFuture(new ByteReader(bytes.encoding.get().bytes(), offset, length));
+            return CompletableFuture.completedFuture(
+                    new ByteReader(bytes.encoding.get().bytes(), offset, length));
         }
         return access.readRange(new ObjectLocator(blobs), offset, length, Lane.BULK)
                 .thenApply(ByteReader::new);

@@ -1,6 +1,5 @@
 package dev.lockstep.worker.history;
 
-import java.util.function.Consumer;
 import dev.lockstep.transport.Environment;
 import dev.lockstep.worker.output.CompletedTimestamp;
 import dev.lockstep.worker.output.DeltaSplitter;
@@ -9,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -16,11 +16,12 @@ import java.util.stream.IntStream;
 public final class HistoryThreads {
     private final Environment environment;
     private final List<Executor> executors;
- private final Executor encoder;
+    private final Executor encoder;
     private int taskCount;
 
     public HistoryThreads(Environment environment, int threadCount) {
-        this.environment = environment; this.encoder = environment.createComputeExecutor("history-encoder");
+        this.environment = environment;
+        this.encoder = environment.createComputeExecutor("history-encoder");
         this.executors = IntStream.range(0, threadCount)
                 .mapToObj(index -> environment.createComputeExecutor("history-" + index))
                 .toList();
@@ -34,7 +35,7 @@ public final class HistoryThreads {
         });
     }
 
-/** Returns, on the event loop, the selected rows of the decoder's page until they reach {@code maxBytes}. */
+    /** Returns, on the event loop, the selected rows of the decoder's page until they reach {@code maxBytes}. */
     CompletableFuture<HistoryPage> selectRows(Supplier<HistoryPage> decoder, ViewSelection selection, long maxBytes) {
         Executor executor = executors.get(Math.floorMod(taskCount++, executors.size()));
         return CompletableFuture.supplyAsync(() -> cutPage(decoder.get(), selection, maxBytes), executor)

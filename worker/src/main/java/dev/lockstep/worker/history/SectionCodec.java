@@ -2,7 +2,6 @@ package dev.lockstep.worker.history;
 
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
-import com.google.common.collect.Maps;
 import dev.lockstep.core.ByteReader;
 import dev.lockstep.core.ByteWriter;
 import dev.lockstep.dataflow.output.OutputChecksum;
@@ -12,7 +11,6 @@ import dev.lockstep.worker.output.CompletedTimestamp;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -32,22 +30,26 @@ import java.util.function.IntPredicate;
  */
 final class SectionCodec {
     private static final int FORMAT_VERSION = 4;
- private static final int FIRST_COMPRESSED_VERSION = 4;
- private static final int COMPRESSION_LEVEL = 1;
- private static final int ESTIMATED_TIMESTAMP_BYTES = 20;
- private static final int ESTIMATED_ERROR_BYTES = 32;
+    private static final int FIRST_COMPRESSED_VERSION = 4;
+    private static final int COMPRESSION_LEVEL = 1;
+    private static final int ESTIMATED_TIMESTAMP_BYTES = 20;
+    private static final int ESTIMATED_ERROR_BYTES = 32;
 
     /** Compression needs two more copies of a section, which the heap may not hold after a very large timestamp. */
- private static final int MAX_COMPRESSED_SECTION_BYTES = 32 << 20;
+    private static final int MAX_COMPRESSED_SECTION_BYTES = 32 << 20;
 
-/** The version without checksums and the causes of failures. */
+    /** The version without checksums and the causes of failures. */
     private static final int RELEASED_VERSION = 2;
 
     /** A whole section, which starts with a header of {@code headerBytes}. */
-    record EncodedSection(byte[] bytes, int headerBytes) { Header decodeHeader() { return SectionCodec.decodeHeader(new ByteReader(bytes, 0, headerBytes)); } }
+    record EncodedSection(byte[] bytes, int headerBytes) {
+        Header decodeHeader() {
+            return SectionCodec.decodeHeader(new ByteReader(bytes, 0, headerBytes));
+        }
+    }
 
     /** The position of one view's deltas in a section. {@code decompressedLength} is 0 unless they are compressed. */
- record Block(int viewId, int offset, int length, int decompressedLength) {}
+    record Block(int viewId, int offset, int length, int decompressedLength) {}
 
     /** The timestamps, each with an empty and mutable list of deltas, and the blocks. */
     record Header(List<CompletedTimestamp> timestamps, List<Block> blocks) {}
@@ -98,14 +100,19 @@ final class SectionCodec {
             }
         }
         List<Block> blocks = new ArrayList<>();
-        entriesByView.forEach((viewId, entries) -> blocks.add(new Block(viewId, 0, entries.stream().mapToInt(Entry::getSizeBytes).sum(), 0)));
-        return buildSection(timestamps, blocks,
+        entriesByView.forEach((viewId, entries) -> blocks.add(new Block(
+                viewId, 0, entries.stream().mapToInt(Entry::getSizeBytes).sum(), 0)));
+        return buildSection(
+                timestamps,
+                blocks,
                 section -> entriesByView.values().forEach(entries -> entries.forEach(entry -> entry.writeTo(section))));
     }
 
     /** Returns a section with the {@code timestamps} and the {@code blocks} of the section {@code source}. */
     static EncodedSection copyBlocks(byte[] source, List<CompletedTimestamp> timestamps, List<Block> blocks) {
-        return buildSection(timestamps, blocks,
+        return buildSection(
+                timestamps,
+                blocks,
                 section -> blocks.forEach(block -> section.put(source, block.offset, block.length)));
     }
 
@@ -113,7 +120,8 @@ final class SectionCodec {
     static long estimateSizeBytes(List<CompletedTimestamp> timestamps, IntPredicate viewFilter) {
         long sizeBytes = 0;
         for (CompletedTimestamp timestamp : timestamps) {
-            sizeBytes += ESTIMATED_TIMESTAMP_BYTES + (long) ESTIMATED_ERROR_BYTES * timestamp.errors().size();
+            sizeBytes += ESTIMATED_TIMESTAMP_BYTES
+                    + (long) ESTIMATED_ERROR_BYTES * timestamp.errors().size();
             for (ViewDelta delta : timestamp.deltas()) {
                 sizeBytes += viewFilter.test(delta.viewId()) ? Entry.HEADER_BYTES + delta.bytes().length : 0;
             }
@@ -124,17 +132,25 @@ final class SectionCodec {
     /** Compresses each block of an uncompressed section by itself, unless it would not shrink. */
     static EncodedSection compressBlocks(EncodedSection section) {
         Header header = section.decodeHeader();
-        long capacity = header.blocks.stream().mapToLong(block -> Zstd.compressBound(block.length)).sum();
-        if (capacity > MAX_COMPRESSED_SECTION_BYTES) { return section; }
+        long capacity = header.blocks.stream()
+                .mapToLong(block -> Zstd.compressBound(block.length))
+                .sum();
+        if (capacity > MAX_COMPRESSED_SECTION_BYTES) {
+            return section;
+        }
         byte[] target = new byte[(int) capacity];
         List<Block> blocks = new ArrayList<>();
         int offset = 0;
         try (ZstdCompressCtx compressor = new ZstdCompressCtx().setLevel(COMPRESSION_LEVEL)) {
             for (Block block : header.blocks) {
-                int length = compressor.compressByteArray(target, offset, target.length - offset, section.bytes, block.offset, block.length);
+                int length = compressor.compressByteArray(
+                        target, offset, target.length - offset, section.bytes, block.offset, block.length);
                 boolean isSmaller = length < block.length;
-                if (!isSmaller) { System.arraycopy(section.bytes, block.offset, target, offset, block.length); }
-                blocks.add(new Block(block.viewId, offset, Math.min(length, block.length), isSmaller ? block.length : 0));
+                if (!isSmaller) {
+                    System.arraycopy(section.bytes, block.offset, target, offset, block.length);
+                }
+                blocks.add(
+                        new Block(block.viewId, offset, Math.min(length, block.length), isSmaller ? block.length : 0));
                 offset += blocks.getLast().length;
             }
         }
@@ -142,9 +158,8 @@ final class SectionCodec {
     }
 
     /** Ignores the offsets of {@code blocks}. */
-private static EncodedSection buildSection(
-            List<CompletedTimestamp> timestamps,
-            List<Block> blocks, Consumer<ByteBuffer> blockWriter) {
+    private static EncodedSection buildSection(
+            List<CompletedTimestamp> timestamps, List<Block> blocks, Consumer<ByteBuffer> blockWriter) {
         ByteWriter header =
                 new ByteWriter().writeVarint(FORMAT_VERSION).writeList(timestamps, SectionCodec::writeTimestamp);
         header.writeVarint(blocks.size());
@@ -165,7 +180,11 @@ private static EncodedSection buildSection(
         List<CompletedTimestamp> timestamps = reader.readList(_ -> readTimestamp(reader, formatVersion));
         List<Block> blocks = new ArrayList<>();
         for (int remaining = reader.readCount(); remaining > 0; remaining--) {
-            blocks.add(new Block(reader.readVarintAsInt(), offset, reader.readVarintAsInt(), formatVersion >= FIRST_COMPRESSED_VERSION ? reader.readVarintAsInt() : 0));
+            blocks.add(new Block(
+                    reader.readVarintAsInt(),
+                    offset,
+                    reader.readVarintAsInt(),
+                    formatVersion >= FIRST_COMPRESSED_VERSION ? reader.readVarintAsInt() : 0));
             offset += blocks.getLast().length;
         }
         return new Header(timestamps, blocks);
@@ -173,7 +192,9 @@ private static EncodedSection buildSection(
 
     /** Adds a block's deltas, without checksums, to the timestamps from {@code startIndex} on of its chunk's header. */
     static void decodeBlock(Block block, ByteReader stored, List<CompletedTimestamp> timestamps, int startIndex) {
-        ByteReader reader = block.decompressedLength == 0 ? stored : new ByteReader(Zstd.decompress(stored.readRaw(block.length), block.decompressedLength));
+        ByteReader reader = block.decompressedLength == 0
+                ? stored
+                : new ByteReader(Zstd.decompress(stored.readRaw(block.length), block.decompressedLength));
         while (reader.hasRemaining()) {
             int timestampIndex = reader.readInt();
             int rowCount = reader.readInt();
@@ -181,7 +202,10 @@ private static EncodedSection buildSection(
             if (timestampIndex < startIndex) {
                 reader.skip(length);
             } else {
-                timestamps.get(timestampIndex).deltas().add(new ViewDelta(block.viewId, rowCount, 0, reader.readRaw(length)));
+                timestamps
+                        .get(timestampIndex)
+                        .deltas()
+                        .add(new ViewDelta(block.viewId, rowCount, 0, reader.readRaw(length)));
             }
         }
     }

@@ -3,7 +3,6 @@ package dev.lockstep.worker.input;
 import dev.lockstep.core.Hashing;
 import dev.lockstep.log.BlobSlice;
 import dev.lockstep.sequencer.InputEntry;
-import dev.lockstep.sequencer.TimestampRecord;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -33,8 +32,8 @@ final class InputAssignment {
     /** Returns, for each part, the segments of the {@code ownedCount} shards from {@code firstShard}, in order. */
     static List<List<AssignedSegment>> assignSegments(
             long timestamp, List<InputEntry> entries, int shardCount, int firstShard, int ownedCount) {
-        long totalBytes = 1
-                + entries.stream().mapToLong(InputEntry::getSizeBytes).sum();
+        long totalBytes =
+                1 + entries.stream().mapToLong(InputEntry::getSizeBytes).sum();
         long partCount =
                 Math.ceilDiv(totalBytes, Math.min(MAX_PART_BYTES, PART_BYTES_PER_GROUP * (shardCount / ownedCount)));
         int rotation = Hashing.getRangeIndex(Hashing.combine(Hashing.SEED, timestamp), shardCount);
@@ -43,7 +42,8 @@ final class InputAssignment {
                 .toList();
         long offsetBytes = 0;
         long unstagedOffsetBytes = 0;
-        long unstagedBytes = totalBytes - entries.stream().mapToLong(InputAssignment::countStagedBytes).sum();
+        long unstagedBytes = totalBytes
+                - entries.stream().mapToLong(InputAssignment::countStagedBytes).sum();
         int order = 0;
         for (InputEntry entry : entries) {
             List<BlobSlice> chunks = entry.chunks();

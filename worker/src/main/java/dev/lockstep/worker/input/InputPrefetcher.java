@@ -1,17 +1,16 @@
 package dev.lockstep.worker.input;
 
-import java.time.Duration;
-import dev.lockstep.sequencer.protocol.SequencerProtocol;
 import dev.lockstep.log.BlobSlice;
 import dev.lockstep.sequencer.TimestampRecord;
+import dev.lockstep.sequencer.protocol.SequencerProtocol;
 import dev.lockstep.storage.ObjectClient;
 import dev.lockstep.transport.Clock;
 import dev.lockstep.transport.Environment;
-import dev.lockstep.transport.Lane;
 import dev.lockstep.transport.LatencyStage;
 import dev.lockstep.transport.StageTimer;
 import dev.lockstep.worker.input.InputAssignment.AssignedSegment;
 import dev.lockstep.worker.topology.Layout;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -60,9 +59,16 @@ public final class InputPrefetcher {
             return new BlobSlice(first.blob(), first.offset(), last.offset() + last.length() - first.offset());
         }
 
-        boolean isStaged() { return segments.getFirst().isStaged(); }
+        boolean isStaged() {
+            return segments.getFirst().isStaged();
+        }
 
- boolean canAppend(AssignedSegment segment) { BlobSlice next = segment.slice(); BlobSlice slice = getSlice(); return !segment.isStaged() && !isStaged() && slice.blob().equals(next.blob())
+        boolean canAppend(AssignedSegment segment) {
+            BlobSlice next = segment.slice();
+            BlobSlice slice = getSlice();
+            return !segment.isStaged()
+                    && !isStaged()
+                    && slice.blob().equals(next.blob())
                     && slice.offset() + slice.length() == next.offset()
                     && slice.length() + next.length() <= MAX_READ_BYTES;
         }
@@ -73,8 +79,8 @@ public final class InputPrefetcher {
     private final StageTimer queueTimer;
     private final ObjectClient blobs;
     private final StagedReads chunkReads;
-private final StagedReads proposalReads;
-private final RecordStream records;
+    private final StagedReads proposalReads;
+    private final RecordStream records;
     private final int shardCount;
     private final int firstShard;
     private final int shardsPerGroup;
@@ -98,8 +104,8 @@ private final RecordStream records;
         this.queueTimer = LatencyStage.INPUT_QUEUE.createTimer(environment);
         this.blobs = blobs;
         this.chunkReads = new StagedReads(environment, blobs, "chunk", CHUNK_EXPIRY);
-this.proposalReads = new StagedReads(environment, blobs, "proposal", PROPOSAL_EXPIRY);
-this.records = records;
+        this.proposalReads = new StagedReads(environment, blobs, "proposal", PROPOSAL_EXPIRY);
+        this.records = records;
         this.shardCount = layout.getShardCount();
         this.shardsPerGroup = layout.shardsPerGroup();
         this.firstShard = groupIndex * shardsPerGroup;
@@ -108,7 +114,9 @@ this.records = records;
     }
 
     /** Reads a chunk that a later record will probably assign to this group. */
-    public void stageChunk(BlobSlice chunk) { chunkReads.startRead(chunk); }
+    public void stageChunk(BlobSlice chunk) {
+        chunkReads.startRead(chunk);
+    }
 
     /** Starts the reads of the records that have arrived, as far as the limits allow. */
     public void prefetchInput() {
@@ -147,8 +155,8 @@ this.records = records;
     private boolean splitNextRecord() {
         TimestampRecord record = records.pollRecord();
         if (record != null) {
-            List<List<AssignedSegment>> parts =
-                    InputAssignment.assignSegments(record.timestamp(), record.entries(), shardCount, firstShard, shardsPerGroup);
+            List<List<AssignedSegment>> parts = InputAssignment.assignSegments(
+                    record.timestamp(), record.entries(), shardCount, firstShard, shardsPerGroup);
             for (int index = 0; index < parts.size(); index++) {
                 unreadParts.add(new PendingInput(record, parts, index));
             }
@@ -175,7 +183,9 @@ this.records = records;
     }
 
     private void readProposal(SequencerProtocol.Proposal proposal) {
-        List<AssignedSegment> segments = InputAssignment.assignSegments(proposal.timestamp(), proposal.entries(), shardCount, firstShard, shardsPerGroup).getFirst();
+        List<AssignedSegment> segments = InputAssignment.assignSegments(
+                        proposal.timestamp(), proposal.entries(), shardCount, firstShard, shardsPerGroup)
+                .getFirst();
         mergeSegments(segments).stream()
                 .filter(read -> !read.isStaged())
                 .limit(MAX_CONCURRENT_READS)
@@ -186,7 +196,7 @@ this.records = records;
         BlobSlice slice = read.getSlice();
         activeReadCount++;
         StagedReads source = read.isStaged() ? chunkReads : proposalReads;
- blobs.readUntilDone(() -> source.takeRead(slice), bytes -> {
+        blobs.readUntilDone(() -> source.takeRead(slice), bytes -> {
             activeReadCount--;
             for (AssignedSegment segment : read.segments) {
                 int offset = segment.slice().offset() - slice.offset();

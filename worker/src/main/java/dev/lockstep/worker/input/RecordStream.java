@@ -1,12 +1,12 @@
 package dev.lockstep.worker.input;
 
-import dev.lockstep.sequencer.protocol.SequencerProtocol;
 import dev.lockstep.core.CatchUpSteps;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.sequencer.SequencerClient;
 import dev.lockstep.sequencer.StoredCatalog;
 import dev.lockstep.sequencer.TimestampRecord;
+import dev.lockstep.sequencer.protocol.SequencerProtocol;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.Cancellable;
 import dev.lockstep.transport.Environment;
@@ -41,8 +41,8 @@ public final class RecordStream implements AutoCloseable {
     private final Runnable listener;
     private Consumer<StoredCatalog> catalogListener = _ -> {};
     private Consumer<SequencerProtocol.Proposal> proposalListener = _ -> {};
-private final Cancellable subscription;
-private final Cancellable proposalSubscription;
+    private final Cancellable subscription;
+    private final Cancellable proposalSubscription;
     private final TreeMap<Long, TimestampRecord> recordsByPrevious = new TreeMap<>();
     private List<Address> children;
     private long deliveredTimestamp;
@@ -78,7 +78,9 @@ private final Cancellable proposalSubscription;
     }
 
     /** Passes to {@code receiver} the proposals that follow the last delivered record. They are not committed. */
-    void setProposalListener(Consumer<SequencerProtocol.Proposal> receiver) { proposalListener = receiver; }
+    void setProposalListener(Consumer<SequencerProtocol.Proposal> receiver) {
+        proposalListener = receiver;
+    }
 
     /** Passes each catalog change to {@code receiver} as it arrives, which may be long before its delivery. */
     public void setCatalogListener(Consumer<StoredCatalog> receiver) {
@@ -153,10 +155,14 @@ private final Cancellable proposalSubscription;
 
     @Override
     public void close() {
-        subscription.cancel(); proposalSubscription.cancel(); }
+        subscription.cancel();
+        proposalSubscription.cancel();
+    }
 
     private void handleProposal(SequencerProtocol.Proposal proposal) {
-        if (proposal.previousTimestamp() == deliveredTimestamp) { proposalListener.accept(proposal); }
+        if (proposal.previousTimestamp() == deliveredTimestamp) {
+            proposalListener.accept(proposal);
+        }
     }
 
     private void forwardRecord(TimestampRecord record) {

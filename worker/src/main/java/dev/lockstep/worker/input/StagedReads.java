@@ -1,17 +1,17 @@
 package dev.lockstep.worker.input;
 
-import dev.lockstep.transport.Lane;
-import java.util.HashMap;
-import io.micrometer.core.instrument.Counter;
-import java.util.Map;
-import dev.lockstep.storage.ObjectClient;
-import org.jspecify.annotations.Nullable;
-import java.time.Duration;
 import dev.lockstep.log.BlobSlice;
+import dev.lockstep.storage.ObjectClient;
 import dev.lockstep.transport.Cancellable;
-import java.util.concurrent.CompletableFuture;
 import dev.lockstep.transport.Environment;
+import dev.lockstep.transport.Lane;
 import dev.lockstep.transport.Scheduler;
+import io.micrometer.core.instrument.Counter;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads of input that start before its commit. Blobs are immutable, so whichever record is committed may use those that it needs.

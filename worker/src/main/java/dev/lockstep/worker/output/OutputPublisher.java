@@ -3,6 +3,8 @@ package dev.lockstep.worker.output;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.transport.Address;
+import dev.lockstep.transport.LatencyStage;
+import dev.lockstep.transport.StageTimer;
 import dev.lockstep.transport.rpc.Messenger;
 import dev.lockstep.worker.topology.GroupRange;
 import dev.lockstep.worker.topology.Layout;
@@ -14,12 +16,14 @@ import org.jspecify.annotations.Nullable;
 public final class OutputPublisher {
     private final Messenger messenger;
     private final int groupIndex;
+    private final StageTimer outputTimer;
     private final Runnable divergenceListener;
     private final Map<GroupRange, RangeOutput> outputsByRange = new LinkedHashMap<>();
     private @Nullable Layout layout;
 
     public OutputPublisher(Messenger messenger, int groupIndex, Runnable divergenceListener) {
         this.messenger = messenger;
+        this.outputTimer = LatencyStage.OUTPUT.createTimer(messenger.getEnvironment());
         this.groupIndex = groupIndex;
         this.divergenceListener = divergenceListener;
     }
@@ -42,7 +46,9 @@ public final class OutputPublisher {
 
     /** Publishes this group's output, which has the deltas of all views. */
     public void publishOutput(CompletedTimestamp completed) {
+        long startNanos = outputTimer.clock().getNanos();
         outputsByRange.values().forEach(output -> output.publishOutput(requireNonNull(layout), completed));
+        outputTimer.recordSince(startNanos);
     }
 
     /** Drops the subscribers whose lease has expired, and renews this replica's own subscriptions. Call it regularly. */
