@@ -21,12 +21,12 @@ import org.jspecify.annotations.Nullable;
  * whole columns in loops that vectorize, and needs no code generation. It gives up on a
  * chunk that has an error in an operand, or a NULL or handle where the operation needs an inline word.
  */
-record VectorFunction(Operation operation, List<VectorFunction> operands, long argument) {
+public record VectorFunction(Operation operation, List<VectorFunction> operands, long argument) {
     /** Each operand takes a scratch column. */
     private static final int MAX_OPERAND_COUNT = 16;
 
     /** The argument is the index of a COLUMN and the word of a CONSTANT. */
-    enum Operation {
+    public enum Operation {
         COLUMN,
         CONSTANT,
         ABS,
@@ -41,7 +41,7 @@ record VectorFunction(Operation operation, List<VectorFunction> operands, long a
     }
 
     /** Returns the function, or null if the expression has another form. */
-    static @Nullable VectorFunction tryCreate(Expression expression, ValuePool pool) {
+    public static @Nullable VectorFunction tryCreate(Expression expression, ValuePool pool) {
         if (expression instanceof ColumnReference column) {
             return new VectorFunction(Operation.COLUMN, List.of(), column.index());
         }
@@ -108,7 +108,7 @@ record VectorFunction(Operation operation, List<VectorFunction> operands, long a
     }
 
     /** Returns the column of results, which must not be modified, or null to give up. */
-    long @Nullable [] tryEvaluate(Batch rows, Scratch scratch) {
+    public long @Nullable [] tryEvaluate(Batch rows, Scratch scratch) {
         if (operation == Operation.COLUMN) {
             return rows.getColumn((int) argument);
         }

@@ -1,0 +1,17 @@
+# The scan of a selective write
+
+## Problem
+
+`UPDATE accounts SET ... WHERE branch_id = 7` changed 5,000 of 10,000,000 rows and stalled all views for 2 s. The vote read all columns in hash order, with a cache miss for each row, and the commit scanned again.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| The gateway finds the keys at a snapshot and logs them | A row that starts to match before the commit is missed, so the result is no longer the serial one. |
+| Shards scan between steps and track the rows that change meanwhile | The stall would no longer grow with the table. It needs a request to both replicas and state that expires, and was not built. |
+| Read only the predicate's columns, in storage order, with the filters' vectorized comparisons | Chosen. Both scans together take 7 to 14 ns for each row, estimated from a profile; half of that waits for memory. |
+
+Storage order differs between replicas, and a vote that exceeds a limit depends on its batches. So the matches are sorted into the batches of the old scan, which keeps logged outcomes.
+
+An assignment to a `numeric` makes the gateway evaluate the statement first. That read is now most of the statement's CPU time, but it runs in short pages between steps.
