@@ -1,5 +1,7 @@
 package dev.lockstep.dataflow.join;
 
+import dev.lockstep.dataflow.runtime.RepeatedKeys;
+import dev.lockstep.dataflow.runtime.CountingSort;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Ints;
@@ -37,7 +39,10 @@ import org.jspecify.annotations.Nullable;
  * other consumer.
  */
 public final class LookupJoin extends JoinOperator {
-    private final StoredSide left;
+    /** A larger right side has few left rows for each of its own, and rarely changes one twice in a chunk. */
+private static final int MAX_DIMENSION_ROW_COUNT = 1 << 16;
+
+private final StoredSide left;
     /** The pending left input if it has a unique key, because it is then stored in place and must be consolidated. */
     private final @Nullable RowAccumulator leftDelta;
 
@@ -109,7 +114,7 @@ public final class LookupJoin extends JoinOperator {
         } else if (inputIndex == LEFT_INPUT) {
             joinLeftChunk(passErrorKeys(rows));
         } else {
-            joinRightChunk(dropUnusedUpdates(rows));
+            joinRightDelta(dropUnusedUpdates(groupRowsByKey(rows)));
         }
     }
 
@@ -134,7 +139,17 @@ public final class LookupJoin extends JoinOperator {
         emitPairUpdates(updates.appendColumns(rightColumns), matches, matchCount);
     }
 
-    /** Drops the right updates that change only columns of other joins, because finding their left rows is costly. */
+    /** Makes the changes of each key of a small table adjacent, so that several updates of one row cancel into one fan-out. */
+private Batch groupRowsByKey(Batch rows) {
+int count = rows.getRowCount();
+if (count <= 2 || requireNonNull(right).table().getRowCount() > MAX_DIMENSION_ROW_COUNT) { return rows; }
+try (RepeatedKeys keys = new RepeatedKeys(Batches.projectColumns(rows.getColumns(), rightKeys), count, scratch)) {
+int[] sortedRows = scratch.allocateIndexes();
+CountingSort.sortIndexes(keys.numberKeys(), count, new int[keys.getKeyCount()], sortedRows);
+return scratch.gatherRows(rows, sortedRows, 0, count);
+}}
+
+/** Drops the right updates that change only columns of other joins, because finding their left rows is costly. */
     private Batch dropUnusedUpdates(Batch rows) {
         long[][] columns = new long[rightCount][];
         Arrays.fill(columns, Sums.ZEROS);
@@ -211,7 +226,22 @@ public final class LookupJoin extends JoinOperator {
         emitPairs(padRows(rows), unmatched, count);
     }
 
-    private void joinRightChunk(Batch rows) {
+    /** If the left rows have weight 1 and every pair matches, a right update reads each of them once and yields updates. */
+private void joinRightDelta(Batch rows) {
+if (kind != JoinKind.INNER || hasResidual() || measureCount > 0 || context.getInputShape(0).uniqueKey() == null) {
+joinRightChunk(rows);
+return;
+}
+UpdateBatch updates = UpdateBatch.extractUpdates(rows, scratch, this::joinRightChunk).removeKeyChanges(rightKeys, scratch, moved -> moved.forEachChunk(scratch, this::joinRightChunk));
+if (updates.isEmpty()) { return; }
+left.forEachPair(updates.getNewRows(), rightKeys, (leftChunk, _, rightIndexes) -> {
+int count = leftChunk.getRowCount();
+UpdateBatch rightChunk = updates.gatherUpdates(rightIndexes, count, scratch);
+emitPairUpdates(new UpdateBatch(createPairs(leftChunk, rightChunk.oldColumns()).getColumns(), createPairs(leftChunk, rightChunk.newColumns()).getColumns(), count), selectAll(count), count);
+});
+}
+
+private void joinRightChunk(Batch rows) {
         if (rows.isEmpty()) {
             return;
         }

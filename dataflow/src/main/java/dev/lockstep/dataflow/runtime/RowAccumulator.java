@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  * retained, so the accumulator must be drained before the pool's next sweep.
  *
  * <p>Chunks pass through dozens of accumulators in turn, and together their hash tables would not fit the cache. So an accumulator only
- * appends its input, and sums it in place when it is drained or has grown severalfold. Beyond {@link #MAX_KEY_COUNT} keys, as in the
- * fan-out of one dimension row, it uses {@link OverflowPartitions}.
+ * appends its input, and sums it in place when it is drained or has grown severalfold. Beyond {@link #MAX_KEY_COUNT} keys it uses
+ * {@link OverflowPartitions}, and beyond {@link #MAX_UPDATE_COUNT} updates {@link PackedUpdates}.
  */
 public final class RowAccumulator {
     private static final int MIN_ROW_LIMIT = 4096;
@@ -34,7 +34,8 @@ public final class RowAccumulator {
 
     private final Consumer<Batch> appender = this::appendOrOverflow;
     private @Nullable UpdateBuffer updates;
-    private @Nullable OverflowPartitions overflow;
+    private @Nullable PackedUpdates packedUpdates;
+private @Nullable OverflowPartitions overflow;
     private int[] partitionColumns;
 
     /** The number of leading rows whose keys are distinct. */
@@ -58,7 +59,7 @@ public final class RowAccumulator {
     }
 
     public boolean isEmpty() {
-        return rows.getRowCount() == 0 && overflow == null && (updates == null || updates.getUpdateCount() == 0);
+        return rows.getRowCount() == 0 && overflow == null && (packedUpdates == null || packedUpdates.isEmpty()) && (updates == null || updates.getUpdateCount() == 0);
     }
 
     /** Returns the number of distinct keys at the last drain, including those whose sums were 0. */
@@ -78,9 +79,10 @@ public final class RowAccumulator {
     public void addUpdates(UpdateBatch chunk) {
         if (updates == null || overflow != null) {
             chunk.forEachChunk(scratch, appender);
-        } else if (!chunk.isEmpty()) {
-            if (updates.getUpdateCount() + chunk.count() > MAX_UPDATE_COUNT) {
-                updates.drainRows(appender);
+        } else if (packedUpdates != null && packedUpdates.getUpdateCount() > MAX_UPDATE_COUNT / 2) {
+packedUpdates.addUpdates(chunk.removeKeyChanges(partitionColumns, scratch, moved -> moved.forEachChunk(scratch, appender)).dropUnchanged(scratch));
+} else if (!chunk.isEmpty()) {
+            if (updates.getUpdateCount() + chunk.count() > MAX_UPDATE_COUNT) { packUpdates(updates);
             }
             updates.addUpdates(chunk, appender);
         }
@@ -105,12 +107,8 @@ public final class RowAccumulator {
 
     /** Like {@link #drain(Consumer)}, but first passes the updates that needed no summing to {@code updateConsumer}. */
     public void drain(Consumer<UpdateBatch> updateConsumer, Consumer<Batch> consumer) {
-        if (updates != null && overflow == null && updates.getUpdateCount() + rows.getRowCount() <= MAX_UPDATE_COUNT) {
-            updates.drainUpdates(rows, updateConsumer, appender);
-        } else if (updates != null) {
-            updates.drainRows(appender);
-        }
-        OverflowPartitions partitions = overflow;
+        if (updates != null) { drainUpdates(updates, updateConsumer); }
+OverflowPartitions partitions = overflow;
         overflow = null;
         if (partitions == null) {
             drainRows(consumer);
@@ -120,7 +118,26 @@ public final class RowAccumulator {
         }
     }
 
-    private void appendOrOverflow(Batch chunk) {
+    private void drainUpdates(UpdateBuffer buffer, Consumer<UpdateBatch> updateConsumer) {
+if (packedUpdates == null && overflow == null && buffer.getUpdateCount() + rows.getRowCount() <= MAX_UPDATE_COUNT) {
+buffer.drainUpdates(rows, updateConsumer, appender);
+return;
+}
+PackedUpdates packed = packUpdates(buffer);
+packedUpdates = null;
+Consumer<UpdateBatch> updateAppender = chunk -> chunk.forEachChunk(scratch, appender);
+if (overflow != null) { packed.drainAll(updateAppender); } else if (!packed.isEmpty()) { packed.drainUpdates(rows, updateConsumer, updateAppender); }
+}
+
+/** Empties {@code buffer}. Its repeated updates are summed at once, so that many updates of few rows need little memory. */
+private PackedUpdates packUpdates(UpdateBuffer buffer) {
+PackedUpdates packed = packedUpdates != null ? packedUpdates : new PackedUpdates(partitionColumns, scratch);
+packedUpdates = packed;
+buffer.drainUpdates(new RowBuffer(width + 1, scratch), packed::addUpdates, appender);
+return packed;
+}
+
+private void appendOrOverflow(Batch chunk) {
         appendRows(chunk);
         if (summedCount >= MAX_KEY_COUNT) {
             if (overflow == null) {

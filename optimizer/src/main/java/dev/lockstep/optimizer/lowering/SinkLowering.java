@@ -28,10 +28,14 @@ final class SinkLowering {
         List<Expression> rowValues = Scalars.concatenate(outputs, routeKeys);
         boolean isRoutable = !stream.findColumns(routeKeys).contains(-1);
         boolean readsInputState = isRoutable && exposesGroupKeys(stream, rowValues);
-        RowStream input = stream;
+        List<Integer> uniqueKey = findUniqueKey(family.example());
+RowStream input = stream;
         if (!isRoutable || !stream.isColocated(rowValues)) {
             List<Expression> values = Scalars.concatenate(rowValues, family.checks());
-            input = stream.combine(values, List.of(), false).colocate(rowValues);
+            // Both versions of an updated row then reach one shard, which updates it in place.
+List<Expression> hashKeys = uniqueKey.isEmpty() ? rowValues : Scalars.concatenate(Scalars.mapAll(uniqueKey, outputs::get), routeKeys);
+RowStream combined = stream.combine(values, List.of(), false);
+input = combined.isColocated(rowValues) ? combined : combined.colocate(hashKeys);
         } else if (!readsInputState) {
             input = stream.flushFilters();
         }
@@ -42,7 +46,7 @@ final class SinkLowering {
                     routes,
                     Expressions.and(input.filter(family.checks()).predicates()),
                     Scalars.mapAll(outputs, input::bind),
-                    findUniqueKey(family.example()),
+                    uniqueKey,
                     readsInputState);
             input.builder().add(sink, input.node());
         }

@@ -1,0 +1,37 @@
+# Revaluation: the fan-out of a price, and when it suspends a view
+
+## Problem
+
+Two FX ticks a second suspended a view that values each of 1,000,000 accounts. A tick took 0.7 µs for each account, and seven slow timestamps suspended a view however much idle time lay between them.
+
+## Where the time went
+
+Wrong guess: the join. A threshold filter behind the same join took 32 ns for each account. The sink took the rest:
+
+- Its exchange hashed all columns, so an account's old and new value went to different shards, as a deletion and an insertion.
+- Beyond a few hundred thousand rows, it consolidated the delta as in a Grace join. Packing bits was 30% of the tick, and the partitions destroyed the rows' order, so each write to the view missed the cache.
+
+CPU time for each account and tick: 2,000,000 accounts in one currency, two shards in one process, on a busy machine, after warm-up. Each row includes those above it.
+
+| Change | ns |
+|---|---|
+| Before | 660 to 700; 1,150 to 1,300 while the last row was measured |
+| Exchange by the view's unique key | 470 |
+| `PackedUpdates`: keep the order, and find repeated keys with a bitmap | 170 to 210 |
+| The join emits updates, and reads each left row once | 200 to 220 with a profiler, so no measurable gain. The threshold filter went from 31 to between 26 and 31. |
+| No search for repeats in each buffer once most keys have been distinct | 140 to 180 |
+
+A tick must read 32 bytes, probe an index, and write the value, an undo entry and a delta, which should take about 30 ns. No method has a tenth of the remaining time. The threshold filter and `sum(round(...))`, at 31 and 40 ns, are not faster.
+
+All accounts of one currency are on one shard, so the join does not get faster with more shards. That needs a broadcast of small tables, which was not built.
+
+Several ticks of one currency in a timestamp canceled only if they were adjacent. The join now groups a small table's changes by key, so a longer step does not also get more work.
+
+## The rule for suspension
+
+| Option | Verdict |
+|---|---|
+| Add the fan-out's rows to the allowance | No linear view would ever be suspended, even if all others then lag by seconds forever. |
+| Judge the share of time | Chosen. Slow timestamps run up a debt, which 75% of the elapsed time repays. It needs no knowledge of the operator. |
+
+A view that takes all the time in steps of half a second is now suspended after about 6 s instead of 3.
