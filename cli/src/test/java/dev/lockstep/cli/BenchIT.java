@@ -41,6 +41,15 @@ final class BenchIT {
     }
 
     @Test
+    void measuresTheLatencyOfFxTicks() throws IOException, InterruptedException {
+        JsonNode report = CHECKOUT.runForJson(
+                "bench --fx-ticks --scale 0.0002 --allow-shortfall --duration 2s --warm-up 1s --subscribers 20 --settlement-rows 0");
+
+        assertThat(report.get("tick_to_alert_p99_ms").asDouble()).isPositive();
+        assertThat(report.get("views_checked").asInt()).isGreaterThanOrEqualTo(3);
+    }
+
+    @Test
     void refusesAWorkloadWithoutMaterializedViews() {
         assertThatThrownBy(() -> runWithViews(DEBIT, "CREATE VIEW plain AS TABLE entries"))
                 .hasMessageContaining("the workload has no materialized view");

@@ -1,7 +1,5 @@
 package dev.lockstep.dataflow.join;
 
-import dev.lockstep.dataflow.runtime.RepeatedKeys;
-import dev.lockstep.dataflow.runtime.CountingSort;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Ints;
@@ -10,7 +8,9 @@ import dev.lockstep.core.Words;
 import dev.lockstep.dataflow.runtime.AppendedRows;
 import dev.lockstep.dataflow.runtime.Arrangement;
 import dev.lockstep.dataflow.runtime.Batches;
+import dev.lockstep.dataflow.runtime.CountingSort;
 import dev.lockstep.dataflow.runtime.OperatorContext;
+import dev.lockstep.dataflow.runtime.RepeatedKeys;
 import dev.lockstep.dataflow.runtime.RowAccumulator;
 import dev.lockstep.dataflow.runtime.Scratch;
 import dev.lockstep.dataflow.runtime.StreamOperator;
@@ -40,9 +40,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LookupJoin extends JoinOperator {
     /** A larger right side has few left rows for each of its own, and rarely changes one twice in a chunk. */
-private static final int MAX_DIMENSION_ROW_COUNT = 1 << 16;
+    private static final int MAX_DIMENSION_ROW_COUNT = 1 << 16;
 
-private final StoredSide left;
+    private final StoredSide left;
     /** The pending left input if it has a unique key, because it is then stored in place and must be consolidated. */
     private final @Nullable RowAccumulator leftDelta;
 
@@ -140,16 +140,20 @@ private final StoredSide left;
     }
 
     /** Makes the changes of each key of a small table adjacent, so that several updates of one row cancel into one fan-out. */
-private Batch groupRowsByKey(Batch rows) {
-int count = rows.getRowCount();
-if (count <= 2 || requireNonNull(right).table().getRowCount() > MAX_DIMENSION_ROW_COUNT) { return rows; }
-try (RepeatedKeys keys = new RepeatedKeys(Batches.projectColumns(rows.getColumns(), rightKeys), count, scratch)) {
-int[] sortedRows = scratch.allocateIndexes();
-CountingSort.sortIndexes(keys.numberKeys(), count, new int[keys.getKeyCount()], sortedRows);
-return scratch.gatherRows(rows, sortedRows, 0, count);
-}}
+    private Batch groupRowsByKey(Batch rows) {
+        int count = rows.getRowCount();
+        if (count <= 2 || requireNonNull(right).table().getRowCount() > MAX_DIMENSION_ROW_COUNT) {
+            return rows;
+        }
+        try (RepeatedKeys keys =
+                new RepeatedKeys(Batches.projectColumns(rows.getColumns(), rightKeys), count, scratch)) {
+            int[] sortedRows = scratch.allocateIndexes();
+            CountingSort.sortIndexes(keys.numberKeys(), count, new int[keys.getKeyCount()], sortedRows);
+            return scratch.gatherRows(rows, sortedRows, 0, count);
+        }
+    }
 
-/** Drops the right updates that change only columns of other joins, because finding their left rows is costly. */
+    /** Drops the right updates that change only columns of other joins, because finding their left rows is costly. */
     private Batch dropUnusedUpdates(Batch rows) {
         long[][] columns = new long[rightCount][];
         Arrays.fill(columns, Sums.ZEROS);
@@ -227,21 +231,33 @@ return scratch.gatherRows(rows, sortedRows, 0, count);
     }
 
     /** If the left rows have weight 1 and every pair matches, a right update reads each of them once and yields updates. */
-private void joinRightDelta(Batch rows) {
-if (kind != JoinKind.INNER || hasResidual() || measureCount > 0 || context.getInputShape(0).uniqueKey() == null) {
-joinRightChunk(rows);
-return;
-}
-UpdateBatch updates = UpdateBatch.extractUpdates(rows, scratch, this::joinRightChunk).removeKeyChanges(rightKeys, scratch, moved -> moved.forEachChunk(scratch, this::joinRightChunk));
-if (updates.isEmpty()) { return; }
-left.forEachPair(updates.getNewRows(), rightKeys, (leftChunk, _, rightIndexes) -> {
-int count = leftChunk.getRowCount();
-UpdateBatch rightChunk = updates.gatherUpdates(rightIndexes, count, scratch);
-emitPairUpdates(new UpdateBatch(createPairs(leftChunk, rightChunk.oldColumns()).getColumns(), createPairs(leftChunk, rightChunk.newColumns()).getColumns(), count), selectAll(count), count);
-});
-}
+    private void joinRightDelta(Batch rows) {
+        if (kind != JoinKind.INNER
+                || hasResidual()
+                || measureCount > 0
+                || context.getInputShape(0).uniqueKey() == null) {
+            joinRightChunk(rows);
+            return;
+        }
+        UpdateBatch updates = UpdateBatch.extractUpdates(rows, scratch, this::joinRightChunk)
+                .removeKeyChanges(rightKeys, scratch, moved -> moved.forEachChunk(scratch, this::joinRightChunk));
+        if (updates.isEmpty()) {
+            return;
+        }
+        left.forEachPair(updates.getNewRows(), rightKeys, (leftChunk, _, rightIndexes) -> {
+            int count = leftChunk.getRowCount();
+            UpdateBatch rightChunk = updates.gatherUpdates(rightIndexes, count, scratch);
+            emitPairUpdates(
+                    new UpdateBatch(
+                            createPairs(leftChunk, rightChunk.oldColumns()).getColumns(),
+                            createPairs(leftChunk, rightChunk.newColumns()).getColumns(),
+                            count),
+                    selectAll(count),
+                    count);
+        });
+    }
 
-private void joinRightChunk(Batch rows) {
+    private void joinRightChunk(Batch rows) {
         if (rows.isEmpty()) {
             return;
         }

@@ -19,7 +19,7 @@ final class PackedUpdates {
     private final Scratch scratch;
     private final HeapLedger.Charge charge;
     private final Deque<Chunk> chunks = new ArrayDeque<>(0);
-private long updateCount;
+    private long updateCount;
 
     /** Offsets from {@code base}. A half that is 0 in all of them is not stored. */
     @SuppressWarnings("ArrayRecordComponent")
@@ -40,10 +40,16 @@ private long updateCount;
     }
 
     /** Returns the number of updates that were ever added. */
-long getUpdateCount() { return updateCount; }
+    long getUpdateCount() {
+        return updateCount;
+    }
 
-/** Adds updates that keep their identifying columns. */
-    void addUpdates(UpdateBatch updates) { if (updates.isEmpty()) { return; } updateCount += updates.count();
+    /** Adds updates that keep their identifying columns. */
+    void addUpdates(UpdateBatch updates) {
+        if (updates.isEmpty()) {
+            return;
+        }
+        updateCount += updates.count();
         Column[] newColumns = new Column[updates.getColumnCount()];
         Arrays.setAll(newColumns, column -> packColumn(updates.newColumns()[column], updates.count()));
         Column[] oldColumns = newColumns.clone();

@@ -35,7 +35,7 @@ public final class RowAccumulator {
     private final Consumer<Batch> appender = this::appendOrOverflow;
     private @Nullable UpdateBuffer updates;
     private @Nullable PackedUpdates packedUpdates;
-private @Nullable OverflowPartitions overflow;
+    private @Nullable OverflowPartitions overflow;
     private int[] partitionColumns;
 
     /** The number of leading rows whose keys are distinct. */
@@ -59,7 +59,10 @@ private @Nullable OverflowPartitions overflow;
     }
 
     public boolean isEmpty() {
-        return rows.getRowCount() == 0 && overflow == null && (packedUpdates == null || packedUpdates.isEmpty()) && (updates == null || updates.getUpdateCount() == 0);
+        return rows.getRowCount() == 0
+                && overflow == null
+                && (packedUpdates == null || packedUpdates.isEmpty())
+                && (updates == null || updates.getUpdateCount() == 0);
     }
 
     /** Returns the number of distinct keys at the last drain, including those whose sums were 0. */
@@ -80,9 +83,12 @@ private @Nullable OverflowPartitions overflow;
         if (updates == null || overflow != null) {
             chunk.forEachChunk(scratch, appender);
         } else if (packedUpdates != null && packedUpdates.getUpdateCount() > MAX_UPDATE_COUNT / 2) {
-packedUpdates.addUpdates(chunk.removeKeyChanges(partitionColumns, scratch, moved -> moved.forEachChunk(scratch, appender)).dropUnchanged(scratch));
-} else if (!chunk.isEmpty()) {
-            if (updates.getUpdateCount() + chunk.count() > MAX_UPDATE_COUNT) { packUpdates(updates);
+            packedUpdates.addUpdates(
+                    chunk.removeKeyChanges(partitionColumns, scratch, moved -> moved.forEachChunk(scratch, appender))
+                            .dropUnchanged(scratch));
+        } else if (!chunk.isEmpty()) {
+            if (updates.getUpdateCount() + chunk.count() > MAX_UPDATE_COUNT) {
+                packUpdates(updates);
             }
             updates.addUpdates(chunk, appender);
         }
@@ -107,8 +113,10 @@ packedUpdates.addUpdates(chunk.removeKeyChanges(partitionColumns, scratch, moved
 
     /** Like {@link #drain(Consumer)}, but first passes the updates that needed no summing to {@code updateConsumer}. */
     public void drain(Consumer<UpdateBatch> updateConsumer, Consumer<Batch> consumer) {
-        if (updates != null) { drainUpdates(updates, updateConsumer); }
-OverflowPartitions partitions = overflow;
+        if (updates != null) {
+            drainUpdates(updates, updateConsumer);
+        }
+        OverflowPartitions partitions = overflow;
         overflow = null;
         if (partitions == null) {
             drainRows(consumer);
@@ -119,25 +127,31 @@ OverflowPartitions partitions = overflow;
     }
 
     private void drainUpdates(UpdateBuffer buffer, Consumer<UpdateBatch> updateConsumer) {
-if (packedUpdates == null && overflow == null && buffer.getUpdateCount() + rows.getRowCount() <= MAX_UPDATE_COUNT) {
-buffer.drainUpdates(rows, updateConsumer, appender);
-return;
-}
-PackedUpdates packed = packUpdates(buffer);
-packedUpdates = null;
-Consumer<UpdateBatch> updateAppender = chunk -> chunk.forEachChunk(scratch, appender);
-if (overflow != null) { packed.drainAll(updateAppender); } else if (!packed.isEmpty()) { packed.drainUpdates(rows, updateConsumer, updateAppender); }
-}
+        if (packedUpdates == null
+                && overflow == null
+                && buffer.getUpdateCount() + rows.getRowCount() <= MAX_UPDATE_COUNT) {
+            buffer.drainUpdates(rows, updateConsumer, appender);
+            return;
+        }
+        PackedUpdates packed = packUpdates(buffer);
+        packedUpdates = null;
+        Consumer<UpdateBatch> updateAppender = chunk -> chunk.forEachChunk(scratch, appender);
+        if (overflow != null) {
+            packed.drainAll(updateAppender);
+        } else if (!packed.isEmpty()) {
+            packed.drainUpdates(rows, updateConsumer, updateAppender);
+        }
+    }
 
-/** Empties {@code buffer}. Its repeated updates are summed at once, so that many updates of few rows need little memory. */
-private PackedUpdates packUpdates(UpdateBuffer buffer) {
-PackedUpdates packed = packedUpdates != null ? packedUpdates : new PackedUpdates(partitionColumns, scratch);
-packedUpdates = packed;
-buffer.drainUpdates(new RowBuffer(width + 1, scratch), packed::addUpdates, appender);
-return packed;
-}
+    /** Empties {@code buffer}. Its repeated updates are summed at once, so that many updates of few rows need little memory. */
+    private PackedUpdates packUpdates(UpdateBuffer buffer) {
+        PackedUpdates packed = packedUpdates != null ? packedUpdates : new PackedUpdates(partitionColumns, scratch);
+        packedUpdates = packed;
+        buffer.drainUpdates(new RowBuffer(width + 1, scratch), packed::addUpdates, appender);
+        return packed;
+    }
 
-private void appendOrOverflow(Batch chunk) {
+    private void appendOrOverflow(Batch chunk) {
         appendRows(chunk);
         if (summedCount >= MAX_KEY_COUNT) {
             if (overflow == null) {

@@ -1,10 +1,10 @@
 package dev.lockstep.dataflow.table;
 
+import dev.lockstep.core.Batch;
 import dev.lockstep.core.Handles;
 import dev.lockstep.core.Words;
 import dev.lockstep.dataflow.runtime.Scratch;
 import dev.lockstep.dataflow.runtime.VectorFunction;
-import dev.lockstep.core.Batch;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.state.RowTable;
@@ -15,8 +15,8 @@ import java.util.function.IntPredicate;
 public final class PredicateScan {
     private static final int CHUNK_ROW_COUNT = Math.min(512, Scratch.CHUNK_ROWS);
 
-/** A smaller scan does not repay its scratch arrays. */
-private static final int MIN_VECTORIZED_ROW_COUNT = 4096;
+    /** A smaller scan does not repay its scratch arrays. */
+    private static final int MIN_VECTORIZED_ROW_COUNT = 4096;
 
     private PredicateScan() {}
 
@@ -38,32 +38,43 @@ private static final int MIN_VECTORIZED_ROW_COUNT = 4096;
             columns[tableColumns[index]] = targets[index];
         }
         int[] rowIds = new int[CHUNK_ROW_COUNT];
-        VectorFunction function = rows.getRowCount() < MIN_VECTORIZED_ROW_COUNT ? null : VectorFunction.tryCreate(predicate, table.getPool());
-Scratch scratch = new Scratch();
-long mark = scratch.getMark();
-try (RowSelector selector = new RowSelector(predicate, rows.getRowCount(), table.getPool())) {
+        VectorFunction function = rows.getRowCount() < MIN_VECTORIZED_ROW_COUNT
+                ? null
+                : VectorFunction.tryCreate(predicate, table.getPool());
+        Scratch scratch = new Scratch();
+        long mark = scratch.getMark();
+        try (RowSelector selector = new RowSelector(predicate, rows.getRowCount(), table.getPool())) {
             for (int fromRow = 0, count; (count = rows.scanColumns(fromRow, rowIds, storedColumns, targets)) > 0; ) {
                 fromRow = rowIds[count - 1] + 1;
                 Batch chunk = new Batch(columns, unusedColumn, count);
-scratch.release(mark);
-long[] results = function == null ? null : function.tryEvaluate(chunk, scratch);
-boolean continues;
-if (results != null && Handles.areInline(results, 0, count)) { continues = visitTrueRows(results, count, rowIds, visitor); } else {
-selector.selectRows(chunk);
-continues = visitSelection(selector.getMatches(), rowIds, visitor) && visitSelection(selector.getErrors(), rowIds, visitor);
-}
-if (!continues) { return false; }
-}
+                scratch.release(mark);
+                long[] results = function == null ? null : function.tryEvaluate(chunk, scratch);
+                boolean continues;
+                if (results != null && Handles.areInline(results, 0, count)) {
+                    continues = visitTrueRows(results, count, rowIds, visitor);
+                } else {
+                    selector.selectRows(chunk);
+                    continues = visitSelection(selector.getMatches(), rowIds, visitor)
+                            && visitSelection(selector.getErrors(), rowIds, visitor);
+                }
+                if (!continues) {
+                    return false;
+                }
+            }
         }
         return true;
     }
 
     private static boolean visitTrueRows(long[] results, int count, int[] rowIds, IntPredicate visitor) {
-for (int index = 0; index < count; index++) { if (results[index] == Words.TRUE && !visitor.test(rowIds[index])) { return false; } }
-return true;
-}
+        for (int index = 0; index < count; index++) {
+            if (results[index] == Words.TRUE && !visitor.test(rowIds[index])) {
+                return false;
+            }
+        }
+        return true;
+    }
 
-private static boolean visitSelection(Batch selection, int[] rowIds, IntPredicate visitor) {
+    private static boolean visitSelection(Batch selection, int[] rowIds, IntPredicate visitor) {
         for (int index = 0; index < selection.getRowCount(); index++) {
             if (!visitor.test(rowIds[(int) selection.getWeight(index)])) {
                 return false;

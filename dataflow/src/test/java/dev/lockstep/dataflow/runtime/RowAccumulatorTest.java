@@ -143,42 +143,48 @@ class RowAccumulatorTest {
     }
 
     /** As in a fan-out, each key has one update. A few have a second one much later, and a few are then deleted. */
-@ParameterizedTest
-@ValueSource(longs = {1, 0x9E3779B97F4A7C15L})
-void sumsOnlyFewOfVeryManyDistinctUpdates(long keyStride) {
-RowAccumulator accumulator = new RowAccumulator(3, 0, pool, scratch);
-accumulator.expectUpdates(new int[] {0});
-int keyCount = 600_000;
-Batch rows = new Batch(3);
-long[] remainingWeights = new long[3 * keyCount];
-for (int version = 0; version < 3; version++) {
-for (int index = 0; index < keyCount; index += 1 + 998 * version) {
-rows.appendRow(new long[] {index * keyStride, index, version * keyStride}, -1);
-remainingWeights[3 * index + version]--;
-if (version < 2) {
-rows.appendRow(new long[] {index * keyStride, index, (version + 1) * keyStride}, 1);
-remainingWeights[3 * index + version + 1]++;
-}}}
-rows.appendRow(new long[] {5 * keyStride, 5, keyStride}, -1);
-remainingWeights[3 * 5 + 1]--;
-scratch.forEachChunk(rows, accumulator::addRows);
+    @ParameterizedTest
+    @ValueSource(longs = {1, 0x9E3779B97F4A7C15L})
+    void sumsOnlyFewOfVeryManyDistinctUpdates(long keyStride) {
+        RowAccumulator accumulator = new RowAccumulator(3, 0, pool, scratch);
+        accumulator.expectUpdates(new int[] {0});
+        int keyCount = 600_000;
+        Batch rows = new Batch(3);
+        long[] remainingWeights = new long[3 * keyCount];
+        for (int version = 0; version < 3; version++) {
+            for (int index = 0; index < keyCount; index += 1 + 998 * version) {
+                rows.appendRow(new long[] {index * keyStride, index, version * keyStride}, -1);
+                remainingWeights[3 * index + version]--;
+                if (version < 2) {
+                    rows.appendRow(new long[] {index * keyStride, index, (version + 1) * keyStride}, 1);
+                    remainingWeights[3 * index + version + 1]++;
+                }
+            }
+        }
+        rows.appendRow(new long[] {5 * keyStride, 5, keyStride}, -1);
+        remainingWeights[3 * 5 + 1]--;
+        scratch.forEachChunk(rows, accumulator::addRows);
 
-Batch drained = new Batch(3);
-Batch summed = new Batch(3);
-accumulator.drain(updates -> updates.forEachChunk(scratch, drained::appendAll), summed::appendAll);
+        Batch drained = new Batch(3);
+        Batch summed = new Batch(3);
+        accumulator.drain(updates -> updates.forEachChunk(scratch, drained::appendAll), summed::appendAll);
 
-assertThat(summed.getRowCount()).isLessThan(keyCount / 5);
-drained.appendAll(summed);
-assertThat(drained.getRowCount()).isEqualTo(Arrays.stream(remainingWeights).filter(weight -> weight != 0).count());
-for (int row = 0; row < drained.getRowCount(); row++) {
-int version = List.of(0L, keyStride, 2 * keyStride).indexOf(drained.getWord(2, row));
-remainingWeights[(int) (3 * drained.getWord(1, row)) + version] -= drained.getWeight(row);
-}
-assertThat(Arrays.stream(remainingWeights).filter(weight -> weight != 0)).isEmpty();
-assertThat(scratch.getHeap().getSizeBytes()).isZero();
-}
+        assertThat(summed.getRowCount()).isLessThan(keyCount / 5);
+        drained.appendAll(summed);
+        assertThat(drained.getRowCount())
+                .isEqualTo(Arrays.stream(remainingWeights)
+                        .filter(weight -> weight != 0)
+                        .count());
+        for (int row = 0; row < drained.getRowCount(); row++) {
+            int version = List.of(0L, keyStride, 2 * keyStride).indexOf(drained.getWord(2, row));
+            remainingWeights[(int) (3 * drained.getWord(1, row)) + version] -= drained.getWeight(row);
+        }
+        assertThat(Arrays.stream(remainingWeights).filter(weight -> weight != 0))
+                .isEmpty();
+        assertThat(scratch.getHeap().getSizeBytes()).isZero();
+    }
 
-private static Batch createUpdate(long key, long oldValue, long newValue) {
+    private static Batch createUpdate(long key, long oldValue, long newValue) {
         return Updates.createBatch(new long[][] {{key, key}, {oldValue, newValue}}, 1);
     }
 

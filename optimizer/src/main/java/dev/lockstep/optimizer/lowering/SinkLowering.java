@@ -29,13 +29,15 @@ final class SinkLowering {
         boolean isRoutable = !stream.findColumns(routeKeys).contains(-1);
         boolean readsInputState = isRoutable && exposesGroupKeys(stream, rowValues);
         List<Integer> uniqueKey = findUniqueKey(family.example());
-RowStream input = stream;
+        RowStream input = stream;
         if (!isRoutable || !stream.isColocated(rowValues)) {
             List<Expression> values = Scalars.concatenate(rowValues, family.checks());
             // Both versions of an updated row then reach one shard, which updates it in place.
-List<Expression> hashKeys = uniqueKey.isEmpty() ? rowValues : Scalars.concatenate(Scalars.mapAll(uniqueKey, outputs::get), routeKeys);
-RowStream combined = stream.combine(values, List.of(), false);
-input = combined.isColocated(rowValues) ? combined : combined.colocate(hashKeys);
+            List<Expression> hashKeys = uniqueKey.isEmpty()
+                    ? rowValues
+                    : Scalars.concatenate(Scalars.mapAll(uniqueKey, outputs::get), routeKeys);
+            RowStream combined = stream.combine(values, List.of(), false);
+            input = combined.isColocated(rowValues) ? combined : combined.colocate(hashKeys);
         } else if (!readsInputState) {
             input = stream.flushFilters();
         }
