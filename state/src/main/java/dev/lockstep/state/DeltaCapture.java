@@ -70,6 +70,18 @@ public final class DeltaCapture implements RowCapture {
         return position == RowPositions.LIMIT;
     }
 
+    /** Returns the end of the bucket at {@code fromPosition}. */
+    public long findBucketEnd(long fromPosition) {
+        return table.findBucketEnd(fromPosition);
+    }
+
+    /** Appends the rows of the buckets that overlap a range of positions. It does not affect {@link #readRows}. */
+    public void copyBuckets(long fromPosition, long toPosition, RowList rows) {
+        for (long next = fromPosition; next < toPosition; ) {
+            next = table.copyMarkedRows(next, isFull, rows);
+        }
+    }
+
     @Override
     public boolean releaseValues() {
         return buffer.releaseValues();

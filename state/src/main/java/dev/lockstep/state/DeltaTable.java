@@ -524,6 +524,10 @@ public final class DeltaTable {
         return capture;
     }
 
+    long findBucketEnd(long position) {
+        return trie.findLeaf(position).getPositionLimit();
+    }
+
     /** Appends the rows before the mark of the leaf at {@code position} to {@code rows}, and returns the end of that leaf. */
     long copyMarkedRows(long position, boolean includesBase, RowList rows) {
         Bucket leaf = trie.findLeaf(position);

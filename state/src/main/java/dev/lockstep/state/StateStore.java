@@ -72,8 +72,8 @@ public final class StateStore implements AutoCloseable {
     private long dropHorizon;
     private long markTimestamp = NO_MARK;
 
-    /** The last mark whose checkpoint is known to be complete. */
-    private long baseTimestamp = NO_MARK;
+    /** The checkpoint of the last mark that is known to be complete. */
+    private @Nullable CheckpointManifest confirmedManifest;
 
     /** The checkpoint from whose runs tables or logs are read, or {@link ChunkLog#NO_LEASE}. */
     private long runTimestamp = ChunkLog.NO_LEASE;
@@ -360,7 +360,7 @@ public final class StateStore implements AutoCloseable {
      * open capture still needs those changes, so the call has no effect then.
      */
     public boolean confirmCheckpoint(CheckpointManifest manifest) {
-        if (manifest.timestamp() == markTimestamp && baseTimestamp != markTimestamp && !pins.contains(capturePin)) {
+        if (manifest.timestamp() == markTimestamp && !isConfirmed(markTimestamp) && !pins.contains(capturePin)) {
             tables.values().forEach(table -> table.getTracker().confirmMark());
             Map<String, CheckpointManifest.Table> entries =
                     Maps.uniqueIndex(manifest.tables(), CheckpointManifest.Table::name);
@@ -375,10 +375,24 @@ public final class StateStore implements AutoCloseable {
                 }
             }
             blockIndexes.retainParts(manifest.listRunParts());
-            baseTimestamp = markTimestamp;
+            confirmedManifest = manifest;
             updateRunTimestamp(markTimestamp);
         }
-        return manifest.timestamp() == baseTimestamp;
+        return isConfirmed(manifest.timestamp());
+    }
+
+    private boolean isConfirmed(long checkpointTimestamp) {
+        return confirmedManifest != null && confirmedManifest.timestamp() == checkpointTimestamp;
+    }
+
+    /** Returns the checkpoint from whose runs tables or logs are read, or {@link ChunkLog#NO_LEASE}. */
+    public long getRunTimestamp() {
+        return runTimestamp;
+    }
+
+    /** Returns the last confirmed checkpoint if the store reads its runs, and therefore holds a lease on it. */
+    public @Nullable CheckpointManifest findLeasedCheckpoint() {
+        return isConfirmed(runTimestamp) ? confirmedManifest : null;
     }
 
     private void updateRunTimestamp(long checkpointTimestamp) {

@@ -8,6 +8,7 @@ import dev.lockstep.core.Batch;
 import dev.lockstep.core.TextWords;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.state.checkpoint.CheckpointManifest;
+import dev.lockstep.state.checkpoint.CheckpointManifest.Part;
 import dev.lockstep.state.checkpoint.CheckpointRestorer;
 import dev.lockstep.state.checkpoint.CheckpointWriter;
 import dev.lockstep.state.checkpoint.ShardRange;
@@ -235,6 +236,58 @@ final class DeltaTableTest {
                 replica.applyStep(Map.of());
             }
             assertThat(manifest.getParts()).isEmpty();
+        }
+    }
+
+    @Test
+    void writesTheRemainingRowsInsteadOfMoreRetractions() {
+        Random random = new Random(1);
+        Map<Key, Long> expected = new HashMap<>();
+        ShardRange range = new ShardRange(0, 1);
+        try (Replica replica = new Replica()) {
+            CheckpointManifest base = null;
+            for (int round = 0; round < 3; round++) {
+                applyWideStep(replica, expected, random, 50_000);
+                base = writeCheckpoint(replica, range, base);
+            }
+            Map<Key, Long> retracted = Maps.filterKeys(expected, key -> key.member() % 11 != 0);
+            replica.applyStep(Maps.transformValues(retracted, count -> -count));
+            retracted.clear();
+            applyWideStep(replica, expected, random, 1_000);
+            Map<Key, Long> expectedAtMark = new HashMap<>(expected);
+
+            CheckpointManifest manifest = parts.writeCheckpoint(
+                    new CheckpointWriter(replica.store, range, base, new byte[0]),
+                    () -> applyWideStep(replica, expected, random, 500));
+
+            assertThat(Part.sumBytes(manifest.getParts())).isLessThan(Part.sumBytes(base.getParts()) / 5);
+            assertThat(readCheckpoint(manifest, 2).equals(expectedAtMark)).isTrue();
+        }
+    }
+
+    @Test
+    void extendsTheLeasedCheckpointAfterAMissedConfirmation() {
+        minOffloadBytes = 1;
+        Random random = new Random(1);
+        Map<Key, Long> expected = new HashMap<>();
+        ShardRange range = new ShardRange(0, 1);
+        try (Replica replica = new Replica()) {
+            applyWideStep(replica, expected, random, 100);
+            replica.store.openTable("keyed", TableLayout.of(1, 0)).findOrInsertAll(new long[][] {{7}}, 1, new int[1]);
+            CheckpointManifest leased = writeCheckpoint(replica, range, null);
+            applyWideStep(replica, expected, random, 100);
+            CheckpointManifest missed =
+                    parts.writeCheckpoint(new CheckpointWriter(replica.store, range, leased, new byte[0]), () -> {});
+            applyWideStep(replica, expected, random, 100);
+            replica.store.markCheckpoint();
+            applyWideStep(replica, expected, random, 100);
+
+            CheckpointWriter writer = new CheckpointWriter(replica.store, range, missed, new byte[0]);
+            CheckpointManifest manifest = parts.writeCheckpoint(writer, () -> {});
+
+            assertThat(writer.getReusedTimestamp()).isEqualTo(leased.timestamp());
+            assertThat(manifest.rowParts()).extracting(Part::timestamp).containsExactly(leased.timestamp());
+            assertThat(readCheckpoint(manifest, 1)).isEqualTo(expected);
         }
     }
 

@@ -99,6 +99,31 @@ class FullLogDisksTest {
     }
 
     @Test
+    void checkpointsAgainAfterTheRowsOfAJoinAreDeleted() {
+        WorkerConfiguration worker = TestCluster.WORKER.withStorage(new StorageOptions(1, Long.MAX_VALUE));
+        try (TestCluster cluster = new TestCluster(1, 2, worker, TestCluster.COORDINATOR)) {
+            cluster.changeCatalog("""
+                    CREATE TABLE documents (id bigint, body text);
+                    CREATE TABLE labels (id bigint PRIMARY KEY, label bigint);
+                    CREATE MATERIALIZED VIEW labeled AS SELECT d.body, l.label FROM documents d JOIN labels l ON l.id = d.id;
+                    """);
+            insertDocuments(cluster);
+            cluster.runForSeconds(STALL_SECONDS);
+            cluster.getClient().stopTraffic();
+            waitForCheckpoint(cluster);
+            truncateDocuments(cluster);
+            long truncationTimestamp = cluster.getClient().getAcknowledgedTimestamp();
+
+            limitFreeBytes(cluster, FREE_BYTES);
+            cluster.runForSeconds(STALL_SECONDS);
+
+            assertThat(cluster.getStatus().checkpointTimestamp()).isGreaterThan(truncationTimestamp);
+            restartWorkers(cluster);
+            cluster.verifyResults();
+        }
+    }
+
+    @Test
     void freesThePartlyUploadedHistoryOfDroppedViews() {
         try (TestCluster cluster = new TestCluster(1, 2)) {
             overflowHistory(cluster, "5 minutes");

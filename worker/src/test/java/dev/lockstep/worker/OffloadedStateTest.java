@@ -139,6 +139,30 @@ class OffloadedStateTest {
         verifyNotes();
     }
 
+    /** The second flag follows the first after each delay in turn, so that a checkpoint commits just after the next mark. */
+    @Test
+    void writesCheckpointsWithoutARestoreAfterMissingAConfirmation() {
+        insertNotes("");
+        cluster.runForSeconds(12);
+        SimulatedNode writer = cluster.getReplicas(0).getFirst();
+        List<Long> generations = cluster.getGenerations(writer);
+
+        for (int delayMillis = 300; delayMillis <= 900; delayMillis += 50) {
+            cluster.getSequencer().requestCheckpoint();
+            cluster.runFor(Duration.ofMillis(delayMillis));
+            cluster.getSequencer().requestCheckpoint();
+            assertThat(cluster.observePhases(writer, Duration.ofSeconds(2))).containsExactly(Phase.RUNNING);
+        }
+
+        long timestamp = cluster.getClient().getPublishedTimestamp();
+        cluster.waitUntil(status -> status.checkpointTimestamp() > timestamp);
+        assertThat(cluster.getGenerations(writer)).isEqualTo(generations);
+        cluster.runForSeconds(12);
+        cluster.getWorkers().forEach(node -> cluster.restartWorker(node, WORKER.withStorage(new StorageOptions(1, 0))));
+        cluster.runForSeconds(8);
+        verifyNotes();
+    }
+
     private void verifyNotes() {
         cluster.getClient()
                 .submitChanges((catalog, builder) -> builder.addChange(

@@ -50,6 +50,7 @@ final class TestCluster implements AutoCloseable {
     private UnaryOperator<Environment> workerDecorator = UnaryOperator.identity();
     private final SimulatedNode gateway;
     private BankClient client;
+    private SequencerNode sequencer;
 
     TestCluster(long seed, int workerCount) {
         this(seed, workerCount, WORKER, COORDINATOR);
@@ -70,8 +71,7 @@ final class TestCluster implements AutoCloseable {
         simulation.allowBlockingTasks();
         simulation.addNode(SEEDS.getFirst(), environment -> {
             Messenger messenger = new Messenger(environment);
-            SequencerNode sequencer =
-                    new SequencerNode(messenger, configuration, describeNode("sequencer", NodeRole.SEQUENCER));
+            sequencer = new SequencerNode(messenger, configuration, describeNode("sequencer", NodeRole.SEQUENCER));
             new WorkerCoordinator(messenger, sequencer, coordinator.withInitialWorkerCount(workerCount));
         });
         for (String name : List.of("log1", "log2", "log3")) {
@@ -90,6 +90,10 @@ final class TestCluster implements AutoCloseable {
         client.startTraffic();
         simulation.runFor(Duration.ofSeconds(2));
         client.resetMaxStall();
+    }
+
+    SequencerNode getSequencer() {
+        return sequencer;
     }
 
     BankClient getClient() {

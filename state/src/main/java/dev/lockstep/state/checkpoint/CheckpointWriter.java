@@ -10,6 +10,7 @@ import dev.lockstep.state.StateCapture.LogCapture;
 import dev.lockstep.state.StateStore;
 import dev.lockstep.state.checkpoint.CheckpointManifest.ChunkRun;
 import dev.lockstep.state.checkpoint.CheckpointManifest.Part;
+import dev.lockstep.state.chunk.ChunkLog;
 import dev.lockstep.state.run.RunSetWriter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -42,6 +43,7 @@ public final class CheckpointWriter implements AutoCloseable {
     private final StateStore store;
     private final ShardRange range;
     private final byte[] metadata;
+    private final long reusedTimestamp;
     private final StateCapture capture;
     private final PartBuffer buffer;
     private final ChainPolicy policy;
@@ -60,27 +62,28 @@ public final class CheckpointWriter implements AutoCloseable {
     /**
      * Starts a checkpoint between steps.
      *
-     * @param base this shard's last complete checkpoint; all but the runs is written again if it is null, or if the store
-     *     has not tracked the changes since. The caller must ensure that the runs of the store's last confirmed checkpoint are still retained.
+     * @param newest this shard's last complete checkpoint. A store that has missed its confirmation extends the one that it leases
+     *     instead, or else writes all but the runs again. The caller must ensure that {@link #getReusedTimestamp} is still retained.
      */
-    public CheckpointWriter(StateStore store, ShardRange range, @Nullable CheckpointManifest base, byte[] metadata) {
+    public CheckpointWriter(StateStore store, ShardRange range, @Nullable CheckpointManifest newest, byte[] metadata) {
         this.store = store;
         this.range = range;
         this.metadata = metadata;
-        boolean isBaseConfirmed = base != null && base.range().equals(range) && store.confirmCheckpoint(base);
-        boolean isIncremental = base != null && isBaseConfirmed && base.timestamp() < store.getTimestamp();
+        CheckpointManifest base = newest != null && newest.range().equals(range) ? selectBase(store, newest) : null;
+        reusedTimestamp = base != null ? base.timestamp() : store.getRunTimestamp();
+        boolean isIncremental = base != null && base.timestamp() < store.getTimestamp();
 
         Set<String> offloadedNames = new HashSet<>(store.listTablesToOffload());
-        if (base != null) {
-            base.tables().stream()
+        if (newest != null) {
+            newest.tables().stream()
                     .filter(table -> table.runs() != null)
                     .forEach(table -> offloadedNames.add(table.name()));
         }
         long rewriteLimitBytes =
-                base == null ? Long.MAX_VALUE : store.getRewriteBackoff().takeLimitBytes(base.timestamp());
+                newest == null ? Long.MAX_VALUE : store.getRewriteBackoff().takeLimitBytes(newest.timestamp());
         // After any abandoned attempt all chains are extended, since an increment may fit on disks that a rewrite does
         // not.
-        boolean isRetry = base != null && !store.isMarkedAt(base.timestamp());
+        boolean isRetry = newest != null && !store.isMarkedAt(newest.timestamp());
         policy = new ChainPolicy(
                 isIncremental ? base : null, store.listTableSummaries(), isRetry ? 0 : rewriteLimitBytes);
         capture = store.beginCapture(table -> offloadedNames.contains(table.name()) || policy.needsFullCapture(table));
@@ -98,13 +101,22 @@ public final class CheckpointWriter implements AutoCloseable {
         tableWriters.sort(Comparator.comparing(TableWriter::hasOwnChain));
         for (LogCapture log : capture.logs()) {
             // A log in memory holds no lease, so the parts of a checkpoint before the base may be gone.
-            List<ChunkRun> runs = isBaseConfirmed || log.log().isOffloaded() ? log.runs() : List.of();
+            List<ChunkRun> runs = base != null || log.log().isOffloaded() ? log.runs() : List.of();
             logWriters.add(new LogWriter(log, runs, capture.timestamp(), buffer));
             laterWriters.add(logWriters.getLast()::writeSlice);
         }
         if (isComplete()) {
             capture.close();
         }
+    }
+
+    private static @Nullable CheckpointManifest selectBase(StateStore store, CheckpointManifest newest) {
+        return store.confirmCheckpoint(newest) ? newest : store.findLeasedCheckpoint();
+    }
+
+    /** Returns the earlier checkpoint whose parts this one may refer to, or {@link ChunkLog#NO_LEASE}. */
+    public long getReusedTimestamp() {
+        return reusedTimestamp;
     }
 
     /** Returns whether the last slice found a read still in progress, so that the next should follow after a delay. */

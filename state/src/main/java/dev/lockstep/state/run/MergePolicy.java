@@ -29,11 +29,7 @@ final class MergePolicy {
             return runs;
         }
         List<RunSet.Merge> merges = new ArrayList<>(runs.merges());
-        List<Run> inputs = idleRuns.subList(0, inputCount);
-        long digest = inputs.stream().anyMatch(run -> run.digest() == Run.UNKNOWN_DIGEST)
-                ? Run.UNKNOWN_DIGEST
-                : inputs.stream().mapToLong(Run::digest).sum();
-        merges.add(new RunSet.Merge(inputs, Run.EMPTY, 0, isMajor, digest));
+        merges.add(RunSet.Merge.ofInputs(idleRuns.subList(0, inputCount), isMajor));
         return new RunSet(idleRuns.subList(inputCount, idleRuns.size()), merges);
     }
 

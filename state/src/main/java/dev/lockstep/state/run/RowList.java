@@ -7,6 +7,7 @@ import dev.lockstep.state.TableLayout;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /** Rows of a delta table on the heap, back to back. The list holds no references, so its handles last until the next sweep. */
 public final class RowList {
@@ -46,6 +47,30 @@ public final class RowList {
         rowCount += count;
         words = LongArrays.grow(words, Math.multiplyExact(rowCount, width), offset);
         return offset;
+    }
+
+    /** Keeps only the rows from {@code fromPosition} up to {@code toPosition}, and returns their {@link Run#digest}. */
+    long retainRange(long fromPosition, long toPosition) {
+        long digest = 0;
+        int keptCount = 0;
+        for (int row = 0; row < rowCount; row++) {
+            long position = RowPositions.computePosition(words, row * width, layout, pool);
+            if (position >= fromPosition && position < toPosition) {
+                digest += Run.computeRowDigest(position, getWeight(row));
+                System.arraycopy(words, row * width, words, keptCount++ * width, width);
+            }
+        }
+        rowCount = keptCount;
+        return digest;
+    }
+
+    long countRetractions() {
+        return IntStream.range(0, rowCount).filter(row -> getWeight(row) < 0).count();
+    }
+
+    /** Returns the last column of a row. */
+    private long getWeight(int row) {
+        return words[(row + 1) * width - 1];
     }
 
     public void consolidateRows(DeltaTable.Consolidator consolidator) {

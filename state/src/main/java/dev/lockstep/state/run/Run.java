@@ -3,6 +3,7 @@ package dev.lockstep.state.run;
 import com.google.common.collect.Lists;
 import dev.lockstep.core.ByteReader;
 import dev.lockstep.core.ByteWriter;
+import dev.lockstep.core.Hashing;
 import dev.lockstep.state.TableLayout;
 import dev.lockstep.state.checkpoint.CheckpointManifest.Part;
 import java.util.Collections;
@@ -30,6 +31,10 @@ public record Run(
         long digest) {
     static final long UNKNOWN_DIGEST = 0;
     static final Run EMPTY = new Run(List.of(), List.of(), 0, RowPositions.LIMIT, null, 0, 0);
+
+    static long computeRowDigest(long position, long weight) {
+        return weight * Hashing.combine(Hashing.SEED, position);
+    }
 
     /** Returns an estimate, which is 0 only for an empty run. */
     public long getRowCount() {

@@ -21,6 +21,13 @@ public record RunSet(List<Run> idleRuns, List<Merge> merges) {
      * @param inputDigest the sum of the inputs' digests when it began
      */
     public record Merge(List<Run> inputs, Run output, long position, boolean isMajor, long inputDigest) {
+        static Merge ofInputs(List<Run> inputs, boolean isMajor) {
+            long digest = inputs.stream().anyMatch(run -> run.digest() == Run.UNKNOWN_DIGEST)
+                    ? Run.UNKNOWN_DIGEST
+                    : inputs.stream().mapToLong(Run::digest).sum();
+            return new Merge(inputs, Run.EMPTY, 0, isMajor, digest);
+        }
+
         private void writeTo(ByteWriter writer) {
             output.writeTo(writer.writeList(inputs, Run::writeTo));
             writer.writeVarint(position).writeBoolean(isMajor).writeLong(inputDigest);

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Writes one checkpoint of an offloaded delta table: its new rows as one run, and then a further piece of each merge. The
  * pieces are in proportion to the new rows, so the size of a checkpoint does not grow with the table.
+ *
+ * <p>New rows that retract most stored ones are merged with all runs instead. That writes fewer rows, so it may fit on full disks.
  */
 public final class RunSetWriter {
     private static final int MERGE_SLICE_BLOCK_COUNT = 16;
@@ -45,6 +47,14 @@ public final class RunSetWriter {
     private long newBytes;
     private boolean isCaptureRead;
 
+    private final long storedRowCount;
+
+    /** The new rows below this position have been searched for retractions. */
+    private long countedPosition;
+
+    private long retractionCount;
+    private boolean mergesCapture;
+
     /** The merge that is being written, or -1 for the new run. */
     private int mergeIndex = -1;
 
@@ -55,6 +65,7 @@ public final class RunSetWriter {
         long position;
         long rowCount;
         long sizeBytes;
+        long captureDigest;
 
         MergeWriter(RunSet.Merge merge, RunWriter output) {
             this.merge = merge;
@@ -77,21 +88,27 @@ public final class RunSetWriter {
         }
 
         private boolean isPieceComplete() {
-            return position == RowPositions.LIMIT
-                    || rowCount > Math.max(minMergedRowCount, MERGED_ROWS_PER_NEW_ROW * newRowCount)
+            boolean hasWrittenEnough = rowCount > Math.max(minMergedRowCount, MERGED_ROWS_PER_NEW_ROW * newRowCount)
                     || sizeBytes > MAX_MERGED_BYTES_PER_NEW_BYTE * Math.max(PartBuffer.TARGET_PART_BYTES, newBytes);
+            return position == RowPositions.LIMIT || (hasWrittenEnough && !mergesCapture);
         }
 
         private boolean tryReadRows() {
             List<Run> inputs = merge.inputs();
             if (nextRange == null && reader.prefetchIndexes(inputs, position)) {
                 int blockCount = Math.max(MIN_RUN_SLICE_BLOCK_COUNT, MERGE_SLICE_BLOCK_COUNT / inputs.size());
-                nextRange = reader.openRange(inputs, position, reader.findRangeEnd(inputs, position, blockCount));
+                long end = reader.findRangeEnd(inputs, position, blockCount);
+                nextRange = reader.openRange(
+                        inputs, position, mergesCapture ? Math.min(end, capture.findBucketEnd(position)) : end);
             }
             if (nextRange == null || !nextRange.startReads()) {
                 return false;
             }
             rows.clear();
+            if (mergesCapture) {
+                capture.copyBuckets(position, nextRange.getToPosition(), rows);
+                captureDigest += rows.retainRange(position, nextRange.getToPosition());
+            }
             nextRange.readRows(rows);
             position = nextRange.getToPosition();
             nextRange = null;
@@ -104,10 +121,10 @@ public final class RunSetWriter {
             checkState(
                     position < RowPositions.LIMIT
                             || merge.inputDigest() == Run.UNKNOWN_DIGEST
-                            || merge.inputDigest() == output.getDigest(),
+                            || merge.inputDigest() + captureDigest == output.getDigest(),
                     "a merge of table=%s has changed digest=%s to digest=%s",
                     capture.getSummary().name(),
-                    merge.inputDigest(),
+                    merge.inputDigest() + captureDigest,
                     output.getDigest());
         }
     }
@@ -124,7 +141,10 @@ public final class RunSetWriter {
         this.newRun = new RunWriter(Run.EMPTY, layout.getWidth(), store, buffer);
         this.minMergedRowCount = minOffloadBytes / MERGE_ROW_DIVISOR;
         RunSet plan = MergePolicy.addMerges(capture.getRuns(), minOffloadBytes / TIER_ROW_DIVISOR);
-        this.idleRuns = plan.idleRuns();
+        this.idleRuns = new ArrayList<>(plan.idleRuns());
+        this.storedRowCount =
+                plan.listRuns().stream().mapToLong(Run::getRowCount).sum();
+        this.countedPosition = retractsMostRows(capture.getSummary().rowCount()) ? 0 : RowPositions.LIMIT;
         for (RunSet.Merge merge : plan.merges()) {
             merges.add(new MergeWriter(merge, new RunWriter(merge.output(), layout.getWidth(), store, buffer)));
         }
@@ -132,6 +152,10 @@ public final class RunSetWriter {
 
     /** Writes a few thousand rows. It blocks only on the reads of long values. */
     public SliceResult writeSlice() {
+        if (countedPosition < RowPositions.LIMIT) {
+            countRetractions();
+            return SliceResult.INCOMPLETE;
+        }
         SliceResult result =
                 mergeIndex < 0 ? writeNewRows() : merges.get(mergeIndex).writeMergedRows();
         return result == SliceResult.COMPLETE && advancesMerges && ++mergeIndex < merges.size()
@@ -149,7 +173,9 @@ public final class RunSetWriter {
     /** Returns the table's entry in the manifest. */
     public Table describeTable(long timestamp, List<byte[]> locators) {
         List<Run> runs = new ArrayList<>(idleRuns);
-        runs.add(newRun.describeRun(locators, true));
+        if (!mergesCapture) {
+            runs.add(newRun.describeRun(locators, true));
+        }
         List<RunSet.Merge> openMerges = new ArrayList<>();
         for (MergeWriter writer : merges) {
             Run output = writer.output.describeRun(locators, !writer.merge.isMajor());
@@ -176,6 +202,28 @@ public final class RunSetWriter {
                 List.of(),
                 Part.sumBytes(runSet.listParts()),
                 runSet);
+    }
+
+    private boolean retractsMostRows(long count) {
+        return storedRowCount > 0 && 2 * count > storedRowCount;
+    }
+
+    /** Searches one bucket, and replaces the planned merges by one of all rows once it has found enough retractions. */
+    private void countRetractions() {
+        long end = capture.findBucketEnd(countedPosition);
+        rows.clear();
+        capture.copyBuckets(countedPosition, end, rows);
+        rows.consolidateRows(capture.getConsolidator());
+        retractionCount += rows.countRetractions();
+        mergesCapture = retractsMostRows(retractionCount);
+        countedPosition = mergesCapture ? RowPositions.LIMIT : end;
+        if (mergesCapture) {
+            merges.forEach(writer -> writer.output.close());
+            merges.clear();
+            idleRuns.clear();
+            merges.add(new MergeWriter(RunSet.Merge.ofInputs(capture.getRuns().listRuns(), true), newRun));
+            mergeIndex = 0;
+        }
     }
 
     private SliceResult writeNewRows() {

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.core.ByteWriter;
 import dev.lockstep.core.Handles;
-import dev.lockstep.core.Hashing;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Words;
 import dev.lockstep.state.BlockCodec;
@@ -174,7 +173,7 @@ final class RunWriter {
         // The last column is the weight.
         for (int row = 0; row < count; row++) {
             retractionCount += column[row] >>> (Long.SIZE - 1);
-            digest += column[row] * Hashing.combine(Hashing.SEED, rows.getPosition(order[from + row]));
+            digest += Run.computeRowDigest(rows.getPosition(order[from + row]), column[row]);
         }
         index.endBlock(rows.getPosition(order[from]));
         lastPosition = rows.getPosition(order[to - 1]);

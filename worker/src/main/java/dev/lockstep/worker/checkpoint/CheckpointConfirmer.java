@@ -36,11 +36,6 @@ final class CheckpointConfirmer {
         confirmedTimestamp = timestamp;
     }
 
-    /** Returns whether the shards read no runs, or those of the checkpoint at {@code timestamp}. */
-    boolean canExtendCheckpoint(long timestamp) {
-        return confirmedTimestamp >= timestamp || getLeasedTimestamp() == ChunkLog.NO_LEASE;
-    }
-
     /** Returns whether {@link #addCheckpoint} has a use for the checkpoint at {@code timestamp}. */
     boolean needsCheckpoint(long timestamp) {
         return pendingManifests.isEmpty() && timestamp >= markedTimestamp && timestamp > confirmedTimestamp;

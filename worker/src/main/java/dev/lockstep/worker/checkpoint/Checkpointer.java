@@ -3,6 +3,7 @@ package dev.lockstep.worker.checkpoint;
 import dev.lockstep.dataflow.Shard;
 import dev.lockstep.dataflow.output.OutputChecksum;
 import dev.lockstep.state.checkpoint.CheckpointManifest;
+import dev.lockstep.state.chunk.ChunkLog;
 import dev.lockstep.storage.BlobRanges;
 import dev.lockstep.storage.ObjectClient;
 import dev.lockstep.storage.manifest.ManifestTree;
@@ -128,12 +129,21 @@ public final class Checkpointer implements AutoCloseable {
                         source.groupIndex,
                         timestamp,
                         attemptBaseTimestamp,
+                        listReusedTimestamps(),
                         tree.getRoot(),
                         BlobRanges.of(content.weakBlobs()),
                         access.getWrittenBlobs(),
                         checksum,
                         loggedFailureId));
             });
+        }
+
+        private List<Long> listReusedTimestamps() {
+            return uploads.stream()
+                    .map(ShardUpload::getReusedTimestamp)
+                    .filter(reused -> reused != attemptBaseTimestamp && reused != ChunkLog.NO_LEASE)
+                    .distinct()
+                    .toList();
         }
 
         private void reportCheckpoint(CheckpointReport report) {
@@ -149,7 +159,15 @@ public final class Checkpointer implements AutoCloseable {
                         writtenBytes,
                         duration.toMillis());
             }
-            environment.whenComplete(coordinator.reportCheckpoint(report), _ -> finishAttempt(), _ -> finishAttempt());
+            environment.whenComplete(coordinator.reportCheckpoint(report), this::handleResponse, _ -> finishAttempt());
+        }
+
+        private void handleResponse(boolean areReusedPartsRetained) {
+            finishAttempt();
+            if (!areReusedPartsRetained && attempt == this) {
+                LOGGER.warn("Stopping group={}, whose lease on the runs that it reads has expired", source.groupIndex);
+                source.stopper.run();
+            }
         }
 
         private void finishAttempt() {
@@ -245,15 +263,7 @@ public final class Checkpointer implements AutoCloseable {
         blobs.deferWrites(upload.startDelay());
         source.history.sealChunk();
         confirmer.markCheckpoint(timestamp, () -> {
-            if (isWriter && !confirmer.canExtendCheckpoint(baseTimestamp)) {
-                // The coordinator checks only that the base is still retained, so a checkpoint must reuse no older
-                // runs.
-                LOGGER.warn(
-                        "Stopping group={}, which has missed the runs of checkpoint timestamp={}",
-                        source.groupIndex,
-                        baseTimestamp);
-                source.stopper.run();
-            } else if (isWriter) {
+            if (isWriter) {
                 attempt = new Attempt(timestamp, checksum, loggedFailureId);
                 attempt.start(upload.withRate(
                         upload.bytesPerSecond() * (markedTimestamp > baseTimestamp ? RETRY_RATE_FACTOR : 1)));

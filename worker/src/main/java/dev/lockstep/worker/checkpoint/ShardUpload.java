@@ -1,5 +1,7 @@
 package dev.lockstep.worker.checkpoint;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.lockstep.log.BlobKind;
 import dev.lockstep.state.checkpoint.CheckpointManifest;
 import dev.lockstep.state.checkpoint.CheckpointWriter;
@@ -58,6 +60,11 @@ final class ShardUpload {
         thread.runBeforeNextStep(shard -> writer = shard.beginCheckpoint(base));
         nextTaskNanos = blobs.getWriteStartNanos();
         scheduleTask();
+    }
+
+    /** See {@link CheckpointWriter#getReusedTimestamp}. The upload must be complete. */
+    long getReusedTimestamp() {
+        return requireNonNull(completeWriter).getReusedTimestamp();
     }
 
     long getWrittenBytes() {

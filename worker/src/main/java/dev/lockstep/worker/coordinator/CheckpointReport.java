@@ -3,11 +3,13 @@ package dev.lockstep.worker.coordinator;
 import dev.lockstep.dataflow.output.OutputChecksum;
 import dev.lockstep.log.BlobId;
 import dev.lockstep.storage.BlobRanges;
+import java.util.List;
 
 /**
  * One group's saved checkpoint.
  *
- * @param baseTimestamp the complete checkpoint whose blobs it shares
+ * @param baseTimestamp the complete checkpoint whose feed history and manifest pages it shares
+ * @param reusedTimestamps the other checkpoints whose parts it shares, because the writer has missed the confirmation of the base
  * @param historyBlobs the feed history that {@code manifest} lists
  * @param writtenBlobs the other blobs that it does not share with its base, which only the writer's lease retains
  * @param loggedFailureId the id of the newest view failure that the checkpoint holds
@@ -17,6 +19,7 @@ public record CheckpointReport(
         int groupIndex,
         long timestamp,
         long baseTimestamp,
+        List<Long> reusedTimestamps,
         BlobId manifest,
         BlobRanges historyBlobs,
         BlobRanges writtenBlobs,

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,7 @@ final class CheckpointScheduler {
     private final Clock clock;
     private final WorkerHealth health;
     private final long intervalMillis;
+    private final LongPredicate isRetained;
     private final Map<Integer, CheckpointReport> reportsByGroup = new TreeMap<>();
     private final Map<Address, CheckpointVote> votes = new HashMap<>();
     private long requestMillis;
@@ -44,7 +46,9 @@ final class CheckpointScheduler {
     private long abandonedTimestamp;
     private boolean isWaitingForReplicas;
 
-    CheckpointScheduler(Clock clock, WorkerHealth health, Duration interval) {
+    /** @param isRetained whether the checkpoint at a timestamp has a lease */
+    CheckpointScheduler(Clock clock, WorkerHealth health, Duration interval, LongPredicate isRetained) {
+        this.isRetained = isRetained;
         this.clock = clock;
         this.health = health;
         this.intervalMillis = interval.toMillis();
@@ -163,12 +167,17 @@ final class CheckpointScheduler {
                 && writer.completedTimestamp() > requestTimestamp + FLAG_DELAY_MILLIS;
     }
 
-    /** Only the blobs of the layout's committed checkpoint are certain to exist, so a report must be based on that one. */
-    private static boolean isUsable(Topology topology, CheckpointReport report) {
+    boolean areReusedPartsRetained(CheckpointReport report) {
+        return report.reusedTimestamps().stream().allMatch(isRetained::test);
+    }
+
+    /** A report must be based on the layout's committed checkpoint, since only that one's feed history is certain to exist. */
+    private boolean isUsable(Topology topology, CheckpointReport report) {
         Layout serving = topology.serving();
         return serving != null
                 && serving.generation() == report.generation()
                 && report.baseTimestamp() == topology.getCheckpoint(serving).timestamp()
+                && areReusedPartsRetained(report)
                 && report.timestamp() > topology.checkpoint().timestamp();
     }
 }

@@ -54,8 +54,8 @@ public final class CoordinatorClient {
             RpcType.of(351, Lane.LIVE, String.class, WorkerClusterStatus.class);
     static final RpcType<Empty, WriteCapacity> GET_WRITE_CAPACITY =
             RpcType.of(390, Lane.LIVE, Empty.class, WriteCapacity.class);
-    static final RpcType<CheckpointReport, Empty> REPORT_CHECKPOINT =
-            RpcType.of(352, Lane.LIVE, CheckpointReport.class, Empty.class);
+    static final RpcType<CheckpointReport, Boolean> REPORT_CHECKPOINT =
+            RpcType.of(352, Lane.LIVE, CheckpointReport.class, Boolean.class);
     static final RpcType<PoolTimestamp, Empty> ABANDON_CHECKPOINT =
             RpcType.of(357, Lane.LIVE, PoolTimestamp.class, Empty.class);
     static final RpcType<Long, Empty> REPORT_DIVERGENCE = RpcType.of(353, Lane.LIVE, Long.class, Empty.class);
@@ -150,7 +150,8 @@ public final class CoordinatorClient {
         return callLeader(FIND_REPLAY_BASE, timestamp);
     }
 
-    public CompletableFuture<Empty> reportCheckpoint(CheckpointReport report) {
+    /** The result is false if one of the {@link CheckpointReport#reusedTimestamps} is no longer retained. */
+    public CompletableFuture<Boolean> reportCheckpoint(CheckpointReport report) {
         return callLeader(REPORT_CHECKPOINT, report);
     }
 

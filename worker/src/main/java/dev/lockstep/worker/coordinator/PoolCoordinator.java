@@ -89,12 +89,12 @@ final class PoolCoordinator {
         this.sequencer = sequencer;
         this.configuration = configuration;
         this.health = new WorkerHealth(environment.getClock(), configuration);
-        this.checkpoints = new CheckpointScheduler(environment.getClock(), health, configuration.checkpointInterval());
         this.logSpace = new LogSpaceCheck(environment, sequencer);
         this.rescaler = new Rescaler(environment.getClock(), health, logSpace, configuration);
         this.expiryPoll = new ExpiryPoll(messenger, health);
         this.leaseCleaner = new LeaseCleaner(environment, sequencer, pool);
-        this.arbiter = new FailureArbiter(health, configuration.replicaCount(), sequencer::getLatestTimestamp);
+        this.checkpoints = new CheckpointScheduler(environment.getClock(), health, configuration.checkpointInterval(), timestamp -> leaseCleaner.getLeases().hasCheckpoint(timestamp));
+this.arbiter = new FailureArbiter(health, configuration.replicaCount(), sequencer::getLatestTimestamp);
         this.sealer = new OutputSealer(environment, sequencer, this::loadTopologyIfLeader, () -> topology);
     }
 
@@ -135,10 +135,9 @@ final class PoolCoordinator {
         checkpoints.addVote(worker, vote);
     }
 
-    Empty addCheckpointReport(CheckpointReport report) {
-        checkpoints.addReport(topology, report);
-        leaseCleaner.releaseBlobs(checkpoints.takeAbandonedBlobs());
-        return new Empty();
+    /** Returns whether the checkpoints whose parts {@code report} reuses are retained. */
+boolean addCheckpointReport(CheckpointReport report) {
+checkpoints.addReport(topology, report); leaseCleaner.releaseBlobs(checkpoints.takeAbandonedBlobs()); return checkpoints.areReusedPartsRetained(report);
     }
 
     void abandonCheckpoint(long timestamp) {

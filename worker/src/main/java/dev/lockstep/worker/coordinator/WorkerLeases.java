@@ -82,6 +82,11 @@ public record WorkerLeases(LeaseTable table, String pool) {
                 complete.writtenBlobs());
     }
 
+    boolean hasCheckpoint(long timestamp) {
+        String name = qualifyName(CHECKPOINT_PREFIX) + timestamp;
+return table.findLeases(name).containsKey(name);
+    }
+
     /** Returns the leases of the checkpoints before {@code newest} that are neither among {@code bases} nor at {@code usedTimestamps}. */
     List<String> findUnusedCheckpoints(Checkpoint newest, List<Checkpoint> bases, RangeSet<Long> usedTimestamps) {
         List<String> names = new ArrayList<>();

@@ -17,15 +17,20 @@ import dev.lockstep.worker.status.WorkerStatus;
 import dev.lockstep.worker.topology.Layout;
 import dev.lockstep.worker.topology.Topology;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CheckpointSchedulerTest {
     private static final long TIMESTAMP = 100;
+    private static final long REUSED_TIMESTAMP = 50;
     private static final OutputChecksum CHECKSUM = new OutputChecksum(1, 7);
 
+    private final Set<Long> retainedTimestamps = new HashSet<>(Set.of(REUSED_TIMESTAMP));
     private final Address writer = new Address("writer", 1);
     private final Address peer = new Address("peer", 1);
     private final Layout layout = new Layout(1, 1, List.of(List.of(writer, peer)));
@@ -35,20 +40,45 @@ class CheckpointSchedulerTest {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void waitsForTheOtherReplicasChecksum(boolean isEqual) {
-        WorkerHealth health = new WorkerHealth(clock, CoordinatorConfiguration.DEFAULT);
-        health.addHeartbeats(new Heartbeats(0, List.of(createHeartbeat(writer), createHeartbeat(peer))));
-        health.refresh(topology);
-        CheckpointScheduler scheduler = new CheckpointScheduler(clock, health, Duration.ofSeconds(10));
-        scheduler.addVote(writer, new CheckpointVote(1, 0, TIMESTAMP, CHECKSUM));
-        scheduler.addReport(
-                topology,
-                new CheckpointReport(
-                        1, 0, TIMESTAMP, 0, new BlobId(1, 1), BlobRanges.EMPTY, BlobRanges.EMPTY, CHECKSUM, 0));
+        CheckpointScheduler scheduler = createSchedulerWithReport();
         assertThat(scheduler.takeCompleteCheckpoint(topology, layout)).isNull();
 
         scheduler.addVote(peer, new CheckpointVote(1, 0, TIMESTAMP, isEqual ? CHECKSUM : new OutputChecksum(1, 8)));
         assertThat(scheduler.takeCompleteCheckpoint(topology, layout).isAgreed())
                 .isEqualTo(isEqual);
+    }
+
+    @Test
+    void refusesAReportWhoseReusedCheckpointIsReleasedBeforeTheCommit() {
+        CheckpointScheduler scheduler = createSchedulerWithReport();
+        scheduler.addVote(peer, new CheckpointVote(1, 0, TIMESTAMP, CHECKSUM));
+
+        retainedTimestamps.clear();
+
+        assertThat(scheduler.takeCompleteCheckpoint(topology, layout)).isNull();
+    }
+
+    private CheckpointScheduler createSchedulerWithReport() {
+        WorkerHealth health = new WorkerHealth(clock, CoordinatorConfiguration.DEFAULT);
+        health.addHeartbeats(new Heartbeats(0, List.of(createHeartbeat(writer), createHeartbeat(peer))));
+        health.refresh(topology);
+        CheckpointScheduler scheduler =
+                new CheckpointScheduler(clock, health, Duration.ofSeconds(10), retainedTimestamps::contains);
+        scheduler.addVote(writer, new CheckpointVote(1, 0, TIMESTAMP, CHECKSUM));
+        scheduler.addReport(
+                topology,
+                new CheckpointReport(
+                        1,
+                        0,
+                        TIMESTAMP,
+                        0,
+                        List.of(REUSED_TIMESTAMP),
+                        new BlobId(1, 1),
+                        BlobRanges.EMPTY,
+                        BlobRanges.EMPTY,
+                        CHECKSUM,
+                        0));
+        return scheduler;
     }
 
     private static Heartbeats.Entry createHeartbeat(Address worker) {
