@@ -20,11 +20,12 @@ overload, where it keeps results fresh. In an outage they are stale anyway, and 
   shrinks by a quarter of what the workers compute. Steady producers continue if the workers are a third faster than they are.
 - A gateway forgot the input that it had admitted whenever any worker reported its memory. With one group down, the buffer could then have exceeded `--spill-limit`. The first version had this bug.
 
-## Checkpoints within the backlog: built and removed
+## Checkpoints within the backlog: built, removed and built again
 
 The coordinator requests no checkpoint in an outage, so the pacer flagged one every 30 s. Unlike the coordinator, it could not wait for the replicas to adopt the previous one. At some
 replay speeds a checkpoint committed after they had marked the next, and replicas whose state is in runs then stopped: up to three rollbacks after an outage of 400 s. Our test had no runs; an
-independent one found it. Such checkpoints need replicas that can confirm any of several marks.
+independent one found it. They returned once a writer could [extend an older checkpoint](bugs/H130-writer-restores-after-missed-confirmation.md). They are now spaced by input and not by time.
+Making the replay wait for each commit was rejected: an hour of light traffic replays in seconds, and would wait for sixty.
 
 ## Measurements
 
@@ -40,4 +41,4 @@ One run each, on 8 cores that other jobs kept busy.
 
 ## What remains
 
-A second failure repeats the whole backlog. The backlog is counted for each term. A leader that is elected during the catch-up applies the small limit until the workers reach its timestamps.
+The bytes of the backlog are counted for each term, so a new leader accepts the limit again, as far as the free space allows.

@@ -13,6 +13,6 @@
 | Outage, equal shares | 334 MB | 184 MB | Suspended |
 | Outage, equal shares of half | 166 MB | 171 MB | Running |
 
-**Limit.** A gateway that starts during the outage gets a new share, or no limit if no worker reports. Counting in the sequencers would close that.
+The count has since [moved to the sequencers](H133-new-gateway-in-outage.md).
 
 **Test.** `WriteAdmissionTest`.

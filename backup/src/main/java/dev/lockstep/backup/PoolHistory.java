@@ -87,7 +87,7 @@ final class PoolHistory {
                 topology = topology.withSeal(
                         new OutputSeal(0, discardedTimestamp, OutputChecksum.UNKNOWN, discardedTimestamp));
             }
-            byte[] value = StoredTopology.encode(topology.withVersion(version), replayBases);
+            byte[] value = StoredTopology.encode(topology.withVersion(version), replayBases, null);
             state.applyCommand(new Command.ImportPoolState(
                     pool, current.version(), new WorkerState(version, value, current.replayFloorTimestamp())));
         }

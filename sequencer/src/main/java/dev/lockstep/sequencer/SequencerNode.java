@@ -238,6 +238,12 @@ public final class SequencerNode {
         }
     }
 
+    /** Returns whether this node leads, and has yet to learn that the input after {@code completedTimestamp} is that of an outage. */
+    public boolean hasInheritedBacklog(long completedTimestamp) {
+        Leadership leader = getLeadership();
+        return leader != null && leader.getIssuer().hasInheritedBacklog(completedTimestamp);
+    }
+
     /** Returns whether this node leads, and the workers are down or have yet to compute the input of their outage. */
     public boolean isBufferingInput() {
         Leadership leader = getLeadership();

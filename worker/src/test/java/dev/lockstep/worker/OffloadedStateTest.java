@@ -6,6 +6,7 @@ import dev.lockstep.change.ChangeShape;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.core.Pools;
 import dev.lockstep.core.TextWords;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.ScalarFunction;
@@ -148,9 +149,9 @@ class OffloadedStateTest {
         List<Long> generations = cluster.getGenerations(writer);
 
         for (int delayMillis = 300; delayMillis <= 900; delayMillis += 50) {
-            cluster.getSequencer().requestCheckpoint();
+            cluster.getSequencer().requestCheckpoint(Pools.DEFAULT);
             cluster.runFor(Duration.ofMillis(delayMillis));
-            cluster.getSequencer().requestCheckpoint();
+            cluster.getSequencer().requestCheckpoint(Pools.DEFAULT);
             assertThat(cluster.observePhases(writer, Duration.ofSeconds(2))).containsExactly(Phase.RUNNING);
         }
 

@@ -2,7 +2,14 @@ package dev.lockstep.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
+import dev.lockstep.sequencer.NodeDescriptor;
+import dev.lockstep.sequencer.NodeRole;
+import dev.lockstep.sequencer.SequencerClient;
+import dev.lockstep.transport.Address;
+import dev.lockstep.transport.rpc.Messenger;
 import dev.lockstep.transport.simulation.SimulatedNode;
+import dev.lockstep.worker.coordinator.WriteCapacity;
 import dev.lockstep.worker.status.ReplicaStatus.Phase;
 import java.time.Duration;
 import java.util.List;
@@ -62,7 +69,7 @@ class WorkerOutageTest {
         checkResultsAreFresh();
     }
 
-    /** At these speeds, checkpoints every 30 s of the backlog would overlap, which stops a replica whose state is in runs. */
+    /** At these speeds the checkpoints of the backlog overlap, so replicas miss confirmations. */
     @ParameterizedTest
     @ValueSource(ints = {800, 1_000})
     void computesALongBacklogWithOneRestore(int computeDelayMicros) {
@@ -83,6 +90,74 @@ class WorkerOutageTest {
                     .doesNotContain(Phase.STALE);
             offloading.verifyResults();
         }
+    }
+
+    @Test
+    void checkpointsWithinTheBacklog() {
+        long outageEndTimestamp = startComputingBacklog();
+
+        cluster.waitUntil(status -> status.checkpointTimestamp() > outageEndTimestamp - 200_000);
+
+        assertThat(cluster.getClient().getPublishedTimestamp()).isLessThan(outageEndTimestamp);
+        cluster.getWorkers().forEach(node -> cluster.restartWorker(node, TestCluster.WORKER));
+        cluster.verifyResults();
+    }
+
+    @Test
+    void acknowledgesInputUnderALeaderThatIsElectedWithinTheBacklog() {
+        long outageEndTimestamp = startComputingBacklog();
+
+        restartSequencer();
+
+        checkAcknowledgments(24);
+        assertThat(cluster.getClient().getPublishedTimestamp()).isLessThan(outageEndTimestamp);
+        cluster.verifyResults();
+    }
+
+    @Test
+    void sharesHalfOfTheHeadroomAmongAllGatewaysAndLeadersOfAnOutage() {
+        long headroomBytes = pollCapacity(0).getHeadroomBytes();
+        cluster.runForSeconds(2);
+        cluster.getWorkers().forEach(SimulatedNode::kill);
+        cluster.runForSeconds(3);
+
+        assertThat(pollCapacity(headroomBytes / 8).outageShareBytes()).isEqualTo(headroomBytes / 2 - headroomBytes / 8);
+        cluster.runForSeconds(1);
+        restartSequencer();
+        cluster.simulation.addNode(
+                new Address("added", 1),
+                environment -> new SequencerClient(
+                        new Messenger(environment),
+                        TestCluster.SEQUENCER.members(),
+                        new NodeDescriptor("added", NodeRole.GATEWAY, "", "added")));
+        cluster.runForSeconds(3);
+
+        assertThat(pollCapacity(0).outageShareBytes()).isEqualTo((headroomBytes / 2 - headroomBytes / 8) / 2);
+        cluster.getWorkers().forEach(SimulatedNode::start);
+        cluster.runForSeconds(15);
+        assertThat(pollCapacity(0).outageShareBytes()).isNull();
+    }
+
+    private WriteCapacity pollCapacity(long admittedBytes) {
+        return cluster.waitFor(cluster.getClient().getWorkers().getCoordinator().getWriteCapacity(admittedBytes));
+    }
+
+    private void restartSequencer() {
+        SimulatedNode sequencer = Iterables.getFirst(cluster.simulation.getNodes(), null);
+        sequencer.kill();
+        sequencer.start();
+        cluster.runForSeconds(4);
+    }
+
+    /** Returns the time at which the outage has ended. */
+    private long startComputingBacklog() {
+        cluster.getWorkers().forEach(SimulatedNode::kill);
+        cluster.runForSeconds(300);
+        setComputeDelay(Duration.ofMillis(20));
+        cluster.getWorkers().forEach(SimulatedNode::start);
+        long endTimestamp = cluster.simulation.getWallMillis();
+        cluster.runForSeconds(5);
+        return endTimestamp;
     }
 
     @Test

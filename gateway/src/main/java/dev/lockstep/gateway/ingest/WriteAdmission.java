@@ -10,8 +10,9 @@ import dev.lockstep.transport.Environment;
 import dev.lockstep.worker.coordinator.WriteCapacity;
 import dev.lockstep.worker.status.MemoryStatus;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,9 +23,6 @@ public final class WriteAdmission {
     /** The limit on the values that one SQL transaction computes, which all views wait for. */
     private static final long MAX_COMPUTED_BYTES = IngestStream.MAX_TRANSACTION_BYTES;
 
-    /** Buffered input may use one part in this many of the headroom. The rest is for views' state, which is not predicted. */
-    private static final long STALE_HEADROOM_DIVISOR = 2;
-
     private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
     private final Environment environment;
@@ -32,25 +30,26 @@ public final class WriteAdmission {
     private long bytesSinceLastPoll;
     private long bytesBeforeLastPoll;
 
-    /** Whether no poll reflects what the other gateways admit, so that each may use only its share of the headroom. */
-    private boolean isCapacityStale;
+    /** See {@link WriteCapacity#outageShareBytes}. */
+    private @Nullable Long outageShareBytes;
 
     WriteAdmission(Environment environment) {
         this.environment = environment;
     }
 
-    /** Polls {@code source} from now on. While no worker reports or the log buffers input, the last known capacity applies. */
-    public void pollCapacity(Supplier<CompletableFuture<WriteCapacity>> source) {
+    /** Polls {@code source} from now on, with the bytes that it has admitted since the last poll. */
+    public void pollCapacity(LongFunction<CompletableFuture<WriteCapacity>> source) {
         Runnable scheduleNext = () -> environment.getScheduler().schedule(POLL_INTERVAL, () -> pollCapacity(source));
+        long admittedBytes = bytesSinceLastPoll;
         environment.whenComplete(
-                source.get(),
+                source.apply(admittedBytes),
                 reported -> {
-                    isCapacityStale = reported.worker() == null || reported.hasBufferedInput();
-                    if (reported.worker() != null && (!isCapacityStale || capacity.worker() == null)) {
+                    outageShareBytes = reported.outageShareBytes();
+                    if (reported.worker() != null && (outageShareBytes == null || capacity.worker() == null)) {
                         capacity = reported;
-                        bytesBeforeLastPoll = bytesSinceLastPoll;
-                        bytesSinceLastPoll = 0;
                     }
+                    bytesBeforeLastPoll = admittedBytes;
+                    bytesSinceLastPoll -= admittedBytes;
                     scheduleNext.run();
                 },
                 _ -> scheduleNext.run());
@@ -74,15 +73,22 @@ public final class WriteAdmission {
     @Nullable
     LockstepException admitSegment(byte[] segment, long entryBytes, boolean isLast) {
         long shareBytes =
-                capacity.getHeadroomBytes() / (isCapacityStale ? STALE_HEADROOM_DIVISOR * capacity.gatewayCount() : 1);
-        long headroomBytes = Math.max(0, shareBytes - bytesBeforeLastPoll - bytesSinceLastPoll);
+                Objects.requireNonNullElse(outageShareBytes, capacity.getHeadroomBytes() - bytesBeforeLastPoll);
+        long headroomBytes = Math.max(0, shareBytes - bytesSinceLastPoll);
         if (entryBytes <= headroomBytes) {
             bytesSinceLastPoll += isLast ? entryBytes : 0;
             return null;
         }
         MemoryStatus memory = capacity.memory();
-        return hasOnlyDeletes(segment)
-                ? null
+        if (hasOnlyDeletes(segment)) {
+            return null;
+        }
+        return outageShareBytes != null
+                ? LockstepException.format(
+                        ErrorCode.OVERLOADED,
+                        "a write of %d bytes exceeds the workers' headroom of %d bytes for the input of an outage; retry once they have caught up",
+                        entryBytes,
+                        headroomBytes)
                 : LockstepException.format(
                         ErrorCode.OVERLOADED,
                         "a write of %d bytes exceeds the workers' headroom of %d bytes: worker=%s holds state_bytes=%d of memory-budget=%d plus spill-limit=%d; delete data or add workers, and retry",

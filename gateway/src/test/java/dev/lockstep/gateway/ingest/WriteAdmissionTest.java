@@ -14,33 +14,35 @@ import dev.lockstep.worker.status.MemoryStatus;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.api.Test;
 
 class WriteAdmissionTest {
     private WriteAdmission admission;
     private boolean hasBufferedInput = true;
+    private long shareBytes = 1_000;
 
-    @ParameterizedTest
-    @ValueSource(ints = {1, 3})
-    void countsBufferedInputAgainstTheHeadroomUntilTheWorkersHaveComputedIt(int gatewayCount) {
-        MemoryStatus memory = new MemoryStatus(0, 0, 0, 0, 2_000L * gatewayCount, 0, 0);
+    @Test
+    void countsBufferedInputAgainstTheHeadroomUntilTheWorkersHaveComputedIt() {
+        MemoryStatus memory = new MemoryStatus(0, 0, 0, 0, 2_000, 0, 0);
         Simulation simulation = new Simulation(1);
         simulation.addNode(new Address("gateway", 1), environment -> {
             admission = new WriteAdmission(environment);
-            admission.pollCapacity(() -> CompletableFuture.completedFuture(new WriteCapacity(
-                    new Address("worker", 1), memory, 1, Long.MAX_VALUE, hasBufferedInput, gatewayCount)));
+            admission.pollCapacity(admittedBytes -> {
+                shareBytes -= admittedBytes;
+                return CompletableFuture.completedFuture(new WriteCapacity(
+                        new Address("worker", 1), memory, 1, Long.MAX_VALUE, hasBufferedInput ? shareBytes : null));
+            });
         });
         simulation.runFor(Duration.ofSeconds(1));
         assertThat(admission.admitSegment(createInsert(), 600, true)).isNull();
 
+        assertThat(admission.admitSegment(createInsert(), 600, true)).hasMessageContaining("headroom of 400 bytes");
         simulation.runFor(Duration.ofSeconds(10));
         assertThat(admission.admitSegment(createInsert(), 600, true)).hasMessageContaining("headroom of 400 bytes");
 
         hasBufferedInput = false;
         simulation.runFor(Duration.ofSeconds(2));
-        assertThat(admission.admitSegment(createInsert(), 600L * gatewayCount, true))
-                .isNull();
+        assertThat(admission.admitSegment(createInsert(), 1_800, true)).isNull();
     }
 
     private static byte[] createInsert() {

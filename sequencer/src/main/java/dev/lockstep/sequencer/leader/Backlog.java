@@ -25,6 +25,11 @@ final class Backlog {
 
     private static final double ALLOWANCE_SHRINK_FRACTION = 0.25;
 
+    /** Buffered input gets a checkpoint after this many timestamps, about a minute, or after the bytes of this many full ones. */
+    private static final int CHECKPOINT_COUNT = 256;
+
+    private static final int CHECKPOINT_FULL_TIMESTAMP_COUNT = 64;
+
     private final LongSupplier maxTimestampBytes;
     private final NavigableMap<Long, Long> bytesByTimestamp = new TreeMap<>();
     private long sizeBytes;
@@ -33,6 +38,8 @@ final class Backlog {
     private long logFreeBytes;
     private double allowedCount;
     private double allowedBytes;
+    private int countSinceCheckpoint;
+    private long bytesSinceCheckpoint;
 
     Backlog(LongSupplier maxTimestampBytes) {
         this.maxTimestampBytes = maxTimestampBytes;
@@ -71,6 +78,18 @@ final class Backlog {
         lastCatchUpTimestamp = isCatchUpStep ? timestamp : 0;
         bytesByTimestamp.put(timestamp, inputBytes);
         sizeBytes += inputBytes - (replacedBytes == null ? 0 : replacedBytes);
+    }
+
+    /**
+     * Counts a committed timestamp, and returns whether the next needs a checkpoint. The coordinator requests one only when the workers
+     * have reached the last, so a second failure would otherwise repeat all buffered input.
+     */
+    boolean advanceCheckpointInterval(long inputBytes, boolean hasCheckpoint) {
+        boolean continues = isBuffering() && !hasCheckpoint;
+        countSinceCheckpoint = continues ? countSinceCheckpoint + Long.signum(inputBytes) : 0;
+        bytesSinceCheckpoint = continues ? bytesSinceCheckpoint + inputBytes : 0;
+        return countSinceCheckpoint >= CHECKPOINT_COUNT
+                || bytesSinceCheckpoint >= CHECKPOINT_FULL_TIMESTAMP_COUNT * maxTimestampBytes.getAsLong();
     }
 
     /** Removes the timestamps up to {@code readyTimestamp}, and returns their count. */

@@ -1,8 +1,11 @@
 package dev.lockstep.sequencer.leader;
 
 import dev.lockstep.core.CatchUpSteps;
+import dev.lockstep.sequencer.InputEntry;
+import dev.lockstep.sequencer.TimestampRecord;
 import dev.lockstep.transport.Clock;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.IntSupplier;
 
 /**
@@ -136,6 +139,28 @@ final class Pacer {
     long getMaxTimestampBytes() {
         return Math.clamp(
                 TIMESTAMP_BYTES_PER_NODE * nodeCount.getAsInt(), MIN_TIMESTAMP_LIMIT_BYTES, MAX_TIMESTAMP_LIMIT_BYTES);
+    }
+
+    /** See {@link Backlog#advanceCheckpointInterval}. */
+    boolean advanceCheckpointInterval(long inputBytes, boolean hasCheckpoint) {
+        return backlog.advanceCheckpointInterval(inputBytes, hasCheckpoint);
+    }
+
+    /** Returns whether {@code records} have more input than is admitted without an outage. */
+    boolean exceedsOrdinaryBacklog(List<TimestampRecord> records) {
+        Backlog ordinary = new Backlog(this::getMaxTimestampBytes);
+        for (TimestampRecord record : records) {
+            long inputBytes = record.entries().stream()
+                    .mapToLong(InputEntry::getSizeBytes)
+                    .sum();
+            if (inputBytes > 0) {
+                if (ordinary.isFull()) {
+                    return true;
+                }
+                ordinary.addTimestamp(record.timestamp(), inputBytes, false);
+            }
+        }
+        return false;
     }
 
     boolean isBufferingInput() {

@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TimestampIssuer {
     private static final byte[] NO_CONTROL = new byte[0];
+    private static final int MAX_INSPECTED_RECORD_COUNT = 128;
 
     /** Bounds the delay after one very large catalog change, so that the next does not time out. */
     private static final int MAX_CATALOG_CHARGE_BYTES = 512 << 10;
@@ -65,6 +66,10 @@ public final class TimestampIssuer {
     private final InputPauses pauses = new InputPauses();
     private final Map<Long, PendingChange> catalogChanges = new LinkedHashMap<>();
     private final int term;
+
+    /** The last timestamp of earlier terms. */
+    private final long inheritedTimestamp;
+
     private byte[] initialControl = NO_CONTROL;
     private byte[] nextControl = NO_CONTROL;
     private boolean isCheckpointRequested;
@@ -95,6 +100,7 @@ public final class TimestampIssuer {
         this.budget = new RecordBudget(configuration.retention(), RecordBudget.MAX_RETAINED_BYTES);
         this.catalogBudget = new RecordBudget(configuration.retention(), RecordBudget.MAX_CATALOG_BYTES);
         this.term = replica.getLeaderTerm();
+        this.inheritedTimestamp = state.getLatestTimestamp();
     }
 
     public CompletableFuture<SubmissionResponse> submitInput(Submission submission) {
@@ -170,6 +176,14 @@ public final class TimestampIssuer {
     public void reportWorkerOutage(long logFreeBytes) {
         pacer.recordOutage(logFreeBytes);
         issueWhenDue();
+    }
+
+    /** Returns whether an earlier leader has buffered the input after {@code completedTimestamp}, and this one does not yet. */
+    public boolean hasInheritedBacklog(long completedTimestamp) {
+        return completedTimestamp < inheritedTimestamp
+                && completedTimestamp >= state.getInputFloorTimestamp()
+                && !pacer.isBufferingInput()
+                && pacer.exceedsOrdinaryBacklog(state.readRecords(completedTimestamp, MAX_INSPECTED_RECORD_COUNT));
     }
 
     public boolean isBufferingInput() {
@@ -329,6 +343,7 @@ public final class TimestampIssuer {
         long inputBytes =
                 record.entries().stream().mapToLong(InputEntry::getSizeBytes).sum();
         pacer.recordCommit(record.timestamp(), inputBytes, isCatchUpStep);
+        isCheckpointRequested |= pacer.advanceCheckpointInterval(inputBytes, record.checkpoint());
         pools.recordCommit(record.timestamp(), inputBytes, record.poolSteps());
         budget.chargeRecord(state.getNewestRecordBytes(), getNowMillis());
         if (change != null) {

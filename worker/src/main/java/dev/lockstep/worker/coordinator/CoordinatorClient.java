@@ -52,8 +52,8 @@ public final class CoordinatorClient {
             RpcType.of(350, Lane.LIVE, TopologyRequest.class, TopologyUpdate.class);
     static final RpcType<String, WorkerClusterStatus> GET_STATUS =
             RpcType.of(351, Lane.LIVE, String.class, WorkerClusterStatus.class);
-    static final RpcType<Empty, WriteCapacity> GET_WRITE_CAPACITY =
-            RpcType.of(390, Lane.LIVE, Empty.class, WriteCapacity.class);
+    static final RpcType<Long, WriteCapacity> GET_WRITE_CAPACITY =
+            RpcType.of(390, Lane.LIVE, Long.class, WriteCapacity.class);
     static final RpcType<CheckpointReport, Boolean> REPORT_CHECKPOINT =
             RpcType.of(352, Lane.LIVE, CheckpointReport.class, Boolean.class);
     static final RpcType<PoolTimestamp, Empty> ABANDON_CHECKPOINT =
@@ -141,8 +141,8 @@ public final class CoordinatorClient {
         return callLeader(GET_STATUS, pool);
     }
 
-    public CompletableFuture<WriteCapacity> getWriteCapacity() {
-        return callLeader(GET_WRITE_CAPACITY, new Empty());
+    public CompletableFuture<WriteCapacity> getWriteCapacity(long admittedBytes) {
+        return callLeader(GET_WRITE_CAPACITY, admittedBytes);
     }
 
     /** Returns a retained checkpoint at or before {@code timestamp}, or fails with {@code TIMESTAMP_COMPACTED}. */

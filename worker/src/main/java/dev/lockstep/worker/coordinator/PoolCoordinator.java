@@ -32,6 +32,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -64,6 +65,7 @@ final class PoolCoordinator {
     private final OutputSealer sealer;
     private final String pool;
     private final WorkerCoordinator cluster;
+    private final OutageAllowance outageAllowance = new OutageAllowance();
     private final List<Command> commands = new ArrayList<>();
     private final Set<Address> directReporters = new TreeSet<>();
     private Topology topology;
@@ -93,8 +95,12 @@ final class PoolCoordinator {
         this.rescaler = new Rescaler(environment.getClock(), health, logSpace, configuration);
         this.expiryPoll = new ExpiryPoll(messenger, health);
         this.leaseCleaner = new LeaseCleaner(environment, sequencer, pool);
-        this.checkpoints = new CheckpointScheduler(environment.getClock(), health, configuration.checkpointInterval(), timestamp -> leaseCleaner.getLeases().hasCheckpoint(timestamp));
-this.arbiter = new FailureArbiter(health, configuration.replicaCount(), sequencer::getLatestTimestamp);
+        this.checkpoints = new CheckpointScheduler(
+                environment.getClock(),
+                health,
+                configuration.checkpointInterval(),
+                timestamp -> leaseCleaner.getLeases().hasCheckpoint(timestamp));
+        this.arbiter = new FailureArbiter(health, configuration.replicaCount(), sequencer::getLatestTimestamp);
         this.sealer = new OutputSealer(environment, sequencer, this::loadTopologyIfLeader, () -> topology);
     }
 
@@ -118,9 +124,13 @@ this.arbiter = new FailureArbiter(health, configuration.replicaCount(), sequence
         return TopologyUpdate.forReceiver(topology, request.knownVersion());
     }
 
-    WriteCapacity getWriteCapacity() {
-        return new StatusBuilder(topology, health)
-                .buildWriteCapacity(sequencer.isBufferingInput(), sequencer.getGatewayCount());
+    /** @param admittedBytes the estimated state of what the calling gateway has admitted since its last call */
+    WriteCapacity getWriteCapacity(long admittedBytes) {
+        return outageAllowance.updateCapacity(
+                new StatusBuilder(topology, health).buildWriteCapacity(),
+                sequencer.isBufferingInput() || hasOutage(),
+                admittedBytes,
+                sequencer.getGatewayCount());
     }
 
     WorkerClusterStatus getStatus() {
@@ -136,8 +146,10 @@ this.arbiter = new FailureArbiter(health, configuration.replicaCount(), sequence
     }
 
     /** Returns whether the checkpoints whose parts {@code report} reuses are retained. */
-boolean addCheckpointReport(CheckpointReport report) {
-checkpoints.addReport(topology, report); leaseCleaner.releaseBlobs(checkpoints.takeAbandonedBlobs()); return checkpoints.areReusedPartsRetained(report);
+    boolean addCheckpointReport(CheckpointReport report) {
+        checkpoints.addReport(topology, report);
+        leaseCleaner.releaseBlobs(checkpoints.takeAbandonedBlobs());
+        return checkpoints.areReusedPartsRetained(report);
     }
 
     void abandonCheckpoint(long timestamp) {
@@ -218,6 +230,7 @@ checkpoints.addReport(topology, report); leaseCleaner.releaseBlobs(checkpoints.t
             StoredTopology stored = StoredTopology.decode(state.value());
             topology = stored.topology();
             replayBases = stored.replayBases();
+            outageAllowance.handleStoredBytes(stored.outageAllowanceBytes());
             messenger.multicast(directReporters, TopologyUpdate.TYPE, new TopologyUpdate(topology));
             directReporters.clear();
         }
@@ -271,7 +284,7 @@ checkpoints.addReport(topology, report); leaseCleaner.releaseBlobs(checkpoints.t
         Layout serving = topology.serving();
         if (Pools.isDefault(pool)) {
             sequencer.setReplayStepMillis(health.getReplayStepMillis(topology));
-            if (health.hasGroupOutage(topology)) {
+            if (hasOutage()) {
                 sequencer.reportWorkerOutage(logSpace.getFreeBytes());
             }
         } else if (serving == null) {
@@ -283,6 +296,17 @@ checkpoints.addReport(topology, report); leaseCleaner.releaseBlobs(checkpoints.t
                     .max()
                     .ifPresent(timestamp -> recordProgress(serving.generation(), timestamp));
         }
+    }
+
+    /** Returns whether a group is down, or the workers compute the input of an outage that began under another leader. */
+    private boolean hasOutage() {
+        return health.hasGroupOutage(topology)
+                || Stream.ofNullable(topology.serving())
+                        .flatMap(health::getReplicas)
+                        .mapToLong(ReplicaStatus::completedTimestamp)
+                        .max()
+                        .stream()
+                        .anyMatch(sequencer::hasInheritedBacklog);
     }
 
     /** Returns whether this pool has workers, and waits for the checkpoint from which they can start. */
@@ -557,7 +581,7 @@ checkpoints.addReport(topology, report); leaseCleaner.releaseBlobs(checkpoints.t
                     topology.version() + 1,
                     pool,
                     describeLayouts(next));
-        } else if (!isSealDue()) {
+        } else if (!isSealDue() && !outageAllowance.isCommitDue()) {
             successListener.run();
             return;
         }
@@ -581,7 +605,7 @@ checkpoints.addReport(topology, report); leaseCleaner.releaseBlobs(checkpoints.t
             return;
         }
         Topology sealed = next.withVersion(version).withSeal(next.getSeal().advanceTo(reportedSeal));
-        byte[] value = StoredTopology.encode(sealed, bases);
+        byte[] value = StoredTopology.encode(sealed, bases, outageAllowance.prepareCommit());
         boolean changesInputLease = !Pools.isDefault(pool) && next.serving() != null && replayFloor != getReplayFloor();
         isCommitting = true;
         environment.whenComplete(

@@ -46,7 +46,7 @@ final class StatusBuilder {
                 pending == null ? rescalingMissingLogBytes : 0);
     }
 
-    WriteCapacity buildWriteCapacity(boolean hasBufferedInput, int gatewayCount) {
+    WriteCapacity buildWriteCapacity() {
         var workers = serving.getWorkers().stream()
                 .map(health::findWorker)
                 .filter(Objects::nonNull)
@@ -62,8 +62,7 @@ final class StatusBuilder {
                         worker.memory(),
                         serving.getGroupCount(),
                         minHeapBytes / serving.shardsPerGroup(),
-                        hasBufferedInput,
-                        Math.max(1, gatewayCount)))
+                        null))
                 .min(Comparator.comparingLong(WriteCapacity::getHeadroomBytes))
                 .orElse(WriteCapacity.UNKNOWN);
     }

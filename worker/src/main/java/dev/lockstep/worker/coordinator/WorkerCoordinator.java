@@ -137,7 +137,8 @@ public final class WorkerCoordinator {
                 CoordinatorClient.GET_TOPOLOGY,
                 request -> openPool(request.pool()).getTopologyUpdate(request));
         registerQuery(
-                CoordinatorClient.GET_WRITE_CAPACITY, _ -> getDefaultPool().getWriteCapacity());
+                CoordinatorClient.GET_WRITE_CAPACITY,
+                admittedBytes -> getDefaultPool().getWriteCapacity(admittedBytes));
         registerQuery(CoordinatorClient.GET_STATUS, name -> openPool(name).getStatus());
         registerQuery(CoordinatorClient.GET_POOL_STATUSES, _ -> describePools());
         registerQuery(

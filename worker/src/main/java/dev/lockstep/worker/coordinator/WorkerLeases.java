@@ -84,7 +84,7 @@ public record WorkerLeases(LeaseTable table, String pool) {
 
     boolean hasCheckpoint(long timestamp) {
         String name = qualifyName(CHECKPOINT_PREFIX) + timestamp;
-return table.findLeases(name).containsKey(name);
+        return table.findLeases(name).containsKey(name);
     }
 
     /** Returns the leases of the checkpoints before {@code newest} that are neither among {@code bases} nor at {@code usedTimestamps}. */

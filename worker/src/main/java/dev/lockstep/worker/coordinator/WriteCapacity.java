@@ -9,18 +9,19 @@ import org.jspecify.annotations.Nullable;
  * The account of the serving worker with the least headroom, which is null if no worker has reported.
  *
  * @param shardHeapBytes the smallest effective heap of a serving worker, divided by its number of shards
- * @param hasBufferedInput whether the log holds input of an outage, which the account does not include yet
- * @param gatewayCount the number of gateways that share the headroom; at least 1
+ * @param outageShareBytes while the accounts lack the input of an outage, what the gateway may admit until its next poll
  */
 public record WriteCapacity(
         @Nullable Address worker,
         MemoryStatus memory,
         int groupCount,
         long shardHeapBytes,
-        boolean hasBufferedInput,
-        int gatewayCount) {
-    public static final WriteCapacity UNKNOWN =
-            new WriteCapacity(null, MemoryStatus.UNKNOWN, 0, Long.MAX_VALUE, false, 1);
+        @Nullable Long outageShareBytes) {
+    public static final WriteCapacity UNKNOWN = new WriteCapacity(null, MemoryStatus.UNKNOWN, 0, Long.MAX_VALUE, null);
+
+    WriteCapacity withOutageShare(long shareBytes) {
+        return new WriteCapacity(worker, memory, groupCount, shardHeapBytes, shareBytes);
+    }
 
     /** Returns the bytes by which one replica of the state may still grow, if the growth is spread evenly over the groups. */
     public long getHeadroomBytes() {
