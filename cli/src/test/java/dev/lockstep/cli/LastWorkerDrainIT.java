@@ -4,6 +4,7 @@ import static dev.lockstep.cli.LockstepCommand.CHECKOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.lockstep.core.Pools;
 import dev.lockstep.server.AdminClient;
 import dev.lockstep.server.local.LocalCluster;
 import dev.lockstep.worker.coordinator.WorkerClusterStatus.State;
@@ -22,20 +23,22 @@ final class LastWorkerDrainIT {
                 "cluster start --sequencers 1 --gateways 1 --workers 2 --log-nodes 1 --data-directory " + directory);
         LocalCluster cluster = new LocalCluster(directory);
         try (AdminClient client = new AdminClient(cluster.getAccess())) {
-            Database.waitUntil(() -> assertThat(client.fetchWorkerStatus().workers())
+            Database.waitUntil(() -> assertThat(
+                            client.fetchPoolStatuses().get(Pools.DEFAULT).workers())
                     .extracting(Worker::state)
                     .containsExactly(State.SERVING, State.SERVING));
             cluster.killNodes(cluster.getNodes().stream()
                     .filter(node -> node.id().equals("worker-1"))
                     .toList());
-            Database.waitUntil(() -> assertThat(client.fetchWorkerStatus().workers())
+            Database.waitUntil(() -> assertThat(
+                            client.fetchPoolStatuses().get(Pools.DEFAULT).workers())
                     .extracting(Worker::state)
                     .contains(State.UNRESPONSIVE));
 
             assertThatThrownBy(() -> client.drainNode(client.findNode("worker-0")))
                     .hasMessageContaining("is the last worker");
 
-            assertThat(client.fetchWorkerStatus().workers())
+            assertThat(client.fetchPoolStatuses().get(Pools.DEFAULT).workers())
                     .extracting(Worker::state)
                     .doesNotContain(State.DRAINING);
         } finally {

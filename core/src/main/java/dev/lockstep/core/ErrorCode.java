@@ -87,6 +87,8 @@ public enum ErrorCode {
     CATALOG_CONFLICT(405, "40001", Category.RETRYABLE),
     TIMEOUT(406, "57P03", Category.RETRYABLE),
     SERIALIZATION_FAILURE(420, "40001", Category.RETRYABLE),
+    /** Marks, in the workers' output, the timestamp at which a view changes its pool. The gateway handles it. */
+    VIEW_MOVED(450, "57P03", Category.RETRYABLE),
 
     // Faults.
     DATA_CORRUPTED(500, "XX001", Category.INTERNAL),

@@ -12,10 +12,13 @@ import dev.lockstep.dataflow.exchange.PayloadReader;
 import dev.lockstep.dataflow.exchange.Routes;
 import dev.lockstep.dataflow.exchange.Section;
 import dev.lockstep.dataflow.graph.BackfillScheduler;
+import dev.lockstep.dataflow.graph.DeferredInput;
 import dev.lockstep.dataflow.graph.Graph;
 import dev.lockstep.dataflow.graph.PlanManager;
 import dev.lockstep.dataflow.graph.PlanState;
 import dev.lockstep.dataflow.graph.ViewErrors;
+import dev.lockstep.dataflow.output.MovingViews;
+import dev.lockstep.dataflow.output.OutputChecksum;
 import dev.lockstep.dataflow.output.StepOutput;
 import dev.lockstep.dataflow.output.ViewChecksums;
 import dev.lockstep.dataflow.output.ViewDelta;
@@ -58,7 +61,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Stage 0 routes the transactions' changes, stage 1 applies them to the base tables, and each further stage follows an
  * exchange. A timestamp with conditional transactions has one more stage after stage 0 for each round of its
  * {@link WriteVote}. A large input is routed in parts, with one more stage before stage 0 for each part but the last. Two replicas' payloads may differ in their bytes but have the same effect, so a receiver may take either.
- * Between steps the state is exactly that of the last timestamp; reads, checkpoints and statistics run only then.
+ * Between steps the state is exactly that of the last timestamp; reads, checkpoints and statistics run only then. A step that does
+ * not {@linkplain StepInput#computesViews compute the views} ends after stage 1, and may not be checkpointed or have its views read.
  */
 public final class Shard implements AutoCloseable {
 
@@ -78,6 +82,9 @@ public final class Shard implements AutoCloseable {
     private final PlanManager plans;
     private final ShardControl control;
     private final ViewChecksums checksums;
+    private final DeferredInput deferredInput;
+    private Catalog previousCatalog = Catalog.EMPTY;
+    private boolean computesViews;
     private List<InputSegment> segments = List.of();
 
     private Routes routes;
@@ -111,7 +118,8 @@ public final class Shard implements AutoCloseable {
         heap = context.scratch().getHeap();
         heap.attachShard(store.getAllocator(), timer::getRunningOperator, this::reportFailure);
         GrowthLimiter.limitShard(context);
-        plans = new PlanManager(context, tables, reader, outboxes);
+        plans = new PlanManager(context, tables, reader, outboxes, configuration.pool());
+        deferredInput = new DeferredInput(plans, tables, context.scratch());
         payloadReader = new PayloadReader(
                 shardIndex, store.getPool(), (section, _) -> receiveSection(section), plans::receiveRun);
         control = new ShardControl(
@@ -135,7 +143,8 @@ public final class Shard implements AutoCloseable {
                 "timestamp=%s does not follow the last one, %s",
                 input.timestamp(),
                 getTimestamp());
-        Catalog previousCatalog = getLatestCatalog();
+        computesViews = input.computesViews();
+        previousCatalog = getLatestCatalog();
         boolean wasReplayingRelease = control.isReplayingRelease();
         countsMissedUpdates = !wasReplayingRelease && MissedUpdates.isCheckDue(getTimestamp(), input.timestamp());
         store.beginStep(input.timestamp(), input.catchUpMillis());
@@ -152,6 +161,7 @@ public final class Shard implements AutoCloseable {
         for (Graph graph : plans.getGraphs()) {
             stageCount = Math.max(stageCount, graph.getStageCount());
         }
+        stageCount = computesViews ? stageCount : PhysicalNode.SOURCE_STAGE + 1;
         nextStage = 0;
         extraStageCount = 0;
 
@@ -187,7 +197,7 @@ public final class Shard implements AutoCloseable {
             extraStageCount++;
             return extraOutbox.takePayloads(routes);
         }
-        return runPlanStage(stage - extraStageCount);
+        return computesViews ? runPlanStage(stage - extraStageCount) : runTableStage(stage - extraStageCount);
     }
 
     /** Sets this shard's segments of the next part of the input, which the next stage routes. */
@@ -201,6 +211,17 @@ public final class Shard implements AutoCloseable {
         return nextStage - extraStageCount < stageCount;
     }
 
+    private byte[] @Nullable [] runTableStage(int stage) {
+        Outbox outbox = outboxes.getOutbox(stage);
+        if (stage == 0) {
+            routeSegments(outbox);
+            announceMissedUpdates(outbox);
+        } else {
+            tables.apply(deferredInput::addDelta);
+        }
+        return outbox.takePayloads(routes);
+    }
+
     private byte[] @Nullable [] runPlanStage(int stage) {
         Outbox outbox = outboxes.getOutbox(stage);
         if (stage == 0) {
@@ -209,7 +230,12 @@ public final class Shard implements AutoCloseable {
             control.planBackfill(outbox);
         } else if (stage == PhysicalNode.SOURCE_STAGE) {
             control.getBackfills().announceActivation(outbox);
-            tables.apply(control::pushTableDelta);
+            if (deferredInput.isEmpty()) {
+                tables.apply(control::pushTableDelta);
+            } else {
+                tables.apply(deferredInput::addDelta);
+                deferredInput.pushDeltas();
+            }
         }
         plans.finishStage(stage);
         if (!hasNextStage() && control.checkActivation(outbox)) {
@@ -230,6 +256,11 @@ public final class Shard implements AutoCloseable {
     public StepOutput finishStep() {
         checkState(stageCount > 0 && !hasNextStage(), "stage=%s has not run", nextStage);
         stageCount = 0;
+        if (!computesViews) {
+            vote = null;
+            store.getPool().sweep();
+            return createOutput(List.of(), List.of(), OutputChecksum.UNKNOWN);
+        }
         if (!control.isSupervised()) {
             control.completeStage(new byte[0][], true);
         }
@@ -240,6 +271,7 @@ public final class Shard implements AutoCloseable {
         if (vote != null && configuration.shardIndex() == COORDINATOR_INDEX) {
             deltas.add(vote.encodeOutcomes());
         }
+        MovingViews.removeForeignDeltas(deltas, getLatestCatalog(), configuration.pool());
         vote = null;
         control.finishStep();
         List<ViewError> viewErrors = listErrors();
@@ -247,6 +279,15 @@ public final class Shard implements AutoCloseable {
         heap.finishStep();
         plans.releaseRetiredOperators();
         store.getPool().sweep();
+        return createOutput(
+                deltas,
+                configuration.shardIndex() == COORDINATOR_INDEX
+                        ? MovingViews.addMarkers(viewErrors, previousCatalog, getLatestCatalog())
+                        : viewErrors,
+                checksums.addStep(getActiveCatalog(), deltas, viewErrors));
+    }
+
+    private StepOutput createOutput(List<ViewDelta> deltas, List<ViewError> viewErrors, OutputChecksum checksum) {
         return new StepOutput(
                 getTimestamp(),
                 getActiveCatalog().getVersion(),
@@ -254,7 +295,7 @@ public final class Shard implements AutoCloseable {
                 plans.getBackfillProgress(),
                 deltas,
                 viewErrors,
-                checksums.addStep(getActiveCatalog(), deltas, viewErrors));
+                checksum);
     }
 
     /** Returns the timestamp of the current or last step, or 0 before the first. */

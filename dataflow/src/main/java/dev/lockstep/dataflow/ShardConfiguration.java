@@ -1,5 +1,6 @@
 package dev.lockstep.dataflow;
 
+import dev.lockstep.core.Pools;
 import dev.lockstep.dataflow.runtime.ResourceLimits;
 import dev.lockstep.state.StateStore;
 import dev.lockstep.state.checkpoint.PartSource;
@@ -10,6 +11,7 @@ import dev.lockstep.state.memory.MemoryBudget;
  * A shard's position and limits. Without control records, replicas must agree on the limits.
  *
  * @param backfillRowsPerStep about the most existing rows that a backfill reads at a timestamp
+ * @param pool the pool whose views the shard computes
  */
 public record ShardConfiguration(
         int shardIndex,
@@ -17,7 +19,8 @@ public record ShardConfiguration(
         MemoryBudget memoryBudget,
         ResourceLimits limits,
         int backfillRowsPerStep,
-        PartSource partSource) {
+        PartSource partSource,
+        String pool) {
     public static final int DEFAULT_BACKFILL_ROWS_PER_STEP = 32_768;
 
     public static ShardConfiguration of(int shardIndex, int shardCount) {
@@ -31,23 +34,31 @@ public record ShardConfiguration(
                 memoryBudget,
                 ResourceLimits.DEFAULT,
                 DEFAULT_BACKFILL_ROWS_PER_STEP,
-                PartSource.NONE);
+                PartSource.NONE,
+                Pools.DEFAULT);
     }
 
     public ShardConfiguration withShardIndex(int newShardIndex) {
-        return new ShardConfiguration(newShardIndex, shardCount, memoryBudget, limits, backfillRowsPerStep, partSource);
+        return new ShardConfiguration(
+                newShardIndex, shardCount, memoryBudget, limits, backfillRowsPerStep, partSource, pool);
     }
 
     public ShardConfiguration withLimits(ResourceLimits newLimits) {
-        return new ShardConfiguration(shardIndex, shardCount, memoryBudget, newLimits, backfillRowsPerStep, partSource);
+        return new ShardConfiguration(
+                shardIndex, shardCount, memoryBudget, newLimits, backfillRowsPerStep, partSource, pool);
     }
 
     public ShardConfiguration withBackfillRowsPerStep(int rowCount) {
-        return new ShardConfiguration(shardIndex, shardCount, memoryBudget, limits, rowCount, partSource);
+        return new ShardConfiguration(shardIndex, shardCount, memoryBudget, limits, rowCount, partSource, pool);
     }
 
     public ShardConfiguration withPartSource(PartSource source) {
-        return new ShardConfiguration(shardIndex, shardCount, memoryBudget, limits, backfillRowsPerStep, source);
+        return new ShardConfiguration(shardIndex, shardCount, memoryBudget, limits, backfillRowsPerStep, source, pool);
+    }
+
+    public ShardConfiguration withPool(String newPool) {
+        return new ShardConfiguration(
+                shardIndex, shardCount, memoryBudget, limits, backfillRowsPerStep, partSource, newPool);
     }
 
     StateStore createStore() {

@@ -3,6 +3,7 @@ package dev.lockstep.dataflow;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
+import dev.lockstep.core.Pools;
 import dev.lockstep.core.WorkBudget;
 import dev.lockstep.dataflow.control.BackfillStep;
 import dev.lockstep.dataflow.control.ControlRecord;
@@ -90,7 +91,7 @@ public final class ShardControl {
     /** Leaves all decisions to a cluster. The caller must then pass each stage's payloads to {@link #completeStage}. */
     public void setSupervisor(ShardSupervisor newSupervisor) {
         supervisor = newSupervisor;
-        limiter = new WorkLimiter(shard, newSupervisor, proposer);
+        limiter = new WorkLimiter(shard, newSupervisor, proposer, Pools.isDefault(plans.getPool()));
         shard.timer().setClock(newSupervisor::getNanos);
     }
 
@@ -213,7 +214,7 @@ public final class ShardControl {
 
     /** Applies the timestamp's control record and its catalog. */
     void beginStep(StepInput input) {
-        stepCount++;
+        stepCount += input.computesViews() ? 1 : 0;
         shard.timer().beginStep();
         if (limiter != null) {
             limiter.beginStep(input.catchUpMillis() != 0);

@@ -5,12 +5,18 @@ import static com.google.common.base.Preconditions.checkState;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.dataflow.graph.PlanState;
+import dev.lockstep.dataflow.table.BaseTable;
+import dev.lockstep.dataflow.table.OverflowSums;
+import dev.lockstep.plan.catalog.CatalogArchive;
+import dev.lockstep.plan.catalog.CatalogRelation;
 import dev.lockstep.state.StateStore;
 import dev.lockstep.state.checkpoint.CheckpointManifest;
 import dev.lockstep.state.checkpoint.CheckpointRestorer;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Builds a shard from a checkpoint that any number of shards wrote. Pass the bytes of {@link #getParts} to {@link
@@ -27,6 +33,22 @@ public final class ShardRestorer implements AutoCloseable {
         this.configuration = configuration;
         this.store = configuration.createStore();
         this.restorer = new CheckpointRestorer(store, configuration.getRange(), manifests);
+    }
+
+    /** Returns a manifest of the default pool without its operators' state, from which another pool can start. */
+    public static CheckpointManifest selectSeed(CheckpointManifest manifest) {
+        PlanState state = PlanState.decode(manifest.metadata());
+        Set<String> names = Stream.concat(
+                        manifest.tables().stream().map(CheckpointManifest.Table::name),
+                        manifest.logs().stream().map(CheckpointManifest.Log::name))
+                .filter(name -> name.startsWith(BaseTable.STATE_PREFIX) || name.startsWith(OverflowSums.STATE_PREFIX))
+                .collect(Collectors.toCollection(TreeSet::new));
+        for (CatalogRelation dropped : state.getLatestCatalog().listDroppedRelations(state.activeCatalog())) {
+            names.remove(BaseTable.getStateName(dropped.id()));
+            names.remove(OverflowSums.getStateName(dropped.id()));
+        }
+        return manifest.selectState(names)
+                .withMetadata(state.toSeed(manifest.timestamp()).encode(new CatalogArchive()));
     }
 
     public List<CheckpointManifest.Part> getParts() {
@@ -48,7 +70,7 @@ public final class ShardRestorer implements AutoCloseable {
         isFinished = true;
         PlanState planState = PlanState.decode(restorer.getSources().getFirst().metadata());
         Shard shard = new Shard(configuration, store, planState, restorer.isRescaled());
-        checkStateNames(shard.listStateNames(!restorer.isRescaled()));
+        checkStateNames(shard.listStateNames(!restorer.isRescaled() && !planState.isSeed()));
         return shard;
     }
 

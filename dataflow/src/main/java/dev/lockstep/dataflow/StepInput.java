@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param control the log's decisions at this timestamp; the same on all shards
  * @param partCount the number of parts in which the input is routed, of which {@code segments} is the first
  * @param catchUpMillis the sequencers' clock if the timestamp is catching up with it, and otherwise 0
+ * @param computesViews false if the step changes only the tables, whose deltas then wait for the next step that computes the views
  */
 public record StepInput(
         long timestamp,
@@ -20,9 +21,10 @@ public record StepInput(
         @Nullable Catalog catalog,
         ControlRecord control,
         int partCount,
-        long catchUpMillis) {
+        long catchUpMillis,
+        boolean computesViews) {
     public StepInput(long timestamp, List<InputSegment> segments, @Nullable Catalog catalog, ControlRecord control) {
-        this(timestamp, segments, catalog, control, 1, 0);
+        this(timestamp, segments, catalog, control, 1, 0, true);
     }
 
     public StepInput(long timestamp, List<InputSegment> segments, @Nullable Catalog catalog) {

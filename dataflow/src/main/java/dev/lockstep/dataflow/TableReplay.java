@@ -23,7 +23,6 @@ import dev.lockstep.state.checkpoint.CheckpointManifest;
 import dev.lockstep.state.checkpoint.CheckpointRestorer;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -54,7 +53,7 @@ public final class TableReplay implements AutoCloseable {
         PlanState planState = manifests.isEmpty()
                 ? PlanState.EMPTY
                 : PlanState.decode(manifests.getFirst().metadata());
-        this.latestCatalog = Objects.requireNonNullElse(planState.pendingCatalog(), planState.activeCatalog());
+        this.latestCatalog = planState.getLatestCatalog();
         if (!manifests.isEmpty()) {
             restorer = new CheckpointRestorer(
                     store,

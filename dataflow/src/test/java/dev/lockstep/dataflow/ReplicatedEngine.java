@@ -85,7 +85,8 @@ final class ReplicatedEngine implements AutoCloseable {
                 assigned.add(new InputSegment(order, segments.get(order), 0));
             }
             for (List<Shard> shards : replicas) {
-                shards.get(index).beginStep(new StepInput(timestamp, assigned, catalog, control, 1, catchUpMillis));
+                shards.get(index)
+                        .beginStep(new StepInput(timestamp, assigned, catalog, control, 1, catchUpMillis, true));
             }
         }
         runStages();

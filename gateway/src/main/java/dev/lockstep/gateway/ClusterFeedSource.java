@@ -26,8 +26,8 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Runs the feeds' reads on the event loop. */
-record ClusterFeedSource(
+/** Runs the feeds' reads from one pool on the event loop. */
+public record ClusterFeedSource(
         Environment environment,
         CatalogCache catalogs,
         ViewStates viewStates,

@@ -5,21 +5,21 @@ import dev.lockstep.core.Cursor;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.HeapBudget;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.core.Pools;
 import dev.lockstep.dataflow.ShardStatistics;
 import dev.lockstep.dataflow.control.FailureCause;
 import dev.lockstep.dataflow.read.ReadRequest;
 import dev.lockstep.dataflow.write.WriteOutcome;
-import dev.lockstep.gateway.feed.FeedHub;
 import dev.lockstep.gateway.ingest.IngestService;
 import dev.lockstep.gateway.ingest.SqlTransactionWriter;
+import dev.lockstep.gateway.pool.PoolFeeds;
+import dev.lockstep.gateway.pool.ViewMover;
 import dev.lockstep.gateway.read.CatalogCache;
 import dev.lockstep.gateway.read.CatalogLease;
-import dev.lockstep.gateway.read.ClusterScan;
 import dev.lockstep.gateway.read.CursorValidator;
-import dev.lockstep.gateway.read.ErrorHistoryHold;
 import dev.lockstep.gateway.read.EventLoopCalls;
 import dev.lockstep.gateway.read.FreedViews;
-import dev.lockstep.gateway.read.Publisher;
+import dev.lockstep.gateway.read.PoolReaders;
 import dev.lockstep.gateway.read.ScanRouter;
 import dev.lockstep.gateway.read.SharedLookups;
 import dev.lockstep.gateway.read.SnapshotChooser;
@@ -49,6 +49,7 @@ import dev.lockstep.transport.Environment;
 import dev.lockstep.worker.client.WorkerClient;
 import dev.lockstep.worker.output.CompletedTimestamp;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -57,6 +58,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -84,8 +86,8 @@ public final class Gateway implements Backend {
     private final IngestService ingest;
     private final WriteOutcomes writeOutcomes;
     private final SharedLookups sharedLookups = new SharedLookups();
-    private final FeedHub feeds;
-    private final ErrorHistoryHold errorHold;
+    private final PoolReaders pools;
+    private final PoolFeeds feeds;
     private final StatusReporter statusReporter;
     private final PointQueries pointQueries = new PointQueries(this);
     private final List<LongConsumer> publicationListeners = new CopyOnWriteArrayList<>();
@@ -97,24 +99,23 @@ public final class Gateway implements Backend {
         this.sequencer = sequencer;
         this.workers = workers;
         catalogs = new CatalogCache(environment, sequencer, this::applyCatalog);
-        timeline = new Timeline(environment);
-        viewStates = new ViewStates(catalogs, timeline, workers);
-        cursors = new CursorValidator(timeline, viewStates, sequencer::getHistory);
-        scanRouter = new ScanRouter(workers, timeline);
-        snapshots = new SnapshotChooser(environment, sequencer, catalogs, timeline, cursors);
+
+        pools = new PoolReaders(environment, sequencer, catalogs, workers, new OutputListener());
+        timeline = pools.getDefaultReader().timeline();
+        viewStates = pools.getDefaultReader().viewStates();
+        cursors = pools.getDefaultReader().cursors();
+        scanRouter = pools.getDefaultReader().router();
+        snapshots = new SnapshotChooser(environment, sequencer, catalogs, pools);
         ingest = new IngestService(environment, sequencer, workers, catalogs);
+
         ingest.getAdmission().pollCapacity(workers.getCoordinator()::getWriteCapacity);
         writeOutcomes = new WriteOutcomes(environment, workers);
-        feeds = new FeedHub(
-                environment,
-                new ClusterFeedSource(
-                        environment, catalogs, viewStates, cursors, workers, scanRouter, sequencer::getHistory));
-        errorHold = ErrorHistoryHold.create(environment.getClock(), workers);
+        feeds = new PoolFeeds(environment, sequencer, catalogs, pools);
         statusReporter = new StatusReporter(environment, sequencer, workers, timeline, ingest);
-        workers.setDiscardListener(feeds::discardCursors);
-        workers.subscribe(new Publisher(environment, catalogs, this::publishTimestamp)::addTimestamp);
+
         bootstrapCatalog(initialPassword);
         ViewUpgrader.start(environment, this, catalogs, workers.getCoordinator());
+        ViewMover.start(environment, this, pools);
     }
 
     /** Limits the sum of this gateway's uploads and feeds, and of its process's queries. */
@@ -171,7 +172,9 @@ public final class Gateway implements Backend {
 
     /** Returns the state of a view of the newest catalog at a timestamp, once that is published. */
     public CompletableFuture<ViewState> fetchViewState(int viewId, long timestamp) {
-        return EventLoopCalls.callOnEventLoop(environment, () -> viewStates.getViewState(viewId, timestamp));
+        return EventLoopCalls.callOnEventLoop(
+                environment,
+                () -> pools.openReader(getCachedCatalog(), viewId).viewStates().getViewState(viewId, timestamp));
     }
 
     /** Returns the newest timestamp that every worker group has completed, or 0. */
@@ -204,7 +207,7 @@ public final class Gateway implements Backend {
 
     @Override
     public Map<Integer, FailureCause> getFailedViews() {
-        return timeline.getFailedViews();
+        return pools.getFailedViews();
     }
 
     @Override
@@ -260,6 +263,25 @@ public final class Gateway implements Backend {
     }
 
     @Override
+    public CompletableFuture<Void> awaitView(Catalog catalog, int viewId, @Nullable String targetPool) {
+        return EventLoopCalls.callOnEventLoop(
+                environment, () -> pools.getViewWaiters().awaitView(viewId, targetPool));
+    }
+
+    @Override
+    public CompletableFuture<Boolean> areViewsActive(Snapshot snapshot, Collection<Integer> viewIds) {
+        return snapshot.catalog().listPools(viewIds).isEmpty()
+                ? Backend.super.areViewsActive(snapshot, viewIds)
+                : EventLoopCalls.callOnEventLoop(environment, () -> pools.areViewsActive(snapshot, viewIds));
+    }
+
+    @Override
+    public CompletableFuture<Set<String>> fetchPools() {
+        return EventLoopCalls.callOnEventLoop(environment, workers.getCoordinator()::getPoolStatuses)
+                .thenApply(Map::keySet);
+    }
+
+    @Override
     public OptionalLong findVersionBeforeLongBackfill() {
         return timeline.findVersionBeforeLongBackfill();
     }
@@ -273,24 +295,21 @@ public final class Gateway implements Backend {
 
     @Override
     public CompletableFuture<Boolean> isCatalogCommitted(long version, long timestamp) {
-        return isCatalogActive(version, timestamp)
-                .thenCompose(isActive -> isActive
-                        ? CompletableFuture.completedFuture(true)
-                        : EventLoopCalls.callOnEventLoop(environment, () -> sequencer.getCatalogVersion(timestamp))
-                                .thenApply(committedVersion -> version <= committedVersion));
+        return timeline.isKnownActive(version, timestamp)
+                ? CompletableFuture.completedFuture(true)
+                : EventLoopCalls.callOnEventLoop(environment, () -> pools.isCatalogCommitted(version, timestamp));
     }
 
     @Override
     public CompletableFuture<Boolean> isViewInError(Snapshot snapshot, int viewId) {
-        return EventLoopCalls.callOnEventLoop(
-                environment, () -> new FreedViews(viewStates, scanRouter).isViewInError(snapshot, viewId));
+        return EventLoopCalls.callOnEventLoop(environment, () -> pools.isViewInError(snapshot, viewId));
     }
 
     @Override
     public CompletableFuture<Boolean> hasFreedRows(Snapshot snapshot, int viewId) {
         return FreedViews.isDroppedOrRebuilt(snapshot.catalog(), viewId)
-                ? EventLoopCalls.callOnEventLoop(
-                        environment, () -> new FreedViews(viewStates, scanRouter).hasFreedRows(snapshot, viewId))
+                        || snapshot.catalog().hasPlacements()
+                ? EventLoopCalls.callOnEventLoop(environment, () -> pools.hasFreedRows(snapshot, viewId))
                 : CompletableFuture.completedFuture(false);
     }
 
@@ -347,7 +366,7 @@ public final class Gateway implements Backend {
 
     @Override
     public RowScan openScan(Snapshot snapshot, ReadRequest request) {
-        return sharedLookups.openScan(request, new ClusterScan(environment, scanRouter, viewStates, snapshot, request));
+        return sharedLookups.openScan(request, pools.openScan(snapshot, request));
     }
 
     /** Opens a scan of a table that works while its source keeps it unavailable. */
@@ -403,18 +422,31 @@ public final class Gateway implements Backend {
     }
 
     private void applyCatalog(Catalog catalog) {
+        catalog.listPools().forEach(pools::openReader);
         feeds.applyCatalog(catalog);
     }
 
-    private void publishTimestamp(CompletedTimestamp completed) {
-        publicationListeners.forEach(listener -> listener.accept(completed.timestamp()));
-        cursors.addTimestamp(completed);
-        feeds.publishTimestamp(completed);
-        timeline.publishTimestamp(completed);
-        writeOutcomes.publishTimestamp(completed);
-        errorHold.publishTimestamp(completed, catalogs.getCatalog());
-        catalogs.releaseVersions(completed.timestamp());
-        statusReporter.recordPublication(completed.timestamp());
+    private final class OutputListener implements PoolReaders.Listener {
+        @Override
+        public void publishTimestamp(String pool, CompletedTimestamp completed) {
+            if (Pools.isDefault(pool)) {
+                publicationListeners.forEach(listener -> listener.accept(completed.timestamp()));
+            }
+            feeds.publishTimestamp(pool, completed);
+        }
+
+        @Override
+        public void finishPublication(String pool, CompletedTimestamp completed) {
+            if (Pools.isDefault(pool)) {
+                writeOutcomes.publishTimestamp(completed);
+                statusReporter.recordPublication(completed.timestamp());
+            }
+        }
+
+        @Override
+        public void discardCursors(String pool) {
+            feeds.discardCursors(pool);
+        }
     }
 
     private void bootstrapCatalog(String initialPassword) {

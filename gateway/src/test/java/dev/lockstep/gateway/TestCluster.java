@@ -84,14 +84,7 @@ final class TestCluster {
         startNode(
                 startEnvironment("log"),
                 messenger -> new LogService(messenger, sequencers, describeNode("log", NodeRole.LOG)));
-        startNode(
-                startEnvironment("worker"),
-                messenger -> new WorkerNode(
-                        messenger,
-                        sequencers,
-                        describeNode("worker", NodeRole.WORKER),
-                        WorkerConfiguration.createDefault(2, MemoryBudget.createUnlimited())
-                                .withDataflow(dataflow)));
+        startWorker("worker", dataflow);
         for (int index = 0; index < 2; index++) {
             gateways.add(startGateway("gateway-" + index));
             servers.add(startServer(gateways.getLast(), null, 1000));
@@ -153,6 +146,20 @@ final class TestCluster {
                 Arrays.stream(ports).mapToObj(port -> "127.0.0.1:" + port).collect(Collectors.joining(","));
         return LockstepClient.connect(
                 "lockstep://%s:%s@%s".formatted(userName, password.replace(" ", "%20"), addresses));
+    }
+
+    /** Starts a worker of the pool that {@code dataflow} names. */
+    NodeEnvironment startWorker(String name, DataflowOptions dataflow) throws IOException {
+        NodeEnvironment environment = startEnvironment(name);
+        startNode(
+                environment,
+                messenger -> new WorkerNode(
+                        messenger,
+                        sequencers,
+                        describeNode(name, NodeRole.WORKER),
+                        WorkerConfiguration.createDefault(2, MemoryBudget.createUnlimited())
+                                .withDataflow(dataflow)));
+        return environment;
     }
 
     /** Starts a gateway that has seen nothing of the cluster's past. */

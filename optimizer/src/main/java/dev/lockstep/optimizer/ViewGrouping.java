@@ -16,6 +16,7 @@ import java.util.TreeSet;
  *
  * <p>Only views with a table in common can share operators. A new view therefore joins the groups of the views and tables
  * that it reads, which merge as far as {@link #MAX_VIEW_COUNT} allows. That limit bounds the planning time of a statement.
+ * The views of a group have the same pool, and one that is moving is alone, so that two pools can run the same operators for it.
  */
 final class ViewGrouping {
     static final int MAX_VIEW_COUNT = 512;
@@ -55,7 +56,12 @@ final class ViewGrouping {
     private void removeDroppedViews(ViewGroup group) {
         if (!changedGroupIds.contains(group.id())) {
             List<Integer> viewIds = group.viewIds().stream()
-                    .filter(id -> catalog.findRelation(id) != null)
+                    .filter(id -> catalog.findRelation(id) != null
+                            && (group.viewIds().size() == 1
+                                    || catalog.getPlacement(id)
+                                            .listPools()
+                                            .equals(catalog.getPlannedPlacement(id)
+                                                    .listPools())))
                     .toList();
             setGroup(group.id(), viewIds, selectTableIds(ViewDefinitions.listDependencies(catalog, viewIds)));
         }
@@ -72,7 +78,9 @@ final class ViewGrouping {
             List<ViewGroup> candidates = groups.findGroups(dependencyId);
             int maxViewCount = candidates.size() > 1 ? MAX_OVERFLOW_VIEW_COUNT : MAX_VIEW_COUNT;
             for (ViewGroup group : candidates) {
-                if (viewIds.size() + group.viewIds().size() <= maxViewCount && mergedIds.add(group.id())) {
+                if (canShareGroup(viewId, group.viewIds().getFirst())
+                        && viewIds.size() + group.viewIds().size() <= maxViewCount
+                        && mergedIds.add(group.id())) {
                     viewIds.addAll(group.viewIds());
                     tableIds.addAll(group.tableIds());
                     groupId = Math.min(groupId, group.id());
@@ -82,6 +90,11 @@ final class ViewGrouping {
         mergedIds.remove(groupId);
         mergedIds.forEach(id -> groups = groups.withGroup(id, null));
         setGroup(groupId, viewIds, tableIds);
+    }
+
+    private boolean canShareGroup(int viewId, int otherId) {
+        List<String> pools = catalog.getPlacement(viewId).listPools();
+        return pools.size() == 1 && pools.equals(catalog.getPlacement(otherId).listPools());
     }
 
     private void setGroup(int groupId, Collection<Integer> viewIds, Collection<Integer> tableIds) {

@@ -1,6 +1,7 @@
 package dev.lockstep.query;
 
 import dev.lockstep.core.Cursor;
+import dev.lockstep.core.Pools;
 import dev.lockstep.dataflow.ShardStatistics;
 import dev.lockstep.dataflow.control.FailureCause;
 import dev.lockstep.dataflow.read.ReadRequest;
@@ -8,11 +9,13 @@ import dev.lockstep.dataflow.write.WriteOutcome;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.Grant;
 import dev.lockstep.plan.catalog.SecretCipher;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** The storage and compute that a {@link SqlSession} runs on. Methods are thread-safe and never block. */
 public interface Backend {
@@ -54,6 +57,29 @@ public interface Backend {
         return awaitCatalogVersion(next.getVersion());
     }
 
+    /**
+     * Completes once a materialized view of a committed catalog is readable or dropped, however long its backfill takes. With a
+     * {@code targetPool}, it waits for the view's move to that pool, and fails if that fails.
+     */
+    default CompletableFuture<Void> awaitView(Catalog catalog, int viewId, @Nullable String targetPool) {
+        return awaitCatalogVersion(catalog.getActivationVersion(viewId));
+    }
+
+    /** Returns whether the backfills of materialized views have ended at a snapshot. */
+    default CompletableFuture<Boolean> areViewsActive(Snapshot snapshot, Collection<Integer> viewIds) {
+        return isCatalogActive(
+                viewIds.stream()
+                        .mapToLong(snapshot.catalog()::getActivationVersion)
+                        .max()
+                        .orElse(0),
+                snapshot.timestamp());
+    }
+
+    /** Returns the pools that have workers or views. */
+    default CompletableFuture<Set<String>> fetchPools() {
+        return CompletableFuture.completedFuture(Set.of(Pools.DEFAULT));
+    }
+
     /** Returns the active catalog version if later ones have long been waiting for a backfill. */
     default OptionalLong findVersionBeforeLongBackfill() {
         return OptionalLong.empty();
@@ -69,7 +95,7 @@ public interface Backend {
 
     /**
      * Returns whether a materialized view had rows at an AS OF snapshot that are no longer stored, because it has been rebuilt or
-     * dropped since. Its query must then be evaluated instead.
+     * dropped since; or whether its pool has skipped the timestamp of any snapshot. Its query must then be evaluated instead.
      */
     default CompletableFuture<Boolean> hasFreedRows(Snapshot snapshot, int viewId) {
         return CompletableFuture.completedFuture(false);

@@ -119,7 +119,8 @@ final class PendingCatalog {
     void commit() {
         Catalog committed = commitWithRetries(next -> {
             awaitLongBackfill(next);
-            CompletableFuture<Void> activation = backend.changeCatalog(next);
+            CompletableFuture<Void> activation =
+                    backend.changeCatalog(next).thenCompose(_ -> PoolChanges.awaitViews(backend, base, next));
             if (statements.size() == 1) {
                 ViewRebuilds.watchBackfill(backend, waiter, base, next, activation);
             }
@@ -150,7 +151,9 @@ final class PendingCatalog {
                                     && stored.retention() != null);
                     return commitCheckedWrites(writes, prepared, next, readsExpiringRows, readSnapshot);
                 }));
+
         waiter.awaitCommit(backend.awaitCatalogChange(base, requireNonNull(committed.get())));
+        waiter.awaitCommit(PoolChanges.awaitViews(backend, base, requireNonNull(committed.get())));
         return timestamp;
     }
 
@@ -178,6 +181,7 @@ final class PendingCatalog {
         for (int attempt = 1; ; attempt++) {
             Catalog next = Optimizer.attachPlan(catalog.withVersion(base.getVersion() + 1));
             DefinitionLimits.checkShardHeap(base, next, backend.getShardHeapBytes());
+            PoolChanges.checkPools(backend, waiter, base, next);
             waiter.checkCanceled();
             try {
                 T result = committer.apply(next);

@@ -154,7 +154,17 @@ final class SessionTransaction implements WriteContext {
     /** Like {@link #acquireSnapshot(ReadOptions)}, with the AS OF of {@code query} if it has one. */
     Snapshot acquireSnapshot(Statement.Select query, ReadOptions options) {
         return acquireSnapshot(
-                query.asOfTimestamp() == null ? options : new ReadOptions(query.asOfTimestamp(), null, 0));
+                query.asOfTimestamp() == null
+                        ? addPools(options, query)
+                        : new ReadOptions(query.asOfTimestamp(), null, 0));
+    }
+
+    /** Returns {@code options} with the pools of the views that {@code query} reads. */
+    ReadOptions addPools(ReadOptions options, Statement.Select query) {
+        Catalog catalog = backend.getCachedCatalog();
+        return snapshot == null && catalog.hasPlacements()
+                ? options.withRelations(catalog, LogicalPlans.getScannedRelationIds(query.plan()))
+                : options;
     }
 
     /** Returns the newest timestamp at which a write has read rows, or 0. */

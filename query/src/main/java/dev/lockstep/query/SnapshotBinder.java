@@ -86,11 +86,11 @@ record SnapshotBinder(
             if (rebound != null && snapshot.isAsOf()) {
                 checkPlainViewsExisted(snapshot);
             }
-            long requiredVersion = rebound == null ? boundVersion : getNewestViewVersion(rebound, snapshot.catalog());
+            List<Integer> viewIds = rebound == null ? List.of() : listViewIds(rebound, snapshot.catalog());
             if (rebound != null
-                    && (requiredVersion == 0
+                    && (viewIds.isEmpty()
                             || snapshot.isAsOf()
-                            || waiter.await(backend.isCatalogActive(requiredVersion, snapshot.timestamp())))) {
+                            || waiter.await(backend.areViewsActive(snapshot, viewIds)))) {
                 return rebound;
             }
             if (!mayReplaceSnapshot) {
@@ -99,7 +99,10 @@ record SnapshotBinder(
             if (options.maxStalenessMillis() != null) {
                 throw createUnavailableError(ErrorCode.STALENESS_EXCEEDED, snapshot);
             }
-            waiter.await(backend.awaitCatalogVersion(requiredVersion));
+            if (rebound == null) {
+                waiter.await(backend.awaitCatalogVersion(boundVersion));
+            }
+            viewIds.forEach(viewId -> waiter.await(backend.awaitView(snapshot.catalog(), viewId, null)));
             transaction.releaseSnapshot();
         }
     }
@@ -190,15 +193,13 @@ record SnapshotBinder(
         };
     }
 
-    /** Returns the newest creation version of the materialized views that a query reads, or 0. */
-    private static long getNewestViewVersion(Statement statement, Catalog catalog) {
+    /** Returns the materialized views that a query reads. */
+    private static List<Integer> listViewIds(Statement statement, Catalog catalog) {
         return LogicalPlans.getScannedRelationIds(
                         requireNonNull(findQuery(statement)).plan())
                 .stream()
                 .filter(id -> catalog.findRelation(id) instanceof CatalogView)
-                .mapToLong(catalog::getCreationVersion)
-                .max()
-                .orElse(0);
+                .toList();
     }
 
     private static LockstepException createUnavailableError(ErrorCode code, Snapshot snapshot) {

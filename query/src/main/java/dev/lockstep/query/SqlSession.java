@@ -40,6 +40,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -512,31 +513,50 @@ public final class SqlSession {
     }
 
     private Select bindSelect(String query, ReadOptions options, boolean mayReplaceSnapshot) {
+        return bindSelect(query, options, (snapshotBinder, select) ->
+                (Select) snapshotBinder.rebindQuery(select, options, mayReplaceSnapshot));
+    }
+
+    private Select bindSelect(String query, ReadOptions options, BiFunction<SnapshotBinder, Select, Select> rebinder) {
         List<ParsedStatement> statements = SqlParser.parse(query);
         if (statements.size() == 1) {
             SnapshotBinder snapshotBinder =
                     new SnapshotBinder(backend, waiter, binder, openTransaction(), statements.getFirst(), List.of());
             if (snapshotBinder.bindStatement(options.asOfTimestamp()) instanceof Select select) {
-                return (Select) snapshotBinder.rebindQuery(select, options, mayReplaceSnapshot);
+                return rebinder.apply(snapshotBinder, select);
             }
         }
         throw LockstepException.format(ErrorCode.INVALID_REQUEST, "query \"%s\" must be one SELECT", query);
     }
 
     /** Binds the first query at a snapshot at which the views of all queries are active. */
-    private Select bindFirstSelect(List<String> queries, ReadOptions options) {
+    private Select bindFirstSelect(List<String> queries, ReadOptions requestOptions) {
+        ReadOptions options = queries.size() > 1 && backend.getCachedCatalog().hasPlacements()
+                ? addPools(requestOptions, queries)
+                : requestOptions;
         while (true) {
             Select select = bindSelect(queries.getFirst(), options, true);
             Snapshot snapshot = acquireSnapshot(select, options);
             if (queries.size() > 1
                     && !snapshot.isAsOf()
-                    && !waiter.await(backend.isCatalogActive(snapshot.catalog().getVersion(), snapshot.timestamp()))) {
+                    && (!options.pools().isEmpty()
+                            || !waiter.await(
+                                    backend.isCatalogActive(snapshot.catalog().getVersion(), snapshot.timestamp())))) {
                 queries.reversed().forEach(query -> bindSelect(query, options, true));
             }
             if (snapshot.equals(openTransaction().findSnapshot())) {
                 return select;
             }
         }
+    }
+
+    /** Returns {@code options} for a timestamp that the pools of all {@code queries} have computed. */
+    private ReadOptions addPools(ReadOptions options, List<String> queries) {
+        ReadOptions extended = options;
+        for (String query : queries) {
+            extended = openTransaction().addPools(extended, bindSelect(query, options, (_, select) -> select));
+        }
+        return extended;
     }
 
     private Rows runSelect(Select select, ReadOptions options) {

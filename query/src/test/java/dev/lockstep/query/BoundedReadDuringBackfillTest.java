@@ -22,8 +22,8 @@ final class BoundedReadDuringBackfillTest {
                 backend.openSession(),
                 "CREATE TABLE t (id int); CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM t");
         Backend backfilling = Reflection.newProxy(Backend.class, (_, method, arguments) -> switch (method.getName()) {
-            case "isCatalogActive" -> CompletableFuture.completedFuture(false);
-            case "awaitCatalogVersion" -> {
+            case "areViewsActive" -> CompletableFuture.completedFuture(false);
+            case "awaitCatalogVersion", "awaitView" -> {
                 waitCount++;
                 yield new CompletableFuture<>();
             }

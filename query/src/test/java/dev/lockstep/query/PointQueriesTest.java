@@ -106,7 +106,7 @@ class PointQueriesTest {
     void leavesABackfillingViewToASession() {
         Backend backfilling = Reflection.newProxy(
                 Backend.class,
-                (_, method, arguments) -> method.getName().equals("isCatalogActive")
+                (_, method, arguments) -> method.getName().equals("areViewsActive")
                         ? CompletableFuture.completedFuture(false)
                         : method.invoke(backend, arguments));
         String query = "SELECT * FROM names WHERE name = ''";

@@ -226,6 +226,11 @@ public final class SequencerClient {
                 SequencerProtocol.GET_CATALOG_VERSION, new SequencerProtocol.CatalogVersionRequest(timestamp));
     }
 
+    /** Returns the timestamp before that of a committed catalog version in which a view has changed its pool. */
+    public CompletableFuture<BarrierTimestamp> getBarrier(long version) {
+        return readFromLeader(SequencerProtocol.GET_BARRIER, version);
+    }
+
     /** Completes once the leader admits no input, which it resumes when the result is canceled, or soon by itself. */
     public CompletableFuture<Cancellable> pauseInput() {
         SequencerProtocol.InputPause pause =

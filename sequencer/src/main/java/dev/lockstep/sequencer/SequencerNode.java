@@ -369,6 +369,10 @@ public final class SequencerNode {
                 (leader, request) ->
                         leader.readLinearizably(() -> state.getCatalogs().getVersionAt(request.timestamp())));
         serve(
+                SequencerProtocol.GET_BARRIER,
+                (leader, version) ->
+                        leader.readLinearizably(() -> state.getCatalogs().findBarrier(version)));
+        serve(
                 SequencerProtocol.GET_REMOVED_TABLES,
                 (leader, request) -> leader.readLinearizably(() -> state.getRemovedTables(request.afterTimestamp())));
         serve(

@@ -1,8 +1,11 @@
 package dev.lockstep.server;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.core.Pools;
 import dev.lockstep.sequencer.ClusterStatus;
 import dev.lockstep.sequencer.NodeRole;
 import dev.lockstep.sequencer.NodeStatus;
@@ -17,6 +20,7 @@ import dev.lockstep.worker.coordinator.WorkerClusterStatus.State;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
@@ -50,8 +54,17 @@ public final class AdminClient implements AutoCloseable {
         return call(sequencers::getClusterStatus);
     }
 
-    public WorkerClusterStatus fetchWorkerStatus() {
-        return call(coordinator::getClusterStatus);
+    public Map<String, WorkerClusterStatus> fetchPoolStatuses() {
+        return call(coordinator::getPoolStatuses);
+    }
+
+    /** Returns the status of the pool that has {@code worker}, or else of the default pool. */
+    public WorkerClusterStatus fetchWorkerStatus(Address worker) {
+        Map<String, WorkerClusterStatus> statuses = fetchPoolStatuses();
+        return statuses.values().stream()
+                .filter(status -> status.findWorker(worker) != null)
+                .findFirst()
+                .orElse(requireNonNull(statuses.get(Pools.DEFAULT)));
     }
 
     /**
@@ -139,12 +152,12 @@ public final class AdminClient implements AutoCloseable {
     private boolean drainWorker(Address address) {
         Clock clock = environment.getClock();
         long deadlineMillis = clock.getMonotonicMillis() + WORKER_REPORT_TIMEOUT.toMillis();
-        WorkerClusterStatus status = fetchWorkerStatus();
-        for (; isLastWorker(status, address); status = fetchWorkerStatus()) {
+        WorkerClusterStatus status = fetchWorkerStatus(address);
+        for (; isLastWorker(status, address); status = fetchWorkerStatus(address)) {
             if (clock.getMonotonicMillis() >= deadlineMillis) {
                 throw LockstepException.format(
                         ErrorCode.INVALID_REQUEST,
-                        "address=%s is the last worker, apart from any that are unresponsive or draining; add another first",
+                        "address=%s is the last worker, apart from any that are unresponsive or draining; add another first, or move or drop the views of its pool",
                         address);
             }
             Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
@@ -158,6 +171,7 @@ public final class AdminClient implements AutoCloseable {
         WorkerClusterStatus.Worker worker = status.findWorker(address);
         return worker != null
                 && worker.state() != State.DRAINED
+                && !status.isRemovable()
                 && status.workers().stream()
                         .allMatch(other -> other.equals(worker)
                                 || other.state() == State.UNRESPONSIVE

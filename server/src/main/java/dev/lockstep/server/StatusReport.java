@@ -2,6 +2,7 @@ package dev.lockstep.server;
 
 import com.google.common.primitives.Longs;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.core.Pools;
 import dev.lockstep.gateway.json.JsonSupport;
 import dev.lockstep.gateway.status.StatusReporter;
 import dev.lockstep.sequencer.ArchiveStatus;
@@ -19,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +50,9 @@ public final class StatusReport {
                     "data_directory",
                     cluster.getDirectory().getDataDirectory(node).toString());
             fields.put("log_file", cluster.getDirectory().getLogFile(node).toString());
+            if (node.role() == NodeRole.WORKER) {
+                fields.put("pool", Objects.requireNonNullElse(node.pool(), Pools.DEFAULT));
+            }
             if (node.gatewayPorts() != null) {
                 fields.putAll(cluster.getUrls(node.gatewayPorts()));
             }
@@ -101,23 +106,35 @@ public final class StatusReport {
             }
             nodesByAddress.forEach((address, fields) ->
                     fields.computeIfPresent("is_leader", (_, _) -> address.equals(status.leader())));
-            addWorkerStatus(client.fetchWorkerStatus());
+            List<Map<String, @Nullable Object>> pools = new ArrayList<>();
+            client.fetchPoolStatuses().forEach((pool, workerStatus) -> {
+                Map<String, @Nullable Object> poolFields = new LinkedHashMap<>(Map.of("name", pool));
+                addWorkerStatus(pool, workerStatus, Pools.isDefault(pool) ? clusterFields : poolFields);
+                if (!Pools.isDefault(pool)) {
+                    long timestamp = workerStatus.getCompletedTimestamp();
+                    poolFields.put("lag_ms", timestamp == 0 ? null : Math.max(0, status.latestTimestamp() - timestamp));
+                    pools.add(poolFields);
+                    clusterFields.put("pools", pools);
+                }
+            });
         }
     }
 
-    private void addWorkerStatus(WorkerClusterStatus status) {
-        clusterFields.put("is_serving", status.isServing());
-        clusterFields.put("replica_group_count", status.groupCount());
-        clusterFields.put("pending_replica_group_count", status.pendingGroupCount());
+    /** Adds the workers of a pool, and puts its own fields into {@code poolFields}. */
+    private void addWorkerStatus(String pool, WorkerClusterStatus status, Map<String, @Nullable Object> poolFields) {
+        poolFields.put("is_serving", status.isServing());
+        poolFields.put("replica_group_count", status.groupCount());
+        poolFields.put("pending_replica_group_count", status.pendingGroupCount());
         if (status.rescalingMissingLogBytes() > 0) {
-            clusterFields.put("rescaling_missing_log_bytes", status.rescalingMissingLogBytes());
+            poolFields.put("rescaling_missing_log_bytes", status.rescalingMissingLogBytes());
         }
-        clusterFields.put("checkpoint_timestamp", status.checkpointTimestamp());
-        clusterFields.put(
+        poolFields.put("checkpoint_timestamp", status.checkpointTimestamp());
+        poolFields.put(
                 "views", status.views().stream().map(ViewStatus::describeFields).toList());
         for (WorkerClusterStatus.Worker worker : status.workers()) {
             Map<String, @Nullable Object> fields =
                     addNode(worker.address(), worker.address().toString(), NodeRole.WORKER);
+            fields.put("pool", pool);
             fields.put("replica_group", worker.replicaGroup());
             fields.put("health", formatConstant(worker.state()));
             fields.put("lag_ms", worker.lagMillis());
@@ -128,7 +145,7 @@ public final class StatusReport {
             fields.put("operator_heap_bytes", worker.memory().operatorHeapBytes());
             fields.put("headroom_bytes", worker.memory().getHeadroomBytes());
             if (worker.address().equals(status.frontierHolder())) {
-                clusterFields.put("frontier_holder", fields.get("id"));
+                poolFields.put("frontier_holder", fields.get("id"));
             }
         }
     }

@@ -47,11 +47,15 @@ class OffloadingSimulationTest {
     }
 
     private static Workload createWorkload(Simulation simulation, EngineShape shape) {
+        return new EngineWorkload(simulation, EnvironmentDecorator.NONE, enableOffloading(simulation, shape));
+    }
+
+    static EngineShape enableOffloading(Simulation simulation, EngineShape shape) {
         RandomGenerator random = simulation.getRandom();
         StorageOptions storage = new StorageOptions(
                 1L << random.nextInt(12), random.nextBoolean() ? Long.MAX_VALUE : random.nextInt(20_000));
         simulation.allowBlockingTasks();
-        return new EngineWorkload(simulation, EnvironmentDecorator.NONE, shape.withStorage(storage));
+        return shape.withStorage(storage);
     }
 
     /** A snapshot of one worker's disk may replace that of another. */

@@ -1,9 +1,11 @@
 package dev.lockstep.worker;
 
 import com.google.common.collect.Maps;
+import dev.lockstep.core.Pools;
 import dev.lockstep.dataflow.output.OutputChecksum;
 import dev.lockstep.log.BlobId;
 import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.sequencer.PoolStep;
 import dev.lockstep.sequencer.StoredCatalog;
 import dev.lockstep.sequencer.TimestampRecord;
 import dev.lockstep.state.StateStore;
@@ -40,6 +42,7 @@ import dev.lockstep.worker.shard.StepDriver;
 import dev.lockstep.worker.status.ReplicaStatus;
 import dev.lockstep.worker.status.ReplicaStatus.Phase;
 import dev.lockstep.worker.status.ViewMonitor;
+import dev.lockstep.worker.topology.GroupTree;
 import dev.lockstep.worker.topology.Layout;
 import dev.lockstep.worker.topology.Topology;
 import java.time.Duration;
@@ -401,7 +404,10 @@ final class Replica implements ReplicaSupervisor.Listener {
         if (!driver.isIdle() || isYielding || isHistoryFull || exchange.isFull()) {
             return;
         }
-        driver.startStep(inputs.takeInput(), supervisor.getControl(next, catalog.getVersion()));
+        driver.startStep(
+                inputs.takeInput(),
+                supervisor.getControl(next, catalog.getVersion()),
+                next.findStep(topology.pool()) != null);
     }
 
     @Override
@@ -419,19 +425,29 @@ final class Replica implements ReplicaSupervisor.Listener {
     }
 
     private void reportProgress(long reportedTimestamp, long readyTimestamp) {
-        if (phase == Phase.RUNNING && topology.isServing(layout.generation())) {
+        if (phase == Phase.RUNNING && topology.isServing(layout.generation()) && Pools.isDefault(topology.pool())) {
             context.sequencers().reportProgress(reportedTimestamp, readyTimestamp);
         }
     }
 
+    /** A timestamp that changed only the tables has no output, and does not count as completed. */
     private void completeStep(TimestampRecord record, List<FinishedStep> steps) {
+        PoolStep poolStep = record.findStep(topology.pool());
+        if (poolStep == null) {
+            startNextStep();
+            return;
+        }
+        long previousTimestamp = completedTimestamp;
         completedTimestamp = record.timestamp();
         boolean isBehind = records.getLagMillis(completedTimestamp) > BACKLOG_LAG_MILLIS;
         parts.setBacklog(isBehind);
         hasOtherSemantics = !steps.getFirst().semantics().equals(supervisor.getSemantics());
         supervisor.completeStep(completedTimestamp, steps.getFirst());
+        if (!Pools.isDefault(topology.pool()) && GroupTree.isRoot(groupIndex)) {
+            context.coordinator().reportStep(layout.generation(), completedTimestamp);
+        }
         CompletedTimestamp output = CompletedTimestamp.fromShards(
-                record.previousTimestamp(),
+                previousTimestamp,
                 lastChecksum,
                 restoreVersion,
                 steps.stream().map(FinishedStep::output).toList());
@@ -442,12 +458,12 @@ final class Replica implements ReplicaSupervisor.Listener {
             configureHistory();
         }
         history.append(output);
-        recordChecksum(record, output.checksum());
+        recordChecksum(output.checksum(), poolStep.checkpoint());
         reads.completeTimestamp(completedTimestamp);
         if (topology.isServing(layout.generation())) {
             viewMonitor.refreshIfDue(catalog, output.errors());
         }
-        if (record.checkpoint()) {
+        if (poolStep.checkpoint()) {
             boolean isNeeded = completedTimestamp > topology.checkpoint().timestamp();
             checkpointer.handleCheckpoint(
                     completedTimestamp,
@@ -460,13 +476,13 @@ final class Replica implements ReplicaSupervisor.Listener {
         startNextStep();
     }
 
-    private void recordChecksum(TimestampRecord record, OutputChecksum checksum) {
+    private void recordChecksum(OutputChecksum checksum, boolean isCheckpoint) {
         boolean isPending = layout.equals(topology.pending());
-        if (isPending || record.checkpoint()) {
+        if (isPending || isCheckpoint) {
             checksums
                     .headMap(isPending ? topology.getSeal().timestamp() : Long.MAX_VALUE)
                     .clear();
-            checksums.put(record.timestamp(), checksum);
+            checksums.put(completedTimestamp, checksum);
         }
     }
 

@@ -61,6 +61,7 @@ record WorkerContext(
                     executor,
                     ShardConfiguration.of(shardIndex, layout.getShardCount(), configuration.memoryBudget())
                             .withPartSource(parts)
+                            .withPool(configuration.getPool())
                             .withLimits(configuration.dataflow().limits())
                             .withBackfillRowsPerStep(configuration.dataflow().backfillRowsPerStep()),
                     supervisor,

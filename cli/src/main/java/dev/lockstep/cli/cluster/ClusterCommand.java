@@ -70,7 +70,7 @@ public final class ClusterCommand {
             boolean isBlockReported = false;
             while (!client.drainNode(node)) {
                 if (!isBlockReported && node.descriptor().role() == NodeRole.WORKER) {
-                    isBlockReported = reportBlockedDrain(client.fetchWorkerStatus(), node, nodeName);
+                    isBlockReported = reportBlockedDrain(client.fetchWorkerStatus(node.address()), node, nodeName);
                 }
                 Thread.sleep(DRAIN_POLL_INTERVAL);
             }

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import dev.lockstep.cli.options.AccessOptions;
 import dev.lockstep.cli.options.SizeConverter;
 import dev.lockstep.core.Machine;
+import dev.lockstep.core.Pools;
 import dev.lockstep.sequencer.NodeRole;
 import dev.lockstep.sequencer.SequencerConfiguration;
 import dev.lockstep.server.RoleSettings;
@@ -56,6 +57,9 @@ final class RoleOptions {
 
     @Option(names = "--spare", description = "Worker: only replace failed workers.")
     private boolean isSpare;
+
+    @Option(names = "--pool", paramLabel = "NAME", description = "Worker: the pool whose views it computes.")
+    private String pool = Pools.DEFAULT;
 
     @Option(names = "--replicas", paramLabel = "N", description = "Sequencer: workers in each replica group.")
     private int replicaCount = CoordinatorConfiguration.DEFAULT.replicaCount();
@@ -140,6 +144,7 @@ final class RoleOptions {
                 yield new RoleSettings.Worker(WorkerConfiguration.createDefault(getThreadCount(), budget)
                         .withStorage(StorageOptions.DEFAULT.withCacheLimitBytes(
                                 cacheLimitBytes != null ? cacheLimitBytes : Long.MAX_VALUE))
+                        .withPool(pool)
                         .withSpare(isSpare));
             }
             case GATEWAY ->

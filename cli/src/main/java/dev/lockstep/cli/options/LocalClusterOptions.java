@@ -2,6 +2,7 @@ package dev.lockstep.cli.options;
 
 import com.google.common.collect.Maps;
 import dev.lockstep.cli.node.NodeCommand;
+import dev.lockstep.core.Pools;
 import dev.lockstep.sequencer.NodeRole;
 import dev.lockstep.server.local.LocalCluster;
 import dev.lockstep.storage.archive.ArchiveLocation;
@@ -24,6 +25,13 @@ public final class LocalClusterOptions {
             paramLabel = "N",
             description = "Worker processes, two to a replica group. Default: 2.")
     private @Nullable Integer workerCount;
+
+    @Option(
+            names = "--pool",
+            paramLabel = "NAME=WORKERS",
+            showDefaultValue = Visibility.NEVER,
+            description = "Worker processes of another pool, in addition to --workers. Repeatable.")
+    private Map<String, Integer> poolSizes = new LinkedHashMap<>();
 
     @Option(names = "--gateways", paramLabel = "N", description = "Default: 2.")
     private @Nullable Integer gatewayCount;
@@ -60,10 +68,10 @@ public final class LocalClusterOptions {
                 .ifPresent(location -> addNodeOption(ARCHIVE_OPTION, location.formatLocation()));
         NodeCommand.checkSharedOptions(Maps.filterValues(nodeOptions, value -> !value.isEmpty()));
         Map<NodeRole, Integer> counts = new EnumMap<>(NodeRole.class);
-        counts.compute(NodeRole.WORKER, (_, _) -> workerCount);
+        counts.compute(NodeRole.WORKER, (_, _) -> poolSizes.getOrDefault(Pools.DEFAULT, workerCount));
         counts.compute(NodeRole.GATEWAY, (_, _) -> gatewayCount);
         counts.compute(NodeRole.LOG, (_, _) -> logNodeCount);
         counts.compute(NodeRole.SEQUENCER, (_, _) -> sequencerCount);
-        cluster.start(getLauncher(), counts, nodeOptions);
+        cluster.start(getLauncher(), counts, Maps.filterKeys(poolSizes, pool -> !Pools.isDefault(pool)), nodeOptions);
     }
 }

@@ -205,6 +205,10 @@ final class Backfill {
         if (feed != null) {
             feed.pushToJoins(delta, scratch);
         }
+        pushToScans(delta);
+    }
+
+    void pushToScans(TableDelta delta) {
         TableSource source = tableSources.get(delta.getTableId());
         if (source != null) {
             source.pushLiveRows(delta);

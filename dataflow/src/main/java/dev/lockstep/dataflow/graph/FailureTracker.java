@@ -134,7 +134,7 @@ public final class FailureTracker {
     private ViewFailure resolveDeferredFailure(ViewFailure failure) {
         Catalog catalog = plans.getLatestCatalog();
         List<Integer> viewIds = failure.viewIds().stream()
-                .filter(viewId -> catalog.getPhysicalPlan().findSink(viewId) != null
+                .filter(viewId -> catalog.getPhysicalPlan(plans.getPool()).findSink(viewId) != null
                         && catalog.getCreationVersion(viewId) <= failure.cause().catalogVersion())
                 .toList();
         return new ViewFailure(failure.cause().withTimestamp(shard.store().getTimestamp()), viewIds, Set.of());

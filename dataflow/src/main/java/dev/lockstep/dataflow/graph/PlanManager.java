@@ -55,6 +55,7 @@ public final class PlanManager {
     private final BaseTables tables;
     private final ShardReader reader;
     private final OperatorFactory factory;
+    private final String pool;
     private final Deque<Retired> retired = new ArrayDeque<>();
     private final CatalogArchive archive = new CatalogArchive();
     private Catalog activeCatalog = Catalog.EMPTY;
@@ -73,7 +74,8 @@ public final class PlanManager {
 
     private record Pending(Catalog catalog, Set<Integer> rebuiltViewIds, PlanChange change, Backfill backfill) {}
 
-    public PlanManager(ShardContext shard, BaseTables tables, ShardReader reader, Outboxes outboxes) {
+    public PlanManager(ShardContext shard, BaseTables tables, ShardReader reader, Outboxes outboxes, String pool) {
+        this.pool = pool;
         this.shard = shard;
         this.tables = tables;
         this.reader = reader;
@@ -86,6 +88,10 @@ public final class PlanManager {
 
     public Catalog getLatestCatalog() {
         return pending == null ? activeCatalog : pending.catalog();
+    }
+
+    public String getPool() {
+        return pool;
     }
 
     public Graph getActiveGraph() {
@@ -124,7 +130,7 @@ public final class PlanManager {
     /** Returns whether the pending plan has the view and the active one does not. */
     boolean isPendingView(int viewId) {
         return active.getPlan().findSink(viewId) == null
-                && getLatestCatalog().getPhysicalPlan().findSink(viewId) != null;
+                && getLatestCatalog().getPhysicalPlan(pool).findSink(viewId) != null;
     }
 
     @Nullable
@@ -154,7 +160,7 @@ public final class PlanManager {
         Set<Integer> rebuiltViewIds = listRebuiltViewIds(catalog);
         if (pending != null
                 && pending.rebuiltViewIds().equals(rebuiltViewIds)
-                && pending.catalog().getPhysicalPlan().equals(catalog.getPhysicalPlan())) {
+                && pending.catalog().getPhysicalPlan(pool).equals(catalog.getPhysicalPlan(pool))) {
             pending = new Pending(catalog, rebuiltViewIds, pending.change(), pending.backfill());
             return;
         }
@@ -174,6 +180,17 @@ public final class PlanManager {
             Catalog latest = getLatestCatalog();
             removeViews(views);
             beginChange(latest);
+        }
+    }
+
+    /** Passes on a chunk that the joins have already had. */
+    void pushToScans(TableDelta delta) {
+        TableFeed feed = active.getFeeds().get(delta.getTableId());
+        if (feed != null) {
+            feed.pushToScans(delta, shard.scratch());
+        }
+        if (pending != null) {
+            pending.backfill().pushToScans(delta);
         }
     }
 
@@ -265,7 +282,7 @@ public final class PlanManager {
                 ? List.of(state.activeCatalog())
                 : List.of(state.activeCatalog(), pendingCatalog);
         tables.setCatalogs(catalogs);
-        PhysicalPlan plan = state.activeCatalog().getPhysicalPlan();
+        PhysicalPlan plan = state.activeCatalog().getPhysicalPlan(pool);
         failedViews.putAll(state.control().failedViews());
         connectPlan(
                 state.activeCatalog(),
@@ -277,7 +294,7 @@ public final class PlanManager {
             if (isRescaled) {
                 abandonBackfill();
                 beginChange(pendingCatalog);
-            } else {
+            } else if (!state.isSeed()) {
                 requireNonNull(pending).backfill().restoreCursors(state.cursors());
             }
             backfillTimestamp = state.control().backfillTimestamp();
@@ -338,7 +355,7 @@ public final class PlanManager {
     private PlanChange createChange(Catalog catalog, Set<Integer> rebuiltViewIds) {
         return new PlanChange(
                 active,
-                catalog.getPhysicalPlan(),
+                catalog.getPhysicalPlan(pool),
                 failedViews.isEmpty()
                         ? null
                         : viewId -> !failedViews.containsKey(viewId) || rebuiltViewIds.contains(viewId));
@@ -363,7 +380,7 @@ public final class PlanManager {
         Map<Integer, FailureCause> views = new TreeMap<>();
         for (CatalogView view : catalog.listChangedViews(getLatestCatalog())) {
             long creationVersion = activeCatalog.getCreationVersion(view.id());
-            if (view.materialized()
+            if (active.getPlan().findSink(view.id()) != null
                     && creationVersion != 0
                     && creationVersion != catalog.getCreationVersion(view.id())
                     && !failedViews.containsKey(view.id())) {

@@ -9,6 +9,7 @@ import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogArchive;
 import dev.lockstep.plan.catalog.CatalogCodec;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,24 @@ public record PlanState(
     public static final PlanState EMPTY = new PlanState(Catalog.EMPTY, null, List.of(), ControlState.INITIAL);
 
     private static final int FORMAT_VERSION = 3;
+
+    /** Returns the state in which a new pool has this one's tables, and is about to backfill its views at {@code timestamp}. */
+    public PlanState toSeed(long timestamp) {
+        return new PlanState(
+                Catalog.EMPTY,
+                getLatestCatalog(),
+                List.of(),
+                new ControlState(control.semantics(), timestamp, 0, Map.of(), List.of(), control.lockHistory()));
+    }
+
+    /** Returns whether the backfill has no state yet, as in the result of {@link #toSeed}. */
+    public boolean isSeed() {
+        return activeCatalog.getVersion() == 0 && pendingCatalog != null && cursors.isEmpty();
+    }
+
+    public Catalog getLatestCatalog() {
+        return pendingCatalog == null ? activeCatalog : pendingCatalog;
+    }
 
     /** Encodes the state; {@code archive} has encoded the active catalogs of the shard's earlier checkpoints. */
     public byte[] encode(CatalogArchive archive) {

@@ -1,5 +1,7 @@
 package dev.lockstep.dataflow.graph;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.primitives.Ints;
 import dev.lockstep.core.Batch;
 import dev.lockstep.dataflow.join.LookupJoin;
@@ -11,6 +13,7 @@ import dev.lockstep.dataflow.runtime.Updates;
 import dev.lockstep.dataflow.table.TableDelta;
 import dev.lockstep.plan.physical.Operator;
 import java.util.Comparator;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -51,13 +54,25 @@ final class TableFeed {
 
     /** Passes a chunk to the joins, the latest first, which keeps the invariant of {@link LookupJoin}. */
     void pushToJoins(TableDelta delta, Scratch scratch) {
-        long mark = scratch.getMark();
         for (Subscriber join : joins.values()) {
-            if (delta.affects(join.columns())) {
-                Batch rows = Updates.dropUnchanged(Batches.projectColumns(delta.getRows(), join.columns()), scratch);
-                pushRows(join, RIGHT_INPUT, rows);
-                scratch.release(mark);
-            }
+            pushToJoin(join, delta, scratch);
+        }
+    }
+
+    Set<Integer> getJoinIds() {
+        return joins.keySet();
+    }
+
+    void pushToJoin(int joinId, TableDelta delta, Scratch scratch) {
+        pushToJoin(requireNonNull(joins.get(joinId)), delta, scratch);
+    }
+
+    private void pushToJoin(Subscriber join, TableDelta delta, Scratch scratch) {
+        if (delta.affects(join.columns())) {
+            long mark = scratch.getMark();
+            Batch rows = Updates.dropUnchanged(Batches.projectColumns(delta.getRows(), join.columns()), scratch);
+            pushRows(join, RIGHT_INPUT, rows);
+            scratch.release(mark);
         }
     }
 

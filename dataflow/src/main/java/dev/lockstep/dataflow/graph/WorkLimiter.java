@@ -75,6 +75,7 @@ public final class WorkLimiter {
     private final OperatorTimer timer;
     private final ShardSupervisor supervisor;
     private final FailureProposer proposer;
+    private final boolean suspendsSlowViews;
 
     /** By the state name of a sink, its last slow timestamp. */
     private final Map<String, SlowStep> slowSteps = new HashMap<>();
@@ -87,7 +88,10 @@ public final class WorkLimiter {
     private long tableRowCount;
     private long backfilledTableRowCount;
 
-    public WorkLimiter(ShardContext shard, ShardSupervisor supervisor, FailureProposer proposer) {
+    /** @param suspendsSlowViews false in a pool that skips timestamps instead; only dropped views are interrupted there */
+    public WorkLimiter(
+            ShardContext shard, ShardSupervisor supervisor, FailureProposer proposer, boolean suspendsSlowViews) {
+        this.suspendsSlowViews = suspendsSlowViews;
         this.shard = shard;
         this.timer = shard.timer();
         this.supervisor = supervisor;
@@ -131,7 +135,7 @@ public final class WorkLimiter {
             if (operator.hasFailed() || Math.max(nanos, operator.getUsage().getAmplifiedNanos()) < MILLI_NANOS) {
                 continue;
             }
-            if (suspendIfSuperlinear(operator, cpuShare)) {
+            if (suspendsSlowViews && suspendIfSuperlinear(operator, cpuShare)) {
                 return;
             }
             Iterables.filter(ViewErrors.listDependents(List.of(operator)), SinkOperator.class)
@@ -139,7 +143,9 @@ public final class WorkLimiter {
         }
         nanosBySink.keySet().removeIf(StreamOperator::hasFailed);
         suspendDroppedViews(nanosBySink);
-        suspendSlowViews(nanosBySink, cpuShare);
+        if (suspendsSlowViews) {
+            suspendSlowViews(nanosBySink, cpuShare);
+        }
     }
 
     /** Records how long the timestamp took, waits included, if it was slow. */

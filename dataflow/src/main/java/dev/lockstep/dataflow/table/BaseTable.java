@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * same shard count, so a backfill can scan the table by ranges of positions while it changes.
  */
 public abstract sealed class BaseTable permits KeyedTable, KeylessTable {
+    public static final String STATE_PREFIX = "table/";
+
     /** The weights, addresses and row ids of the working memory take as much as this many columns. */
     private static final int BUFFER_OVERHEAD_COLUMN_COUNT = 3;
 
@@ -42,7 +44,7 @@ public abstract sealed class BaseTable permits KeyedTable, KeylessTable {
 
     /** Returns the name under which the state store and the checkpoints hold a table's rows. */
     public static String getStateName(int tableId) {
-        return "table/" + tableId;
+        return STATE_PREFIX + tableId;
     }
 
     public final TableDefinition getDefinition() {

@@ -23,6 +23,8 @@ import java.util.Arrays;
  * cell has overflowed; its key is the row's key and the stored column.
  */
 public final class OverflowSums {
+    public static final String STATE_PREFIX = "overflows/";
+
     static final long OVERFLOW = Words.fromError(ErrorCode.NUMERIC_OUT_OF_RANGE);
 
     private final StateStore store;
@@ -41,7 +43,7 @@ public final class OverflowSums {
 
     /** Returns the name under which the state store and the checkpoints hold a table's sums. */
     public static String getStateName(int tableId) {
-        return "overflows/" + tableId;
+        return STATE_PREFIX + tableId;
     }
 
     /** Adds {@code amount} to a cell that has overflowed or overflows now, and returns the cell's new word. */

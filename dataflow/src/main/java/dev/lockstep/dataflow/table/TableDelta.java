@@ -9,7 +9,8 @@ import java.util.function.IntToLongFunction;
 
 /**
  * A chunk of one base table's delta, in the table's column order. An update is its old row with weight -1, directly
- * followed by its new row with weight 1. While a consumer has the chunk, the table equals the sum of all chunks so far.
+ * followed by its new row with weight 1. While a consumer has the chunk, the table equals the sum of all chunks so far,
+ * except for those of a {@link DeferredDelta}.
  * The table reuses the object afterward.
  */
 public final class TableDelta {

@@ -52,20 +52,28 @@ final class Admission {
 
     /** Sets the subscriber's cursors, and returns the errors of its views there. */
     CompletableFuture<List<FeedEvent.ViewError>> admitSubscriber(Subscriber subscriber, Snapshot strict) {
-        return CompletableFuture.completedFuture(strict).thenCompose(snapshot -> {
-            checkRequest(subscriber, snapshot);
-            Cursor cursor = subscriber.request.cursor();
-            subscriber.setCursor(cursor == null ? snapshot.timestamp() : cursor.timestamp());
-            List<CompletableFuture<Optional<FeedEvent.ViewError>>> errors = IntStream.range(0, subscriber.views.size())
-                    .mapToObj(viewIndex -> positionView(subscriber, viewIndex))
-                    .toList();
-            return (cursor == null ? CompletableFuture.completedFuture(null) : source.checkCursor(cursor))
-                    .thenCompose(_ -> Futures.collectAll(errors))
-                    .thenCompose(_ -> checkRetention(subscriber, snapshot))
-                    .thenApply(_ -> errors.stream()
-                            .flatMap(error -> error.join().stream())
-                            .toList());
-        });
+        return CompletableFuture.completedFuture(strict)
+                .thenCompose(snapshot -> {
+                    checkRequest(subscriber, snapshot);
+                    Cursor cursor = subscriber.request.cursor();
+                    subscriber.setCursor(cursor == null ? snapshot.timestamp() : cursor.timestamp());
+                    subscriber.admissionTimestamp = snapshot.timestamp();
+                    return source.checkPlacement(snapshot.catalog(), subscriber.views, subscriber.cursor)
+                            .thenApply(_ -> snapshot);
+                })
+                .thenCompose(snapshot -> {
+                    Cursor cursor = subscriber.request.cursor();
+                    List<CompletableFuture<Optional<FeedEvent.ViewError>>> errors = IntStream.range(
+                                    0, subscriber.views.size())
+                            .mapToObj(viewIndex -> positionView(subscriber, viewIndex))
+                            .toList();
+                    return (cursor == null ? CompletableFuture.completedFuture(null) : source.checkCursor(cursor))
+                            .thenCompose(_ -> Futures.collectAll(errors))
+                            .thenCompose(_ -> checkRetention(subscriber, snapshot))
+                            .thenApply(_ -> errors.stream()
+                                    .flatMap(error -> error.join().stream())
+                                    .toList());
+                });
     }
 
     private static void checkRequest(Subscriber subscriber, Snapshot snapshot) {

@@ -148,6 +148,10 @@ final class BufferSet {
         }
     }
 
+    void expectUnconsolidatedDeltas() {
+        consolidator.expectUnconsolidatedDeltas();
+    }
+
     List<EncodedRows> encodeRows(DeltaBuffer buffer, FeedFormat format, long timestamp) {
         return buffer.encodeRows(format, timestamp, pool, consolidator);
     }

@@ -12,6 +12,17 @@ final class Consolidator {
     /** Linear probing; a slot holds a row index plus 1, or 0 if it is empty. */
     private int[] slots = new int[0];
 
+    private boolean areDeltasConsolidated = true;
+
+    /** Notes that even the rows of a single timestamp need consolidation. */
+    void expectUnconsolidatedDeltas() {
+        areDeltasConsolidated = false;
+    }
+
+    boolean areDeltasConsolidated() {
+        return areDeltasConsolidated;
+    }
+
     void consolidate(Batch rows) {
         int rowCount = rows.getRowCount();
         int slotBits = Integer.SIZE - Integer.numberOfLeadingZeros(rowCount) + 1;

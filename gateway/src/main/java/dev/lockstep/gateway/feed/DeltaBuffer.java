@@ -160,7 +160,7 @@ final class DeltaBuffer {
             if (rows.getRowCount() >= consolidationRowCount) {
                 consolidate(consolidator);
             }
-            isConsolidated = rows.isEmpty();
+            isConsolidated = rows.isEmpty() && consolidator.areDeltasConsolidated();
         }
         long rowCount = (long) rows.getRowCount() + addedRowCount;
         long capacity = rows.getWeights().length;

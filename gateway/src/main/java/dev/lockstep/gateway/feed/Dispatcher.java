@@ -85,7 +85,7 @@ final class Dispatcher {
     private FanOut createFanOut(long position) {
         return new FanOut(
                 position,
-                context.bufferAccount(),
+                context,
                 subscriber -> context.liveExecutor()
                         .execute(() -> writabilityWaiter.accept(subscriber, () -> addSubscriber(subscriber))));
     }

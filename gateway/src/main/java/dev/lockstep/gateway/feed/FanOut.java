@@ -1,9 +1,12 @@
 package dev.lockstep.gateway.feed;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
-import dev.lockstep.core.MemoryAccount;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.dataflow.output.MovingViews;
 import dev.lockstep.dataflow.output.ViewError;
 import dev.lockstep.query.feed.FeedEvent;
 import dev.lockstep.worker.output.CompletedTimestamp;
@@ -74,8 +77,11 @@ final class FanOut {
     private long selectionVersion;
 
     /** Passes a subscriber whose sink is full to blockedHandler, and forgets it. */
-    FanOut(long position, MemoryAccount account, Consumer<Subscriber> blockedHandler) {
-        this.buffers = new BufferSet(account);
+    FanOut(long position, FeedContext context, Consumer<Subscriber> blockedHandler) {
+        this.buffers = new BufferSet(context.bufferAccount());
+        if (context.source().hasMergedTimestamps()) {
+            buffers.expectUnconsolidatedDeltas();
+        }
         this.position = position;
         this.blockedHandler = blockedHandler;
     }
@@ -162,6 +168,7 @@ final class FanOut {
         endFeedsOfRebuiltViews(run.getFirst().errors());
         flushBeforeNewErrors(run.getFirst().errors());
         endFeedsOfRetroactiveFailures(run.getLast());
+        endFeedsOfMovedViews(run.getFirst());
         buffers.appendDeltas(run);
         position = run.getLast().timestamp();
         errors = run.getLast().errors();
@@ -241,6 +248,25 @@ final class FanOut {
                 }
             }
         });
+    }
+
+    /**
+     * Ends the feeds that have read a view from the pool that it leaves at {@code completed}. They have just had the previous timestamp,
+     * from which they can continue with the new pool, unless an error withholds changes.
+     */
+    private void endFeedsOfMovedViews(CompletedTimestamp completed) {
+        for (ViewError marker : Iterables.filter(completed.errors(), MovingViews::isMarker)) {
+            for (Subscriber subscriber : getSubscribers()) {
+                int viewIndex = subscriber.findViewIndex(marker.viewId());
+                if (viewIndex >= 0 && subscriber.getStartTimestamp() < completed.previousTimestamp()) {
+                    subscriber.requireSnapshot(viewIndex, "has changed its pool while a view of the feed was in error");
+                } else if (viewIndex >= 0
+                        && (subscriber.initialCursor < completed.previousTimestamp()
+                                || subscriber.admissionTimestamp < completed.timestamp())) {
+                    subscriber.fail(new LockstepException(ErrorCode.VIEW_MOVED, "a view has changed its pool"));
+                }
+            }
+        }
     }
 
     /** No delta leads from the last rows of a failed view to those after its rebuild. */
@@ -339,7 +365,7 @@ final class FanOut {
 
     private @Nullable ViewError findError(int viewId) {
         for (int index = 0; index < errors.size(); index++) {
-            if (errors.get(index).viewId() == viewId) {
+            if (errors.get(index).viewId() == viewId && !MovingViews.isMarker(errors.get(index))) {
                 return errors.get(index);
             }
         }

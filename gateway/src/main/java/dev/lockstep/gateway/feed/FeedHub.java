@@ -17,14 +17,15 @@ import dev.lockstep.worker.output.CompletedTimestamp;
 import dev.lockstep.worker.output.OutputBudget;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
-import io.micrometer.core.instrument.Tags;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.ToIntFunction;
 
 /**
  * The gateway's feeds. A subscriber passes through {@link Admission}, a {@link SnapshotStream} unless it has a cursor,
@@ -34,6 +35,9 @@ import java.util.concurrent.atomic.AtomicInteger;
 public final class FeedHub implements FeedService {
     /** A gateway this far behind skips live timestamps, which then come from history, instead of queueing them. */
     private static final int MAX_QUEUED_TIMESTAMP_COUNT = 256;
+
+    /** This hub, and the others that share its memory accounts and metrics. */
+    private final List<FeedHub> siblings;
 
     private final FeedContext context;
     private final AdmissionQueue admissionQueue;
@@ -59,12 +63,24 @@ public final class FeedHub implements FeedService {
     }
 
     FeedHub(Environment environment, FeedSource source, long bufferLimitBytes) {
-        context = new FeedContext(
+        this(
                 environment,
                 source,
-                environment.createComputeExecutor("feed-live"),
                 new MemoryAccount("feed buffer memory", bufferLimitBytes),
-                new MemoryAccount("withheld snapshot memory", bufferLimitBytes / 4));
+                new MemoryAccount("withheld snapshot memory", bufferLimitBytes / 4),
+                new CopyOnWriteArrayList<>());
+    }
+
+    private FeedHub(
+            Environment environment,
+            FeedSource source,
+            MemoryAccount bufferAccount,
+            MemoryAccount withheldAccount,
+            List<FeedHub> siblings) {
+        this.siblings = siblings;
+        siblings.add(this);
+        context = new FeedContext(
+                environment, source, environment.createComputeExecutor("feed-live"), bufferAccount, withheldAccount);
         selection = new LiveSelection(context);
         snapshotPages = new SnapshotPages(context);
         snapshotLeases = new SnapshotLeases(context);
@@ -72,13 +88,24 @@ public final class FeedHub implements FeedService {
         dispatcher = new Dispatcher(context, this::runWhenWritable);
         fanOutTimer = LatencyStage.FAN_OUT.createTimer(environment);
         MeterRegistry metrics = environment.getMetrics();
-        metrics.gaugeCollectionSize("lockstep.gateway.subscribers", Tags.empty(), subscribers);
-        metrics.gaugeMapSize("lockstep.gateway.subscribers.blocked", Tags.empty(), blockedSubscribers);
+        registerSum("lockstep.gateway.subscribers", hub -> hub.subscribers.size());
+        registerSum("lockstep.gateway.subscribers.blocked", hub -> hub.blockedSubscribers.size());
         metrics.gauge("lockstep.gateway.feed.buffer.bytes", context.bufferAccount(), MemoryAccount::getUsedBytes);
         metrics.gauge(
                 "lockstep.gateway.feed.buffer.limit.bytes", context.bufferAccount(), MemoryAccount::getLimitBytes);
-        metrics.gauge("lockstep.gateway.subscribers.isolated", filterRouter, FilterRouter::getIsolatedCount);
+        registerSum("lockstep.gateway.subscribers.isolated", hub -> hub.filterRouter.getIsolatedCount());
         blockCounter = metrics.counter("lockstep.gateway.subscriber.blocks");
+    }
+
+    private void registerSum(String name, ToIntFunction<FeedHub> count) {
+        context.environment()
+                .getMetrics()
+                .gauge(name, siblings, hubs -> hubs.stream().mapToInt(count).sum());
+    }
+
+    /** Returns a hub of another source, with threads of its own. */
+    public FeedHub createSibling(FeedSource source) {
+        return new FeedHub(context.environment(), source, context.bufferAccount(), context.withheldAccount(), siblings);
     }
 
     public void joinBudget(HeapBudget budget) {

@@ -3,6 +3,7 @@ package dev.lockstep.gateway.feed;
 import dev.lockstep.core.Cursor;
 import dev.lockstep.gateway.read.RowPage;
 import dev.lockstep.gateway.read.ViewState;
+import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.query.Snapshot;
 import dev.lockstep.query.feed.FeedView;
 import dev.lockstep.worker.output.CompletedTimestamp;
@@ -38,4 +39,14 @@ public interface FeedSource {
 
     /** Keeps timestamp readable, for all views, for as long as after a page of a snapshot. */
     void renewSnapshot(int viewId, long timestamp);
+
+    /** Returns whether a timestamp can have the deltas of several of a pool's timestamps, which are then not consolidated. */
+    default boolean hasMergedTimestamps() {
+        return false;
+    }
+
+    /** Fails with VIEW_MOVED unless this source has the deltas of {@code views} that follow {@code timestamp}, according to {@code catalog}. */
+    default CompletableFuture<Void> checkPlacement(Catalog catalog, List<FeedView> views, long timestamp) {
+        return CompletableFuture.completedFuture(null);
+    }
 }

@@ -44,6 +44,11 @@ final class Subscriber {
 
     long cursor;
 
+    /** The first cursor, and the strict timestamp whose catalog has chosen the pools of the views after it. */
+    long initialCursor;
+
+    long admissionTimestamp;
+
     /** See {@link LiveSelection}. */
     long selectionVersion;
 
@@ -71,6 +76,7 @@ final class Subscriber {
     }
 
     void setCursor(long timestamp) {
+        initialCursor = timestamp;
         cursor = timestamp;
         Arrays.fill(viewCursors, timestamp);
     }

@@ -11,6 +11,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -93,11 +94,11 @@ public final class CursorValidator {
     }
 
     /** Returns the last timestamp at or before {@code timeMillis}, or 0. Fails with CURSOR_EXPIRED beyond the history. */
-    private CompletableFuture<Long> findLastTimestamp(long timeMillis) {
+    public CompletableFuture<Long> findLastTimestamp(long timeMillis) {
         return timeline.awaitTimestamp(timeMillis).thenCompose(_ -> {
-            if (!timestamps.isEmpty() && timeMillis >= timestamps.getLong(0)) {
-                int index = findIndex(timeMillis);
-                return completedFuture(timestamps.getLong(index >= 0 ? index : -index - 2));
+            OptionalLong recent = findRecentTimestamp(timeMillis);
+            if (recent.isPresent()) {
+                return completedFuture(recent.getAsLong());
             }
             CompletableFuture<Long> lookup = pendingLookups.computeIfAbsent(timeMillis, this::searchHistory);
             return lookup.whenComplete((_, _) -> pendingLookups.remove(timeMillis, lookup));
@@ -110,7 +111,11 @@ public final class CursorValidator {
                 .thenApply(page -> page.getFirst().previousTimestamp());
     }
 
-    private int findIndex(long timestamp) {
-        return Arrays.binarySearch(timestamps.elements(), 0, timestamps.size(), timestamp);
+    /** Returns the last published timestamp at or before {@code timeMillis}, unless this gateway has missed it or a later one. */
+    OptionalLong findRecentTimestamp(long timeMillis) {
+        int index = Arrays.binarySearch(timestamps.elements(), 0, timestamps.size(), timeMillis);
+        return index == -1
+                ? OptionalLong.empty()
+                : OptionalLong.of(timestamps.getLong(index >= 0 ? index : -index - 2));
     }
 }

@@ -1,5 +1,7 @@
 package dev.lockstep.gateway.read;
 
+import dev.lockstep.core.Pools;
+import dev.lockstep.dataflow.output.MovingViews;
 import dev.lockstep.dataflow.output.ViewError;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogView;
@@ -21,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * Holds the history of views in error. A cursor within an error needs the view's deltas from the start of that error, so their
  * retention must count from its end. Confined to the event loop.
  *
- * <p>All gateways maintain one hold. Each adds a view at most half of its retention after it has seen an error begin, and removes one
+ * <p>All gateways maintain one hold for each pool. Each adds a view at most half of its retention after it has seen an error begin, and removes one
  * only after it has itself seen no error for the whole retention, so they never undo each other's changes.
  */
 public final class ErrorHistoryHold {
@@ -57,19 +59,20 @@ public final class ErrorHistoryHold {
         this.holdWriter = holdWriter;
     }
 
-    public static ErrorHistoryHold create(Clock clock, WorkerClient workers) {
+    public static ErrorHistoryHold create(Clock clock, WorkerClient workers, String pool) {
+        String name = Pools.isDefault(pool) ? NAME : NAME + " in " + pool;
         return new ErrorHistoryHold(
                 clock,
-                () -> workers.findHold(NAME),
+                () -> workers.findHold(name),
                 hold -> hold == null
-                        ? workers.getCoordinator().releaseHistory(NAME)
-                        : workers.getCoordinator().holdHistory(NAME, hold.viewIds(), hold.afterTimestamp()));
+                        ? workers.getCoordinator().releaseHistory(name)
+                        : workers.getCoordinator().holdHistory(name, hold.viewIds(), hold.afterTimestamp()));
     }
 
     public void publishTimestamp(CompletedTimestamp completed, Catalog catalog) {
         serviceMillis += serviceTime.measureStepMillis(completed);
         for (ViewError error : completed.errors()) {
-            if (error.failure() == null) {
+            if (error.failure() == null && !MovingViews.isMarker(error)) {
                 episodesByViewId.merge(
                         error.viewId(),
                         new Episode(lastTimestamp, serviceMillis, serviceMillis),

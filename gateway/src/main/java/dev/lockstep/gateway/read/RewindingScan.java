@@ -2,6 +2,7 @@ package dev.lockstep.gateway.read;
 
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.dataflow.output.MovingViews;
 import dev.lockstep.dataflow.read.ReadPage;
 import dev.lockstep.dataflow.read.ReadRequest;
 import dev.lockstep.dataflow.read.ViewRewinder;
@@ -130,6 +131,13 @@ final class RewindingScan implements RowScan {
 
     /** A view that exceeds a limit loses its rows without a delta. */
     private void checkNotFailed(CompletedTimestamp completed) {
+        if (completed.errors().stream().anyMatch(error -> error.viewId() == view.id() && MovingViews.isMarker(error))) {
+            throw LockstepException.format(
+                    ErrorCode.TIMESTAMP_COMPACTED,
+                    "view \"%s\" changed its pool at timestamp=%d",
+                    view.name(),
+                    completed.timestamp());
+        }
         if (completed.errors().stream().anyMatch(error -> error.viewId() == view.id() && error.failure() != null)) {
             throw LockstepException.format(
                     ErrorCode.LIMIT_EXCEEDED,

@@ -9,6 +9,7 @@ import dev.lockstep.sequencer.SequencerClient;
 import dev.lockstep.transport.Environment;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,7 @@ public final class SnapshotChooser {
     private final Environment environment;
     private final SequencerClient sequencer;
     private final CatalogCache catalogs;
+    private final PoolReaders pools;
     private final Timeline timeline;
     private final CursorValidator cursors;
     private final TimestampAges ages = new TimestampAges();
@@ -48,16 +50,13 @@ public final class SnapshotChooser {
     private @Nullable CompletableFuture<Snapshot> gatheredReads;
 
     public SnapshotChooser(
-            Environment environment,
-            SequencerClient sequencer,
-            CatalogCache catalogs,
-            Timeline timeline,
-            CursorValidator cursors) {
+            Environment environment, SequencerClient sequencer, CatalogCache catalogs, PoolReaders pools) {
         this.environment = environment;
         this.sequencer = sequencer;
         this.catalogs = catalogs;
-        this.timeline = timeline;
-        this.cursors = cursors;
+        this.pools = pools;
+        this.timeline = pools.getDefaultReader().timeline();
+        this.cursors = pools.getDefaultReader().cursors();
         environment.getScheduler().scheduleRepeating(PROBE_INTERVAL, this::sendProbe);
     }
 
@@ -136,10 +135,11 @@ public final class SnapshotChooser {
             return acquireEarlier(options.asOfTimestamp());
         }
         if (options.maxStalenessMillis() != null) {
-            return acquireBounded(options.maxStalenessMillis(), options.minTimestamp());
+            return acquireBounded(options.maxStalenessMillis(), options.minTimestamp(), options.pools());
         }
         return acquireStrict()
-                .thenApply(snapshot -> checkNotInFuture("min_timestamp", options.minTimestamp(), snapshot));
+                .thenApply(snapshot -> checkNotInFuture("min_timestamp", options.minTimestamp(), snapshot))
+                .thenCompose(snapshot -> pools.advanceSnapshot(snapshot, options.pools()));
     }
 
     /**
@@ -178,9 +178,10 @@ public final class SnapshotChooser {
                         true));
     }
 
-    private CompletableFuture<Snapshot> acquireBounded(long maxStalenessMillis, long minTimestamp) {
-        return awaitMinTimestamp(minTimestamp).thenApply(_ -> {
-            long timestamp = timeline.getPublishedTimestamp();
+    private CompletableFuture<Snapshot> acquireBounded(
+            long maxStalenessMillis, long minTimestamp, Set<String> poolNames) {
+        return awaitMinTimestamp(minTimestamp, poolNames).thenApply(_ -> {
+            long timestamp = pools.findCommonTimestamp(poolNames);
             if (timestamp < minTimestamp) {
                 throw LockstepException.format(
                         ErrorCode.STALENESS_EXCEEDED,
@@ -197,24 +198,29 @@ public final class SnapshotChooser {
                         stalenessMillis,
                         maxStalenessMillis);
             }
-            return new Snapshot(
-                    timestamp,
-                    catalogs.getCatalogAt(timestamp),
-                    false,
-                    ages.getMinTimestamp(
-                            environment.getClock().getMonotonicMillis(), getWallMillis(), maxStalenessMillis));
+            long minFreshTimestamp = ages.getMinTimestamp(
+                    environment.getClock().getMonotonicMillis(), getWallMillis(), maxStalenessMillis);
+            if (timestamp < Math.min(minFreshTimestamp, timeline.getPublishedTimestamp())) {
+                throw LockstepException.format(
+                        ErrorCode.STALENESS_EXCEEDED,
+                        "timestamp=%d, the newest that pools=%s have computed, may be older than max_staleness_ms=%d",
+                        timestamp,
+                        poolNames,
+                        maxStalenessMillis);
+            }
+            return new Snapshot(timestamp, catalogs.getCatalogAt(timestamp), false, minFreshTimestamp);
         });
     }
 
     /** Completes once minTimestamp is published, or is not about to be. */
-    private CompletableFuture<Void> awaitMinTimestamp(long minTimestamp) {
-        long publishedTimestamp = timeline.getPublishedTimestamp();
+    private CompletableFuture<Void> awaitMinTimestamp(long minTimestamp, Set<String> poolNames) {
+        long publishedTimestamp = pools.findCommonTimestamp(poolNames);
         if (minTimestamp <= publishedTimestamp
                 || Math.max(minTimestamp - publishedTimestamp, timeline.getStallMillis()) > MAX_AWAITED_LAG_MILLIS) {
             return CompletableFuture.completedFuture(null);
         }
         CompletableFuture<Void> waited = new CompletableFuture<>();
-        timeline.awaitTimestamp(minTimestamp).thenRun(() -> waited.complete(null));
+        pools.awaitCommonTimestamp(poolNames, minTimestamp).thenRun(() -> waited.complete(null));
         environment.getScheduler().schedule(MIN_TIMESTAMP_WAIT, () -> waited.complete(null));
         return waited;
     }

@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.core.Pools;
 import dev.lockstep.dataflow.control.FailureCause;
+import dev.lockstep.dataflow.output.MovingViews;
 import dev.lockstep.dataflow.output.ViewError;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogView;
@@ -38,6 +40,7 @@ public final class Timeline {
             return new State(
                     completed.activeCatalogVersion(),
                     completed.errors().stream()
+                            .filter(error -> !MovingViews.isMarker(error))
                             .map(error -> new ViewError(error.viewId(), error.code(), 1, error.failure()))
                             .toList());
         }
@@ -58,6 +61,7 @@ public final class Timeline {
     private record PendingActivation(long activeVersion, long startMillis) {}
 
     private final Environment environment;
+    private final String pool;
     private final StateChanges changes = new StateChanges();
     private final NavigableMap<Long, CompletableFuture<Void>> timestampWaiters = new TreeMap<>();
     private final NavigableMap<Long, CompletableFuture<Void>> versionWaiters = new TreeMap<>();
@@ -71,6 +75,12 @@ public final class Timeline {
     private volatile long publishedMillis;
 
     public Timeline(Environment environment) {
+        this(environment, Pools.DEFAULT);
+    }
+
+    /** {@code pool} names the timestamps' source in errors. */
+    public Timeline(Environment environment, String pool) {
+        this.pool = pool;
         this.environment = environment;
         this.publishedMillis = environment.getClock().getMonotonicMillis();
     }
@@ -103,6 +113,11 @@ public final class Timeline {
                         && environment.getClock().getMonotonicMillis() - pending.startMillis() >= LONG_BACKFILL_MILLIS
                 ? OptionalLong.of(pending.activeVersion())
                 : OptionalLong.empty();
+    }
+
+    /** Returns the catalog version that is active at the newest published timestamp. Thread-safe. */
+    public long getActiveVersion() {
+        return activation.version();
     }
 
     public double getBackfillProgress() {
@@ -193,10 +208,11 @@ public final class Timeline {
             timestampWaiters.remove(timestamp);
             waiter.completeExceptionally(LockstepException.format(
                     ErrorCode.UNAVAILABLE,
-                    "timestamp=%d was not published within %d ms; publishedTimestamp=%d",
+                    "timestamp=%d was not published within %d ms; publishedTimestamp=%d in pool=%s",
                     timestamp,
                     WAIT_TIMEOUT_MILLIS,
-                    publishedTimestamp));
+                    publishedTimestamp,
+                    pool));
         });
         waiter.thenRun(timer::cancel);
         return waiter;

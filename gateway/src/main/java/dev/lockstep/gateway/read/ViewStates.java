@@ -27,11 +27,18 @@ public final class ViewStates {
     private final CatalogCache catalogs;
     private final Timeline timeline;
     private final WorkerClient workers;
+    private final HistoryReader history;
     private final SequencedMap<Long, CompletableFuture<Timeline.State>> historicalStates = new LinkedHashMap<>();
     private final SequencedMap<Long, CompletableFuture<OutputChecksum>> checksums = new LinkedHashMap<>();
     private final SequencedMap<Window, CompletableFuture<StateChanges>> windows = new LinkedHashMap<>();
 
     public ViewStates(CatalogCache catalogs, Timeline timeline, WorkerClient workers) {
+        this(catalogs, timeline, workers, workers::readHistory);
+    }
+
+    /** {@code history} has the timestamps of {@code timeline}, and {@code workers} only the checksums. */
+    public ViewStates(CatalogCache catalogs, Timeline timeline, WorkerClient workers, HistoryReader history) {
+        this.history = history;
         this.catalogs = catalogs;
         this.timeline = timeline;
         this.workers = workers;
@@ -39,26 +46,35 @@ public final class ViewStates {
 
     /** Waits until timestamp is published. Fails with CURSOR_EXPIRED if history does not reach back to it. */
     public CompletableFuture<ViewState> getViewState(int viewId, long timestamp) {
-        return getViewState(catalogs.getCatalog(), viewId, timestamp).thenApply(state -> {
-            // A replica that heard of the failure late has rows where a subscriber may have been sent the error.
-            FailureCause failure = timeline.getFailedViews().get(viewId);
-            if (failure != null && state.error() == null && failure.id() != 0 && failure.timestamp() <= timestamp) {
-                throw LockstepException.format(
-                        ErrorCode.CURSOR_EXPIRED,
-                        "a view has been suspended since before cursor=%d: %s",
-                        timestamp,
-                        failure.message());
-            }
-            return state;
-        });
+        return getViewState(catalogs.getCatalog().getCreationVersion(viewId), viewId, timestamp)
+                .thenApply(state -> {
+                    // A replica that heard of the failure late has rows where a subscriber may have been sent the
+                    // error.
+                    FailureCause failure = timeline.getFailedViews().get(viewId);
+                    if (failure != null
+                            && state.error() == null
+                            && failure.id() != 0
+                            && failure.timestamp() <= timestamp) {
+                        throw LockstepException.format(
+                                ErrorCode.CURSOR_EXPIRED,
+                                "a view has been suspended since before cursor=%d: %s",
+                                timestamp,
+                                failure.message());
+                    }
+                    return state;
+                });
     }
 
     /** Takes the view's creation from {@code catalog}, because the newest catalog forgets it when the view is dropped. */
     CompletableFuture<ViewState> getViewState(Catalog catalog, int viewId, long timestamp) {
+        return getViewState(catalog.getActivationVersion(viewId), viewId, timestamp);
+    }
+
+    private CompletableFuture<ViewState> getViewState(long activationVersion, int viewId, long timestamp) {
         return timeline.awaitTimestamp(timestamp)
                 .thenCompose(_ -> getState(timestamp))
-                .thenApply(state -> new ViewState(
-                        catalog.getCreationVersion(viewId) <= state.activeCatalogVersion(), state.findError(viewId)));
+                .thenApply(state ->
+                        new ViewState(activationVersion <= state.activeCatalogVersion(), state.findError(viewId)));
     }
 
     /** Returns whether a catalog version is active at timestamp, once that is published. */
@@ -85,10 +101,12 @@ public final class ViewStates {
 
     /** Returns the last timestamp at which a view that is in error at timestamp was not. All views and cursors share the reads. */
     public CompletableFuture<Long> findLastGoodTimestamp(int viewId, long timestamp) {
-        long earlier = timeline.getChanges().skipErrorBackward(viewId, timestamp);
-        return timeline.findState(earlier) != null
-                ? CompletableFuture.completedFuture(earlier)
-                : searchBackward(viewId, earlier, SEARCH_WINDOW_MILLIS);
+        return timeline.awaitTimestamp(timestamp).thenCompose(_ -> {
+            long earlier = timeline.getChanges().skipErrorBackward(viewId, timestamp);
+            return timeline.findState(earlier) != null
+                    ? CompletableFuture.completedFuture(earlier)
+                    : searchBackward(viewId, earlier, SEARCH_WINDOW_MILLIS);
+        });
     }
 
     CompletableFuture<OutputChecksum> readChecksum(long timestamp) {
@@ -151,7 +169,7 @@ public final class ViewStates {
 
     /** Reads at least one timestamp from history, without its rows. */
     CompletableFuture<List<CompletedTimestamp>> readPage(long afterTimestamp, int maxBytes) {
-        return workers.readHistory(ViewSelection.EMPTY, afterTimestamp, maxBytes)
+        return history.readHistory(ViewSelection.EMPTY, afterTimestamp, maxBytes)
                 .thenApply(page -> {
                     if (page.isEmpty()) {
                         throw LockstepException.format(

@@ -1,5 +1,9 @@
 package dev.lockstep.gateway.status;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import dev.lockstep.gateway.ingest.IngestService;
 import dev.lockstep.gateway.read.EventLoopCalls;
 import dev.lockstep.gateway.read.Timeline;
@@ -49,7 +53,8 @@ public final class StatusReporter {
             String state,
             @Nullable Boolean isLeader,
             @Nullable Integer replicaGroup,
-            @Nullable Long lagMillis) {}
+            @Nullable Long lagMillis,
+            @Nullable String pool) {}
 
     private final Environment environment;
     private final SequencerClient sequencer;
@@ -101,16 +106,16 @@ public final class StatusReporter {
                 environment,
                 () -> sequencer
                         .getClusterStatus()
-                        .thenCombine(workers.getCoordinator().getClusterStatus(), this::createReport));
+                        .thenCombine(workers.getCoordinator().getPoolStatuses(), this::createReport));
     }
 
-    private Report createReport(ClusterStatus cluster, WorkerClusterStatus workerStatus) {
+    private Report createReport(ClusterStatus cluster, Map<String, WorkerClusterStatus> pools) {
         long clusterRate = cluster.nodes().stream()
                 .filter(node -> node.state() == NodeStatus.State.UP)
                 .mapToLong(node -> Long.parseLong(node.attributes().getOrDefault(RATE_ATTRIBUTE, "0")))
                 .sum();
         List<Node> nodes = cluster.nodes().stream()
-                .map(node -> describeNode(node, cluster, workerStatus.findWorker(node.address())))
+                .map(node -> describeNode(node, cluster, pools))
                 .sorted(Comparator.comparing(Node::id))
                 .toList();
         return new Report(
@@ -122,8 +127,13 @@ public final class StatusReporter {
                 nodes);
     }
 
-    private static Node describeNode(
-            NodeStatus node, ClusterStatus cluster, WorkerClusterStatus.@Nullable Worker worker) {
+    private static Node describeNode(NodeStatus node, ClusterStatus cluster, Map<String, WorkerClusterStatus> pools) {
+        String pool = Iterables.getFirst(
+                Maps.filterValues(pools, status -> status.findWorker(node.address()) != null)
+                        .keySet(),
+                null);
+        WorkerClusterStatus.Worker worker =
+                pool == null ? null : requireNonNull(pools.get(pool)).findWorker(node.address());
         NodeRole role = node.descriptor().role();
         String state = worker == null
                 ? getName(node.state())
@@ -138,7 +148,8 @@ public final class StatusReporter {
                 state,
                 role == NodeRole.SEQUENCER ? Boolean.valueOf(node.address().equals(cluster.leader())) : null,
                 worker == null ? null : worker.replicaGroup(),
-                worker == null || worker.replicaGroup() == null ? null : Long.valueOf(worker.lagMillis()));
+                worker == null || worker.replicaGroup() == null ? null : Long.valueOf(worker.lagMillis()),
+                pool);
     }
 
     private static String getName(Enum<?> value) {

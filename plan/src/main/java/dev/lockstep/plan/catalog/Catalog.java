@@ -5,14 +5,23 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.core.Pools;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.plan.collection.PersistentMap;
 import dev.lockstep.plan.physical.PhysicalPlan;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +52,12 @@ public final class Catalog {
     final PersistentMap<String, UserEntry> users;
     final PersistentMap<String, CatalogConnector> connectors;
 
+    /** By view id, each placement other than {@link ViewPlacement#DEFAULT}. */
+    final PersistentMap<Integer, ViewPlacement> placements;
+
+    private final PersistentMap<Integer, ViewPlacement> plannedPlacements;
+    private final Map<String, PhysicalPlan> plansByPool = new ConcurrentHashMap<>();
+
     /** Whether this version is stored as one value in format 2, all of which the next version must replace. */
     final boolean isStoredWhole;
 
@@ -66,6 +81,8 @@ public final class Catalog {
         tables = builder.tables;
         users = builder.users;
         connectors = builder.connectors;
+        placements = builder.placements;
+        plannedPlacements = builder.plannedPlacements;
         physicalPlan = builder.physicalPlan;
         viewGroups = builder.viewGroups;
         plannedRelations = builder.plannedRelations;
@@ -88,6 +105,11 @@ public final class Catalog {
         return entry == null ? 0 : entry.creationVersion();
     }
 
+    /** Returns the version that must be active in a view's pool before the view is readable there. */
+    public long getActivationVersion(int viewId) {
+        return Math.max(getCreationVersion(viewId), getPlacement(viewId).arrivalVersion());
+    }
+
     /** Returns the relation's creation version before any rebuild, or 0 if this catalog lacks it. */
     public long getFirstVersion(int relationId) {
         RelationEntry entry = relations.get(relationId);
@@ -98,19 +120,86 @@ public final class Catalog {
         return physicalPlan;
     }
 
+    /** Returns the part of the plan that feeds the views of {@code pool}. No sink has views of different pools. */
+    public PhysicalPlan getPhysicalPlan(String pool) {
+        return plansByPool.computeIfAbsent(pool, _ -> selectPool(physicalPlan, pool));
+    }
+
+    private PhysicalPlan selectPool(PhysicalPlan plan, String pool) {
+        Map<Integer, ViewPlacement> placed = getPlacements();
+        Set<Integer> ownIds = Maps.filterValues(
+                        placed, placement -> placement.listPools().contains(pool))
+                .keySet();
+        return Pools.isDefault(pool)
+                ? plan.replaceSinks(Sets.difference(placed.keySet(), ownIds), PhysicalPlan.EMPTY)
+                : plan.selectViews(ownIds);
+    }
+
+    /** Returns the pools of a materialized view. Any other relation is in the default pool. */
+    public ViewPlacement getPlacement(int relationId) {
+        return placements.getOrDefault(relationId, ViewPlacement.DEFAULT);
+    }
+
+    /** Returns the placement as it was when the plan was set. */
+    public ViewPlacement getPlannedPlacement(int viewId) {
+        return plannedPlacements.getOrDefault(viewId, ViewPlacement.DEFAULT);
+    }
+
+    /** Returns whether any view is, or has been, outside the default pool. */
+    public boolean hasPlacements() {
+        return placements.getSize() > 0;
+    }
+
+    /** Returns the placements of those views, by id. */
+    public Map<Integer, ViewPlacement> getPlacements() {
+        return Maps.toMap(
+                Lists.transform(placements.listChangesSince(PersistentMap.createEmpty()), PersistentMap.Change::key),
+                this::getPlacement);
+    }
+
+    /** Returns the pools, other than the default one, that compute a view. */
+    public Set<String> listPools() {
+        return collectPools(placements.listValues().stream().flatMap(placement -> placement.listPools().stream()));
+    }
+
+    /** Returns the pools, other than the default one, that serve any of {@code relationIds}. */
+    public Set<String> listPools(Collection<Integer> relationIds) {
+        return hasPlacements()
+                ? collectPools(relationIds.stream().map(id -> getPlacement(id).pool()))
+                : Set.of();
+    }
+
+    private static Set<String> collectPools(Stream<String> pools) {
+        return pools.filter(pool -> !Pools.isDefault(pool)).collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    /** Returns the ids of the relations whose definitions or placements differ from those in {@code base}. */
+    public Set<Integer> listChangedRelationIds(Catalog base) {
+        return Stream.concat(
+                        relations.listChangesSince(base.relations).stream(),
+                        placements.listChangesSince(base.placements).stream())
+                .map(PersistentMap.Change::key)
+                .collect(Collectors.toCollection(TreeSet::new));
+    }
+
     public ViewGroups getViewGroups() {
         return viewGroups;
     }
 
-    /** Returns the ids of the materialized views that were created, changed or dropped since the plan was set, ascending. */
+    /** Returns the ids of the materialized views that were created, changed, dropped or given a new pool since the plan was set, ascending. */
     public List<Integer> listUnplannedViewIds() {
-        return relations.listChangesSince(plannedRelations).stream()
+        Stream<Integer> placedIds = placements.listChangesSince(plannedPlacements).stream()
+                .map(PersistentMap.Change::key)
+                .filter(id -> !getPlannedPlacement(id)
+                        .listPools()
+                        .containsAll(getPlacement(id).listPools()));
+        Stream<Integer> definedIds = relations.listChangesSince(plannedRelations).stream()
                 .filter(change -> requireNonNull(change.newValue() == null ? change.oldValue() : change.newValue())
                                         .relation()
                                 instanceof CatalogView view
                         && view.materialized())
-                .map(PersistentMap.Change::key)
-                .toList();
+                .map(PersistentMap.Change::key);
+        return Stream.concat(definedIds, placedIds).distinct().sorted().toList();
     }
 
     /** Returns the relation as it was when the plan was set. */
@@ -337,6 +426,13 @@ public final class Catalog {
             users.listValues().stream()
                     .filter(entry -> entry.creationVersion() > newVersion)
                     .forEach(entry -> builder.setUser(new UserEntry(entry.user(), newVersion)));
+            getPlacements().forEach((viewId, placement) -> {
+                if (placement.targetVersion() > newVersion) {
+                    builder.setPlacement(
+                            viewId,
+                            placement.cancelMove().startMove(requireNonNull(placement.targetPool()), newVersion));
+                }
+            });
         }
         return builder.build();
     }
@@ -349,6 +445,8 @@ public final class Catalog {
         builder.plannedRelations = plannedRelations;
         builder.users = users;
         builder.connectors = connectors;
+        builder.placements = placements;
+        builder.plannedPlacements = plannedPlacements;
         return builder;
     }
 
@@ -376,6 +474,8 @@ public final class Catalog {
         private PersistentMap<Integer, CatalogTable> tables = PersistentMap.createEmpty();
         private PersistentMap<String, UserEntry> users = PersistentMap.createEmpty();
         private PersistentMap<String, CatalogConnector> connectors = PersistentMap.createEmpty();
+        private PersistentMap<Integer, ViewPlacement> placements = PersistentMap.createEmpty();
+        private PersistentMap<Integer, ViewPlacement> plannedPlacements = placements;
         private long version;
         private int nextId = 1;
         private PhysicalPlan physicalPlan = PhysicalPlan.EMPTY;
@@ -412,7 +512,12 @@ public final class Catalog {
                     putUser(user.withGrants(grants));
                 }
             }
-            return setRelation(id, null);
+            return setPlacement(id, ViewPlacement.DEFAULT).setRelation(id, null);
+        }
+
+        public Builder setPlacement(int viewId, ViewPlacement placement) {
+            placements = placements.withValue(viewId, placement.equals(ViewPlacement.DEFAULT) ? null : placement);
+            return this;
         }
 
         public Builder putUser(CatalogUser user) {
@@ -477,6 +582,7 @@ public final class Catalog {
             physicalPlan = plan;
             viewGroups = groups;
             plannedRelations = relations;
+            plannedPlacements = placements;
             return this;
         }
 

@@ -9,6 +9,7 @@ import dev.lockstep.core.ByteWriter;
 import dev.lockstep.core.CatalogDifference;
 import dev.lockstep.plan.physical.PhysicalPlan;
 import dev.lockstep.plan.physical.PhysicalPlanCodec;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -28,7 +29,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * header/   table/ID   view/ID   user/NAME   grant/PRIVILEGE/RELATION_ID/USER   connector/NAME   node/ID   group/ID
+ * placement/ID   pool/NAME   barrier/
  * </pre>
+ *
+ * <p>The last two are derived, and only the sequencers read them.
  */
 public final class CatalogCodec {
     private static final int MIN_FORMAT_VERSION = 3;
@@ -42,6 +46,7 @@ public final class CatalogCodec {
     private static final String CONNECTOR = "connector/";
     private static final String NODE = "node/";
     private static final String GROUP = "group/";
+    private static final String PLACEMENT = "placement/";
 
     private CatalogCodec() {}
 
@@ -63,6 +68,7 @@ public final class CatalogCodec {
             collectEntries(Catalog.EMPTY, next, entries);
         }
         collectEntries(base, next, entries);
+        collectPoolEntries(base, next, entries);
         return new CatalogDifference(entries).encode();
     }
 
@@ -150,6 +156,41 @@ public final class CatalogCodec {
         }
     }
 
+    /**
+     * Names the pools that must compute the change's timestamp. A barrier makes all pools compute the one before it too: no pool then holds
+     * changes in a table's former shape, and every feed has a timestamp at which a moved view can change its source.
+     */
+    private static void collectPoolEntries(Catalog base, Catalog next, Map<String, byte[]> entries) {
+        if (!base.hasPlacements() && !next.hasPlacements()) {
+            return;
+        }
+        for (var change : next.placements.listChangesSince(base.placements)) {
+            entries.put(PLACEMENT + change.key(), encodeValue(change.newValue(), ViewPlacement::writeTo));
+        }
+        Set<String> changedPools = new HashSet<>();
+        boolean isBarrier = false;
+        for (int id : next.listChangedRelationIds(base)) {
+            changedPools.addAll(base.getPlacement(id).listPools());
+            changedPools.addAll(next.getPlacement(id).listPools());
+            isBarrier |= base.findRelation(id) != null
+                    && next.findRelation(id) != null
+                    && (next.findRelation(id) instanceof CatalogTable
+                            || !base.getPlacement(id)
+                                    .pool()
+                                    .equals(next.getPlacement(id).pool()));
+        }
+        byte[] marker = encodeValue(next, (_, _) -> {});
+        Set<String> pools = next.listPools();
+        for (String pool : Sets.union(base.listPools(), pools)) {
+            if (isBarrier || changedPools.contains(pool)) {
+                entries.put(CatalogDifference.POOL_PREFIX + pool, pools.contains(pool) ? marker : REMOVED);
+            }
+        }
+        if (isBarrier) {
+            entries.put(CatalogDifference.POOL_BARRIER_KEY, marker);
+        }
+    }
+
     private static Catalog applyEntries(Catalog base, SortedMap<String, byte[]> entries) {
         Catalog.Builder next = base.copyToBuilder();
         ByteReader header = new ByteReader(requireNonNull(entries.get(HEADER)));
@@ -158,6 +199,11 @@ public final class CatalogCodec {
         applyRelations(selectEntries(entries, TABLE), CatalogTable::readFrom, next);
         applyRelations(selectEntries(entries, VIEW), CatalogView::readFrom, next);
         applyUsers(base, entries, next);
+        selectEntries(entries, PLACEMENT)
+                .forEach((id, value) -> next.setPlacement(
+                        Integer.parseInt(id),
+                        decodeValue(value, (reader, _) -> ViewPlacement.readFrom(reader))
+                                .orElse(ViewPlacement.DEFAULT)));
         selectEntries(entries, CONNECTOR)
                 .forEach((name, value) -> decodeValue(value, CatalogConnector::readFrom)
                         .ifPresentOrElse(next::putConnector, () -> next.removeConnector(name)));

@@ -117,6 +117,19 @@ public final class PhysicalPlan {
         return lastId > MAX_NODE_ID ? EMPTY.replaceSinks(List.of(), next) : next;
     }
 
+    /** Returns the nodes that feed {@code viewIds}, with the same ids. */
+    public PhysicalPlan selectViews(Collection<Integer> viewIds) {
+        NavigableSet<Integer> nodeIds = viewIds.stream()
+                .map(this::findSink)
+                .filter(Objects::nonNull)
+                .map(PhysicalNode::id)
+                .collect(Collectors.toCollection(TreeSet::new));
+        for (Integer id = nodeIds.floor(Integer.MAX_VALUE); id != null; id = nodeIds.lower(id)) {
+            nodeIds.addAll(getNode(id).inputs());
+        }
+        return new PhysicalPlan(nodeIds.stream().map(this::getNode).toList());
+    }
+
     @Override
     public boolean equals(@Nullable Object other) {
         return other instanceof PhysicalPlan plan && listChangesSince(plan).isEmpty();

@@ -12,7 +12,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.IntPredicate;
 
-/** Replaces the scans of views whose rows at an AS OF snapshot are no longer stored by their queries. */
+/** Replaces the scans of views whose rows at a snapshot are no longer stored, or were never computed, by their queries. */
 final class FreedViewInliner {
     private final Backend backend;
     private final Waiter waiter;
@@ -52,9 +52,10 @@ final class FreedViewInliner {
             if (new TieAnalysis(snapshot.catalog()).dependsOnTieOrder(view.plan())) {
                 throw LockstepException.format(
                         ErrorCode.TIMESTAMP_COMPACTED,
-                        "the rows of view \"%s\" at timestamp=%d are no longer stored, and its query may break ties differently",
+                        "the rows of view \"%s\" at timestamp=%d are no longer stored or were skipped by its pool, and its query may break ties differently%s",
                         view.name(),
-                        snapshot.timestamp());
+                        snapshot.timestamp(),
+                        snapshot.isAsOf() ? "" : "; read it in the first query of the transaction");
             }
             // The scan of an input in error fails, whereas the view may have rejected the offending rows.
             plan = replaceScans(

@@ -85,8 +85,8 @@ public final class PointQueries {
         return templates
                 .asMap()
                 .computeIfAbsent(key, _ -> createTemplate(key, catalog, value))
-                .map(template ->
-                        backend.acquireSnapshot(options).thenCompose(snapshot -> readRows(template, value, snapshot)))
+                .map(template -> backend.acquireSnapshot(options.withRelations(catalog, List.of(template.relationId)))
+                        .thenCompose(snapshot -> readRows(template, value, snapshot)))
                 .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty()));
     }
 
@@ -105,7 +105,7 @@ public final class PointQueries {
         if (!(relation instanceof CatalogView)) {
             return scanRows(template, value, snapshot);
         }
-        return backend.isCatalogActive(snapshot.catalog().getCreationVersion(template.relationId), snapshot.timestamp())
+        return backend.areViewsActive(snapshot, List.of(template.relationId))
                 .thenCompose(isActive -> isActive
                         ? scanRows(template, value, snapshot)
                         : CompletableFuture.completedFuture(Optional.empty()));

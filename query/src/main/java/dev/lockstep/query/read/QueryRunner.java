@@ -54,7 +54,7 @@ public final class QueryRunner {
 
     /** Starts the query. Its memory stays reserved until the cursor is exhausted or closed. */
     public RowCursor run(Select query) {
-        Select select = snapshot.isAsOf()
+        Select select = snapshot.isAsOf() || snapshot.catalog().hasPlacements()
                 ? new Select(
                         new FreedViewInliner(backend, waiter, snapshot).inlineViews(query.plan()),
                         query.columns(),

@@ -1,6 +1,7 @@
 package dev.lockstep.sequencer.protocol;
 
 import dev.lockstep.log.LogView;
+import dev.lockstep.sequencer.BarrierTimestamp;
 import dev.lockstep.sequencer.CatalogUpdate;
 import dev.lockstep.sequencer.ClusterHistory;
 import dev.lockstep.sequencer.ClusterStatus;
@@ -204,6 +205,10 @@ public final class SequencerProtocol {
 
     /** The interval at which a follower of the records renews its lease. */
     public static final Duration LEASE_RENEWAL_INTERVAL = Duration.ofMillis(500);
+
+    /** The request is a catalog version. */
+    public static final RpcType<Long, BarrierTimestamp> GET_BARRIER =
+            RpcType.of(622, Lane.LIVE, Long.class, BarrierTimestamp.class);
 
     private SequencerProtocol() {}
 }

@@ -1,9 +1,11 @@
 package dev.lockstep.sequencer.state;
 
 import com.google.common.collect.ImmutableMap;
+import com.google.common.primitives.Longs;
 import dev.lockstep.core.CatalogDifference;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.sequencer.BarrierTimestamp;
 import dev.lockstep.sequencer.CatalogUpdate;
 import dev.lockstep.sequencer.RemovedCatalogEntry;
 import dev.lockstep.sequencer.StoredCatalog;
@@ -14,6 +16,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -27,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 /** The entries of the newest catalog, and the differences that the retained records made. */
 public final class CatalogHistory {
     private static final int MIN_VERSION_COUNT = 8;
+    private static final int MAX_BARRIER_COUNT = 4096;
     private static final int PAGE_BYTES = 1 << 20;
 
     /** Bounds the dropped views' definitions here and on each gateway. They are not counted as retained, so they refuse no DDL. */
@@ -73,6 +77,34 @@ public final class CatalogHistory {
         return versions.isEmpty()
                 ? StoredCatalog.INITIAL
                 : versions.lastEntry().getValue().version.catalog();
+    }
+
+    /** Stores the timestamp that precedes the newest version, if that version is a barrier for the pools. */
+    void recordBarrier(long previousTimestamp) {
+        if (entries.remove(CatalogDifference.POOL_BARRIER_KEY) != null) {
+            entries.put(formatBarrierKey(getNewest().version()), Longs.toByteArray(previousTimestamp));
+            SortedMap<String, byte[]> barriers = findBarriersFrom(0);
+            if (barriers.size() > MAX_BARRIER_COUNT) {
+                barriers.pollFirstEntry();
+            }
+        }
+    }
+
+    /** Returns the timestamp before that of the barrier {@code version}, or an upper bound if that is forgotten. */
+    public BarrierTimestamp findBarrier(long version) {
+        Map.Entry<String, byte[]> entry = findBarriersFrom(version).firstEntry();
+        return entry == null
+                ? new BarrierTimestamp(Long.MAX_VALUE, false)
+                : new BarrierTimestamp(
+                        Longs.fromByteArray(entry.getValue()), entry.getKey().equals(formatBarrierKey(version)));
+    }
+
+    private SortedMap<String, byte[]> findBarriersFrom(long version) {
+        return entries.subMap(formatBarrierKey(version), formatBarrierKey(Long.MAX_VALUE));
+    }
+
+    private static String formatBarrierKey(long version) {
+        return CatalogDifference.POOL_BARRIER_KEY + HexFormat.of().toHexDigits(version);
     }
 
     /** Returns whether the newest catalog has {@code key}. */

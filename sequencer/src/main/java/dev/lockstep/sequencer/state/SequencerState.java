@@ -574,6 +574,7 @@ public final class SequencerState implements ReplicatedStateMachine {
         catalogs.addVersion(new CatalogVersion(
                 change.requestId(),
                 new StoredCatalog(version, timestamp, getWorkerState().version(), change.bytes())));
+        catalogs.recordBarrier(previousTimestamp);
         requiredCatalogVersion = change.invalidatesInput() ? version : requiredCatalogVersion;
         return new StoredCatalog(version, timestamp, getWorkerState().version(), new byte[0]);
     }

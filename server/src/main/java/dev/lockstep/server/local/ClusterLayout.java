@@ -4,6 +4,8 @@ import com.google.common.collect.Maps;
 import dev.lockstep.sequencer.NodeRole;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The content of a local cluster's {@code cluster.json}.
@@ -22,6 +24,13 @@ record ClusterLayout(
 
     List<LocalNode> getNodes(NodeRole role) {
         return nodes.stream().filter(node -> node.role() == role).toList();
+    }
+
+    /** Counts the nodes of {@code role} in {@code pool}, which is null for the default pool and for other roles. */
+    int countNodes(NodeRole role, @Nullable String pool) {
+        return (int) getNodes(role).stream()
+                .filter(node -> Objects.equals(node.pool(), pool))
+                .count();
     }
 
     ClusterLayout removeNodes(List<LocalNode> removed) {

@@ -2,6 +2,7 @@ package dev.lockstep.server.local;
 
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.core.Pools;
 import dev.lockstep.sequencer.NodeRole;
 import dev.lockstep.server.local.LocalNode.GatewayPorts;
 import java.io.IOException;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 
 /** Extends a layout to the requested node counts, on free ports. */
 final class LayoutPlanner {
@@ -46,19 +48,27 @@ final class LayoutPlanner {
         layout.nodes().forEach(node -> usedPorts.addAll(node.listPorts()));
     }
 
-    /** Adds nodes up to nodeCounts. A role without a count keeps its nodes, or gets the default in a new cluster. */
-    ClusterLayout extendLayout(Map<NodeRole, Integer> nodeCounts, Map<String, String> nodeOptions) {
+    /** Adds nodes up to nodeCounts and poolSizes. A role without a count keeps its nodes, or gets the default in a new cluster. */
+    ClusterLayout extendLayout(
+            Map<NodeRole, Integer> nodeCounts, Map<String, Integer> poolSizes, Map<String, String> nodeOptions) {
         List<LocalNode> nodes = new ArrayList<>(layout.nodes());
         Map<NodeRole, Integer> nextIndexes = new TreeMap<>(layout.nextIndexes());
         for (NodeRole role : NodeRole.values()) {
-            int currentCount = layout.getNodes(role).size();
+            int currentCount = layout.countNodes(role, null);
             int count = nodeCounts.getOrDefault(
                     role, currentCount > 0 ? currentCount : DEFAULT_COUNTS.getOrDefault(role, 1));
             checkCount(role, currentCount, count);
             for (int index = currentCount; index < count; index++) {
-                nodes.add(createNode(role, nextIndexes.merge(role, 1, Integer::sum) - 1));
+                nodes.add(createNode(role, nextIndexes.merge(role, 1, Integer::sum) - 1, null));
             }
         }
+        poolSizes.forEach((pool, count) -> {
+            int currentCount = layout.countNodes(NodeRole.WORKER, Pools.checkName(pool));
+            checkCount(NodeRole.WORKER, currentCount, count);
+            for (int index = currentCount; index < count; index++) {
+                nodes.add(createNode(NodeRole.WORKER, nextIndexes.merge(NodeRole.WORKER, 1, Integer::sum) - 1, pool));
+            }
+        });
         Map<String, String> options = new TreeMap<>(layout.nodeOptions());
         options.remove(ClusterLayout.DISCARD_OPTION);
         options.putAll(nodeOptions);
@@ -82,10 +92,10 @@ final class LayoutPlanner {
         }
     }
 
-    private LocalNode createNode(NodeRole role, int index) {
+    private LocalNode createNode(NodeRole role, int index, @Nullable String pool) {
         GatewayPorts gatewayPorts =
                 role == NodeRole.GATEWAY ? new GatewayPorts(allocatePort(), allocatePort(), allocatePort()) : null;
-        return new LocalNode(getName(role) + "-" + index, role, allocatePort(), gatewayPorts);
+        return new LocalNode(getName(role) + "-" + index, role, allocatePort(), gatewayPorts, pool);
     }
 
     private static String getName(NodeRole role) {

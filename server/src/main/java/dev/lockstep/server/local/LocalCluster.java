@@ -6,6 +6,7 @@ import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.gateway.Gateway;
 import dev.lockstep.sequencer.NodeRole;
+import dev.lockstep.server.AdminClient;
 import dev.lockstep.server.ClusterAccess;
 import dev.lockstep.server.Secrets;
 import dev.lockstep.server.local.LocalNode.GatewayPorts;
@@ -24,6 +25,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Future;
@@ -64,9 +66,14 @@ public final class LocalCluster {
      * when the cluster serves, or with {@link #RESTORE_OPTION} when its processes run.
      *
      * @param launcher the {@code lockstep} script
+     * @param poolSizes the number of workers in each pool other than the default one
      * @param nodeOptions options of {@code lockstep node}, which are remembered for later starts; an empty value removes one
      */
-    public void start(Path launcher, Map<NodeRole, Integer> nodeCounts, Map<String, String> nodeOptions)
+    public void start(
+            Path launcher,
+            Map<NodeRole, Integer> nodeCounts,
+            Map<String, Integer> poolSizes,
+            Map<String, String> nodeOptions)
             throws IOException, InterruptedException {
         Map<LocalNode, Process> started = new LinkedHashMap<>();
         boolean awaitsRestore = nodeOptions.containsKey(RESTORE_OPTION);
@@ -78,7 +85,7 @@ public final class LocalCluster {
         }
         LocalSettings settings;
         try (var _ = directory.createAndLock()) {
-            ClusterLayout layout = extendLayout(nodeCounts, nodeOptions);
+            ClusterLayout layout = extendLayout(nodeCounts, poolSizes, nodeOptions);
             settings = LocalSettings.chooseSettings(directory, layout);
             List<LocalNode> stopped = layout.nodes().stream()
                     .filter(node -> getProcess(node).findProcess().isEmpty())
@@ -97,6 +104,7 @@ public final class LocalCluster {
         }
         if (!awaitsRestore) {
             waitUntilServing(started);
+            waitUntilPoolsHaveJoined(started);
         }
         for (Map.Entry<LocalNode, Process> entry : started.entrySet()) {
             NodeProcess.setSessionNiceness(entry.getValue(), settings.getNiceness(entry.getKey()));
@@ -245,12 +253,14 @@ public final class LocalCluster {
                         .replace("+", "%20");
     }
 
-    private ClusterLayout extendLayout(Map<NodeRole, Integer> nodeCounts, Map<String, String> nodeOptions)
+    private ClusterLayout extendLayout(
+            Map<NodeRole, Integer> nodeCounts, Map<String, Integer> poolSizes, Map<String, String> nodeOptions)
             throws IOException {
         ClusterLayout previous = directory.hasLayout() ? directory.readLayout() : ClusterLayout.EMPTY;
         try (PortReservations reservations =
                 PortReservations.openForUser(directory.path().resolve("run/ports"))) {
-            ClusterLayout layout = new LayoutPlanner(previous, reservations).extendLayout(nodeCounts, nodeOptions);
+            ClusterLayout layout =
+                    new LayoutPlanner(previous, reservations).extendLayout(nodeCounts, poolSizes, nodeOptions);
             reservations.reservePorts(layout, directory.path());
             directory.writeLayout(layout);
             return layout;
@@ -292,17 +302,38 @@ public final class LocalCluster {
             while (!(started.keySet().stream().allMatch(node -> getProcess(node).isListening())
                     && required.stream().allMatch(ports -> isHealthy(client, ports))
                     && all.stream().anyMatch(ports -> isHealthy(client, ports)))) {
-                checkAlive(started);
-                if (Instant.now().isAfter(deadline)) {
-                    throw LockstepException.format(
-                            ErrorCode.TIMEOUT,
-                            "the cluster does not serve after %s; see %s/logs",
-                            START_TIMEOUT,
-                            directory.path());
-                }
-                Thread.sleep(POLL_INTERVAL);
+                waitForStart(started, deadline);
             }
         }
+    }
+
+    /** A view can be created in a pool once the sequencers know of it. */
+    private void waitUntilPoolsHaveJoined(Map<LocalNode, Process> started) throws IOException, InterruptedException {
+        List<String> pools = started.keySet().stream()
+                .map(LocalNode::pool)
+                .filter(Objects::nonNull)
+                .toList();
+        if (pools.isEmpty()) {
+            return;
+        }
+        Instant deadline = Instant.now().plus(START_TIMEOUT);
+        try (AdminClient client = new AdminClient(getAccess())) {
+            while (!client.fetchPoolStatuses().keySet().containsAll(pools)) {
+                waitForStart(started, deadline);
+            }
+        }
+    }
+
+    private void waitForStart(Map<LocalNode, Process> started, Instant deadline) throws InterruptedException {
+        checkAlive(started);
+        if (Instant.now().isAfter(deadline)) {
+            throw LockstepException.format(
+                    ErrorCode.TIMEOUT,
+                    "the cluster does not serve after %s; see %s/logs",
+                    START_TIMEOUT,
+                    directory.path());
+        }
+        Thread.sleep(POLL_INTERVAL);
     }
 
     private void checkAlive(Map<LocalNode, Process> started) {

@@ -10,10 +10,19 @@ import org.jspecify.annotations.Nullable;
  *
  * @param port the port for other nodes
  * @param gatewayPorts null unless the node is a gateway
+ * @param pool null unless the node is a worker outside the default pool
  */
 public record LocalNode(
-        String id, NodeRole role, int port, @Nullable GatewayPorts gatewayPorts) {
+        String id,
+        NodeRole role,
+        int port,
+        @Nullable GatewayPorts gatewayPorts,
+        @Nullable String pool) {
     static final String HOST = "127.0.0.1";
+
+    public LocalNode(String id, NodeRole role, int port, @Nullable GatewayPorts gatewayPorts) {
+        this(id, role, port, gatewayPorts, null);
+    }
 
     /** The ports on which a gateway serves clients. */
     public record GatewayPorts(int sql, int http, int client) {}

@@ -68,7 +68,7 @@ record LocalSettings(ClusterDirectory directory, ClusterLayout layout, boolean h
                 layout.getNodes(NodeRole.SEQUENCER).stream()
                         .map(sequencer -> sequencer.toAddress().toString())
                         .collect(Collectors.joining(",")));
-        options.put("initial-workers", Integer.toString(workerCount));
+        options.put("initial-workers", Integer.toString(layout.countNodes(NodeRole.WORKER, null)));
         options.put(
                 "min-log-copies", Integer.toString(layout.getNodes(NodeRole.LOG).size()));
         int threadCount = node.role() == NodeRole.WORKER ? getCoreCount() / 2 / workerCount : getCoreCount() / 8;
@@ -85,6 +85,7 @@ record LocalSettings(ClusterDirectory directory, ClusterLayout layout, boolean h
             options.put("client-port", Integer.toString(ports.client()));
         }
         options.putAll(layout.nodeOptions());
+        options.compute("pool", (_, _) -> node.pool());
         return options;
     }
 

@@ -44,7 +44,8 @@ class LocalClusterTest {
         }
 
         try {
-            assertThatThrownBy(() -> copy.start(launcher, Map.of(), Map.of())).hasMessageContaining("is in use");
+            assertThatThrownBy(() -> copy.start(launcher, Map.of(), Map.of(), Map.of()))
+                    .hasMessageContaining("is in use");
         } finally {
             original.stop(0);
         }
@@ -75,7 +76,7 @@ class LocalClusterTest {
 
         try (PortReservations reservations = new PortReservations(directory)) {
             assertThat(new LayoutPlanner(layout, reservations)
-                            .extendLayout(Map.of(), Map.of("thread", ""))
+                            .extendLayout(Map.of(), Map.of(), Map.of("thread", ""))
                             .nodeOptions())
                     .isEmpty();
         }
@@ -87,7 +88,8 @@ class LocalClusterTest {
         Files.setPosixFilePermissions(launcher, PosixFilePermissions.fromString("rwx------"));
         LocalCluster cluster = new LocalCluster(directory.resolve("cluster"));
 
-        assertThatThrownBy(() -> cluster.start(launcher, Map.of(), Map.of("discard-after", "7", "threads", "5")))
+        assertThatThrownBy(
+                        () -> cluster.start(launcher, Map.of(), Map.of(), Map.of("discard-after", "7", "threads", "5")))
                 .hasMessageContaining("exited");
         Path file =
                 cluster.getDirectory().getConfigurationFile(cluster.getNodes().getFirst());
@@ -96,7 +98,8 @@ class LocalClusterTest {
                 .anyMatch(node -> cluster.getProcess(node).findProcess().isPresent())) {
             Thread.onSpinWait();
         }
-        assertThatThrownBy(() -> cluster.start(launcher, Map.of(), Map.of())).hasMessageContaining("exited");
+        assertThatThrownBy(() -> cluster.start(launcher, Map.of(), Map.of(), Map.of()))
+                .hasMessageContaining("exited");
 
         assertThat(file).content().contains("threads=5").doesNotContain("discard-after");
     }
@@ -138,7 +141,8 @@ class LocalClusterTest {
             """);
         Files.setPosixFilePermissions(launcher, PosixFilePermissions.fromString("rwx------"));
         Map<NodeRole, Integer> nodeCounts = Map.of(NodeRole.WORKER, workerCount, NodeRole.LOG, logNodeCount);
-        assertThatThrownBy(() -> cluster.start(launcher, nodeCounts, Map.of())).hasMessageContaining("exited");
+        assertThatThrownBy(() -> cluster.start(launcher, nodeCounts, Map.of(), Map.of()))
+                .hasMessageContaining("exited");
         ClusterDirectory files = cluster.getDirectory();
         List<String> settings = new ArrayList<>();
         for (LocalNode node : cluster.getNodes()) {
@@ -157,7 +161,7 @@ class LocalClusterTest {
     private ClusterLayout createLayout(Path clusterDirectory, int workerCount) throws IOException {
         try (PortReservations reservations = new PortReservations(directory.resolve("ports"))) {
             ClusterLayout layout = new LayoutPlanner(ClusterLayout.EMPTY, reservations)
-                    .extendLayout(Map.of(NodeRole.WORKER, workerCount), Map.of());
+                    .extendLayout(Map.of(NodeRole.WORKER, workerCount), Map.of(), Map.of());
             reservations.reservePorts(layout, clusterDirectory);
             return layout;
         }

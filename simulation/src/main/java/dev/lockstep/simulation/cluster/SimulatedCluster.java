@@ -2,6 +2,7 @@ package dev.lockstep.simulation.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.lockstep.core.Pools;
 import dev.lockstep.log.node.LogNode;
 import dev.lockstep.sequencer.LogService;
 import dev.lockstep.sequencer.NodeDescriptor;
@@ -60,6 +61,7 @@ public final class SimulatedCluster implements AutoCloseable {
     private final Map<Address, LogNode> logNodes = new HashMap<>();
     private final Map<Address, Address> replacedSequencers = new HashMap<>();
     private final Map<NodeRole, Integer> createdCounts = new EnumMap<>(NodeRole.class);
+    private final Map<Address, String> poolsByAddress = new HashMap<>();
     private List<Address> sequencerAddresses;
 
     /** {@code sequencerListener} adds a scenario's own components to each sequencer process. */
@@ -118,6 +120,16 @@ public final class SimulatedCluster implements AutoCloseable {
         return nodesByRole.values().stream().flatMap(List::stream).toList();
     }
 
+    public String getPool(Address worker) {
+        return requireNonNull(poolsByAddress.get(worker));
+    }
+
+    public List<SimulatedNode> getWorkers(String pool) {
+        return getNodes(NodeRole.WORKER).stream()
+                .filter(node -> getPool(node.getAddress()).equals(pool))
+                .toList();
+    }
+
     public NodeRole getRole(SimulatedNode node) {
         return Stream.of(NodeRole.values())
                 .filter(role -> getNodes(role).contains(node))
@@ -155,7 +167,7 @@ public final class SimulatedCluster implements AutoCloseable {
                     .map(address -> address.equals(node.getAddress()) ? successor : address)
                     .toList();
         }
-        return addNode(role);
+        return addNode(role, getPool(node.getAddress()));
     }
 
     /** Kills every process, which frees its native memory. */
@@ -166,7 +178,13 @@ public final class SimulatedCluster implements AutoCloseable {
 
     /** Adds one more machine of a role that already has some. */
     public SimulatedNode addNode(NodeRole role) {
+        return addNode(role, Pools.DEFAULT);
+    }
+
+    /** Like {@link #addNode(NodeRole)}; only a worker uses {@code pool}. */
+    public SimulatedNode addNode(NodeRole role, String pool) {
         Address address = createAddress(role, createdCounts.merge(role, 1, Integer::sum) - 1);
+        poolsByAddress.put(address, pool);
         NodeDescriptor descriptor = new NodeDescriptor(address.host(), role, "", address.host());
         Consumer<NodeProcess> starter = requireNonNull(startersByRole.get(role));
         SimulatedNode node = simulation.addNode(address, machine -> {

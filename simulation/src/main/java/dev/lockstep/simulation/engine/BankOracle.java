@@ -16,7 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 
 /**
@@ -32,6 +32,7 @@ final class BankOracle {
 
     private record Position(long timestamp, int index) {}
 
+    final PoolOracle pools = new PoolOracle();
     private final Simulation simulation;
     private final Map<TransactionId, List<BankChange>> transactions = new HashMap<>();
     private final Map<String, SqlTransaction> sqlTransactions = new HashMap<>();
@@ -147,18 +148,19 @@ final class BankOracle {
         });
     }
 
-    /** Checks that an unmerged feed skipped no timestamp between two of its events. */
-    void observeFeedStep(long previousTimestamp, long timestamp) {
+    /** Checks that an unmerged feed skipped no timestamp of its pools between two of its events. */
+    void observeFeedStep(List<Integer> viewIds, long previousTimestamp, long timestamp) {
         checkAt(
                 timestamp,
                 () -> Invariant.EXACTLY_ONCE_FEED.check(
-                        Objects.equals(states.lowerKey(timestamp), previousTimestamp),
+                        pools.findNextTimestamp(previousTimestamp, viewIds).equals(OptionalLong.of(timestamp)),
                         "a feed went from timestamp=%d to timestamp=%d",
                         previousTimestamp,
                         timestamp));
     }
 
-    private void checkAt(long timestamp, Runnable check) {
+    /** Runs {@code check} once the log is known through {@code timestamp}, which a client has seen. */
+    void checkAt(long timestamp, Runnable check) {
         if (timestamp > getSeenTimestamp(Duration.ZERO)) {
             seenTimestampsByNanos.put(simulation.getNanos(), timestamp);
         }
@@ -204,6 +206,7 @@ final class BankOracle {
             }
         }
         states.put(record.timestamp(), state);
+        pools.applyRecord(record);
         runChecks();
     }
 

@@ -5,6 +5,7 @@ import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.dataflow.read.ReadRequest;
 import dev.lockstep.gateway.Gateway;
+import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogRelation;
 import dev.lockstep.query.ReadOptions;
 import dev.lockstep.query.RowScan;
@@ -14,6 +15,7 @@ import dev.lockstep.transport.simulation.Simulation;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -103,23 +105,34 @@ final class BankReader extends BankClient {
             long minTimestamp,
             List<BankRelation> relations,
             Consumer<BankRelation> listener) {
-        handleOutcome(gateway.acquireSnapshot(options), failure -> checkFailure(failure, List.of()), snapshot -> {
-            Invariant.STRICT_READ_FRESHNESS.check(
-                    snapshot.timestamp() >= minTimestamp,
-                    "%s got timestamp=%d, below %d",
-                    options,
-                    snapshot.timestamp(),
-                    minTimestamp);
-            for (BankRelation relation : relations) {
-                if (snapshot.catalog().findRelation(relation.getSqlName()) != null) {
-                    new Scan(gateway, snapshot, Selection.createRandom(relation, random), listener).fetchPages();
-                }
-            }
-        });
+        Catalog catalog = gateway.getCachedCatalog();
+        List<Integer> relationIds = relations.stream()
+                .map(relation -> catalog.findRelation(relation.getSqlName()))
+                .filter(Objects::nonNull)
+                .map(CatalogRelation::id)
+                .toList();
+        handleOutcome(
+                gateway.acquireSnapshot(options.withRelations(catalog, relationIds)),
+                failure -> checkFailure(failure, List.of()),
+                snapshot -> {
+                    Invariant.STRICT_READ_FRESHNESS.check(
+                            snapshot.timestamp() >= minTimestamp,
+                            "%s got timestamp=%d, below %d",
+                            options,
+                            snapshot.timestamp(),
+                            minTimestamp);
+                    for (BankRelation relation : relations) {
+                        if (snapshot.catalog().findRelation(relation.getSqlName()) != null) {
+                            new Scan(gateway, snapshot, Selection.createRandom(relation, random), listener)
+                                    .fetchPages();
+                        }
+                    }
+                });
     }
 
     private final class Scan {
         final Gateway gateway;
+        final Catalog catalog;
         final int relationId;
         final long creationVersion;
         final RowScan scan;
@@ -133,6 +146,7 @@ final class BankReader extends BankClient {
             CatalogRelation stored =
                     snapshot.catalog().getRelation(selection.relation().getSqlName());
             this.gateway = gateway;
+            this.catalog = snapshot.catalog();
             this.relationId = stored.id();
             this.creationVersion = snapshot.catalog().getCreationVersion(stored.id());
             this.selection = selection;
@@ -150,6 +164,20 @@ final class BankReader extends BankClient {
         }
 
         void handleFailure(Throwable failure) {
+            if (catalog.hasPlacements() && LockstepException.from(failure).getCode() == ErrorCode.TIMESTAMP_COMPACTED) {
+                oracle.checkAt(timestamp, () -> {
+                    if (oracle.pools.isStored(catalog, relationId, timestamp)) {
+                        checkRefusal(failure);
+                    } else {
+                        listener.accept(selection.relation());
+                    }
+                });
+            } else {
+                checkRefusal(failure);
+            }
+        }
+
+        void checkRefusal(Throwable failure) {
             ErrorCode code = LockstepException.from(failure).getCode();
             if (code == ErrorCode.DIVISION_BY_ZERO) {
                 observeRows(RowMultiset.ERROR);
@@ -171,7 +199,8 @@ final class BankReader extends BankClient {
 
         /** A view may be refused only before its activation, or once it has been dropped or rebuilt. */
         void checkViewWasReplaced(Throwable refusal) {
-            CompletableFuture<Boolean> isReadable = gateway.isCatalogActive(creationVersion, timestamp)
+            CompletableFuture<Boolean> isReadable = gateway.areViewsActive(
+                            new Snapshot(timestamp, catalog), List.of(relationId))
                     .thenCombine(
                             gateway.fetchCatalog(),
                             (isActive, newest) -> isActive && newest.getCreationVersion(relationId) == creationVersion);

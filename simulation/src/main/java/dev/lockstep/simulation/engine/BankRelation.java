@@ -1,5 +1,6 @@
 package dev.lockstep.simulation.engine;
 
+import dev.lockstep.core.Pools;
 import dev.lockstep.simulation.engine.BankState.Account;
 import dev.lockstep.simulation.engine.BankState.Posting;
 import java.util.Collection;
@@ -49,8 +50,14 @@ enum BankRelation {
         this.definition = definition;
     }
 
-    String getDefinition() {
-        return definition;
+    /** Returns the statement that creates the relation, and places it in {@code pool} if it is a view. */
+    String getDefinition(String pool) {
+        if (Pools.isDefault(pool)) {
+            return definition;
+        }
+        return definition.contains(" WITH (")
+                ? definition.replace(" WITH (", " WITH (pool = '%s', ".formatted(pool))
+                : definition.replaceFirst(" AS SELECT", " WITH (pool = '%s')$0".formatted(pool));
     }
 
     String getSqlName() {

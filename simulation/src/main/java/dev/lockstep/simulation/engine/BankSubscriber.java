@@ -81,12 +81,20 @@ final class BankSubscriber extends BankClient {
             });
         }
 
+        /** A feed survives neither the rebuild of its pool, nor a move while an error withholds changes. */
+        private boolean mayExpire(LockstepException failure) {
+            return (cursor != null && !cursor.isResumable())
+                    || !oracle.pools.isBuilt(cursor == null ? minSnapshotTimestamp : cursor.timestamp())
+                    || (String.valueOf(failure.getMessage()).contains("changed its pool")
+                            && selections.stream()
+                                    .anyMatch(selection -> selection.relation() == BankRelation.QUOTIENTS));
+        }
+
         @Override
         public void handleFailure(LockstepException failure) {
             deliver(() -> {
                 if (connection == this) {
-                    boolean isExpected =
-                            cursor != null && !cursor.isResumable() && failure.getCode() == ErrorCode.CURSOR_EXPIRED;
+                    boolean isExpected = failure.getCode() == ErrorCode.CURSOR_EXPIRED && mayExpire(failure);
                     if (!isExpected) {
                         checkFailure(
                                 failure,
@@ -185,7 +193,7 @@ final class BankSubscriber extends BankClient {
                     timestamp,
                     source.minSnapshotTimestamp);
         } else if (minIntervalMillis == 0) {
-            oracle.observeFeedStep(cursor.timestamp(), timestamp);
+            oracle.observeFeedStep(views.stream().map(FeedView::id).toList(), cursor.timestamp(), timestamp);
         }
         source.parts.forEach(part -> contents.get(part.viewIndex())
                 .addEncodedRows(part.bytes(), views.get(part.viewIndex()).columns()));

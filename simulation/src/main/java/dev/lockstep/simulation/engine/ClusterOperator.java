@@ -31,7 +31,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Watches the workers' status, and adds and drains workers and log nodes. */
+/** Watches the status of one pool's workers, and adds and drains workers and log nodes. */
 final class ClusterOperator {
     private static final int OPERATION_COUNT = 3;
     private static final int MAX_DELAY_MILLIS = 18_000;
@@ -42,20 +42,28 @@ final class ClusterOperator {
     private final SimulatedCluster cluster;
     private final Simulation simulation;
     private final RandomGenerator random;
+    private final String pool;
+    private final Messenger messenger;
     private final Environment environment;
     private final SequencerClient sequencers;
     private final CoordinatorClient coordinator;
     private WorkerClusterStatus workerStatus =
-            new WorkerClusterStatus(0, null, 0, null, List.of(), false, List.of(), 0);
+            new WorkerClusterStatus(0, null, 0, null, List.of(), false, List.of(), 0, false);
 
-    ClusterOperator(SimulatedCluster cluster, Messenger messenger, SequencerClient sequencers) {
+    ClusterOperator(SimulatedCluster cluster, Messenger messenger, SequencerClient sequencers, String pool) {
+        this.pool = pool;
+        this.messenger = messenger;
         this.cluster = cluster;
         this.simulation = cluster.getSimulation();
         this.random = simulation.getRandom();
         this.sequencers = sequencers;
-        this.coordinator = new CoordinatorClient(messenger, sequencers);
+        this.coordinator = new CoordinatorClient(messenger, sequencers).selectPool(pool);
         this.environment = messenger.getEnvironment();
         environment.getScheduler().scheduleRepeating(STATUS_INTERVAL, this::refreshStatus);
+    }
+
+    ClusterOperator selectPool(String otherPool) {
+        return new ClusterOperator(cluster, messenger, sequencers, otherPool);
     }
 
     WorkerClusterStatus getWorkerStatus() {
@@ -95,7 +103,7 @@ final class ClusterOperator {
 
     private void restartRandomGroup(Duration outage) {
         List<Address> replicas = listRemainingWorkers(random.nextInt(Math.max(1, workerStatus.groupCount())));
-        for (SimulatedNode node : cluster.getNodes(NodeRole.WORKER)) {
+        for (SimulatedNode node : cluster.getWorkers(pool)) {
             if (replicas.contains(node.getAddress())) {
                 node.losePower();
                 simulation.schedule(outage, () -> {
@@ -116,14 +124,14 @@ final class ClusterOperator {
     /** Starts to grow or shrink by one group, and runs until the new layout is pending or up to 2 s after the switch. */
     void approachLayoutSwitch(int replicaCount) {
         Scenario.waitUntil(simulation, Invariant.RECOVERY, "the first layout", () -> workerStatus.isServing());
-        List<SimulatedNode> workers = cluster.getNodes(NodeRole.WORKER);
+        List<SimulatedNode> workers = cluster.getWorkers(pool);
         boolean isShrinking = workers.size() >= 2 * replicaCount && random.nextBoolean();
         int groupCount = workerStatus.groupCount();
         for (int index = 0; index < replicaCount; index++) {
             if (isShrinking) {
                 coordinator.setDraining(workers.get(index).getAddress(), true);
             } else {
-                cluster.addNode(NodeRole.WORKER);
+                cluster.addNode(NodeRole.WORKER, pool);
             }
         }
         waitForFreshStatus(
@@ -225,7 +233,7 @@ final class ClusterOperator {
     private boolean areAllWorkers(Predicate<WorkerClusterStatus.Worker> condition) {
         return workerStatus.isServing()
                 && workerStatus.pendingGroupCount() == null
-                && cluster.getNodes(NodeRole.WORKER).stream()
+                && cluster.getWorkers(pool).stream()
                         .map(node -> workerStatus.findWorker(node.getAddress()))
                         .allMatch(worker -> worker != null && condition.test(worker));
     }
@@ -257,11 +265,11 @@ final class ClusterOperator {
     }
 
     private void resizeRole(NodeRole role) {
-        List<SimulatedNode> nodes = cluster.getNodes(role);
+        List<SimulatedNode> nodes = role == NodeRole.WORKER ? cluster.getWorkers(pool) : cluster.getNodes(role);
         Address leaving = nodes.get(random.nextInt(nodes.size())).getAddress();
-        cluster.addNode(role);
+        cluster.addNode(role, pool);
         if (random.nextBoolean()) {
-            cluster.addNode(role);
+            cluster.addNode(role, pool);
         } else if (role == NodeRole.LOG) {
             simulation.schedule(Duration.ofSeconds(1), () -> sequencers.drainLogNode(leaving));
         } else {

@@ -90,7 +90,8 @@ public final class EngineCluster {
                         shape.threadCount(), MemoryBudget.createUnlimited())
                 .withStorage(shape.storage())
                 .withBufferBytes(shape.bufferBytes(), shape.bufferBytes())
-                .withDataflow(new DataflowOptions(limits, backfillRowsPerStep, SemanticsVersion.CURRENT));
+                .withDataflow(new DataflowOptions(limits, backfillRowsPerStep, SemanticsVersion.CURRENT))
+                .withPool(cluster.getPool(process.messenger().getLocalAddress()));
         WorkerNode worker =
                 new WorkerNode(process.messenger(), process.sequencers(), process.descriptor(), configuration);
         process.machine().addTerminationListener(worker::freeState);

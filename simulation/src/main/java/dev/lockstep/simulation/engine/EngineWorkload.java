@@ -1,5 +1,6 @@
 package dev.lockstep.simulation.engine;
 
+import dev.lockstep.core.Pools;
 import dev.lockstep.sequencer.NodeRole;
 import dev.lockstep.sequencer.SequencerClient;
 import dev.lockstep.simulation.Invariant;
@@ -67,6 +68,13 @@ public final class EngineWorkload implements Workload {
     /** Adds the loss of whole replica groups to the faults: first of one alone, and then of several among the other faults. */
     public void enableGroupLosses() {
         hasGroupLosses = true;
+    }
+
+    /** Places each new view in a random pool. Call it before the simulation runs. */
+    PoolOperator addPools() {
+        PoolOperator pools = new PoolOperator(engine, shape, oracle.pools, operator);
+        schemaChanger.setPoolChooser(pools::choosePool);
+        return pools;
     }
 
     /** Returns the newest timestamp that each gateway has published. */
@@ -140,6 +148,6 @@ public final class EngineWorkload implements Workload {
                 .toList();
         SequencerClient sequencers = new SequencerClient(messenger, seeds);
         oracle.followLog(messenger.getEnvironment(), sequencers);
-        return new ClusterOperator(cluster, messenger, sequencers);
+        return new ClusterOperator(cluster, messenger, sequencers, Pools.DEFAULT);
     }
 }

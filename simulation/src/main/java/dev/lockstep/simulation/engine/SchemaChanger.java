@@ -1,5 +1,6 @@
 package dev.lockstep.simulation.engine;
 
+import dev.lockstep.core.Pools;
 import dev.lockstep.gateway.Gateway;
 import dev.lockstep.optimizer.Optimizer;
 import dev.lockstep.plan.catalog.Catalog;
@@ -19,6 +20,7 @@ public final class SchemaChanger {
     private final Simulation simulation;
     private final Supplier<Gateway> gateways;
     private boolean hasLimitedView;
+    private Supplier<String> poolChooser = () -> Pools.DEFAULT;
 
     SchemaChanger(Simulation simulation, Supplier<Gateway> gateways) {
         this.simulation = simulation;
@@ -28,6 +30,11 @@ public final class SchemaChanger {
     /** Sets whether {@link BankRelation#PAIRS} should exist. It is rebuilt whenever it has been suspended. */
     void setHasLimitedView(boolean hasView) {
         hasLimitedView = hasView;
+    }
+
+    /** Sets the source of each new view's pool. */
+    void setPoolChooser(Supplier<String> chooser) {
+        poolChooser = chooser;
     }
 
     void start() {
@@ -44,7 +51,7 @@ public final class SchemaChanger {
                                     .toList()
                             : Stream.of(BankRelation.values())
                                     .filter(relation -> relation != BankRelation.PAIRS || hasLimitedView)
-                                    .map(BankRelation::getDefinition)
+                                    .map(relation -> relation.getDefinition(poolChooser.get()))
                                     .toList());
         }
         simulation.schedule(Duration.ofMillis(hasSchema ? simulation.getRandom().nextInt(8_000) : 300), this::start);
@@ -74,10 +81,10 @@ public final class SchemaChanger {
                 : Stream.empty();
     }
 
-    private static String toggleView(Catalog catalog) {
+    private String toggleView(Catalog catalog) {
         String name = BankRelation.POSTED.getSqlName();
         return catalog.findRelation(name) == null
-                ? BankRelation.POSTED.getDefinition()
+                ? BankRelation.POSTED.getDefinition(poolChooser.get())
                 : "DROP MATERIALIZED VIEW " + name;
     }
 

@@ -3,6 +3,7 @@ package dev.lockstep.sql.binder;
 import com.google.common.collect.Maps;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.core.Pools;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogRelation;
 import dev.lockstep.plan.catalog.CatalogTable;
@@ -29,7 +30,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** Binds CREATE and ALTER of tables, views, sources and sinks to the next catalog version. */
@@ -84,7 +85,7 @@ final class SchemaBinder {
                         "CREATE TABLE",
                         create.name(),
                         create.ifNotExists(),
-                        () -> TableBinder.bindTable(create, context));
+                        next -> next.putRelation(TableBinder.bindTable(create, context)));
             case CreateView create
             when create.orReplace() && catalog.findRelation(create.name()) != null -> replaceView(create);
             case CreateView create ->
@@ -92,7 +93,7 @@ final class SchemaBinder {
                         create.materialized() ? "CREATE MATERIALIZED VIEW" : "CREATE VIEW",
                         create.name(),
                         create.ifNotExists(),
-                        () -> bindView(create));
+                        next -> addView(create, next));
             case StatementSyntax.AddPrimaryKey add -> {
                 CatalogTable table = catalog.getUserTable(add.tableName());
                 access.requireGrant(Privilege.ADMIN, table.id());
@@ -122,7 +123,7 @@ final class SchemaBinder {
     }
 
     private Statement createRelation(
-            String commandTag, String name, boolean ifNotExists, Supplier<CatalogRelation> relationBinder) {
+            String commandTag, String name, boolean ifNotExists, UnaryOperator<Catalog.Builder> relationBinder) {
         access.requireGrant(Privilege.ADMIN, Grant.ALL_RELATIONS);
         if (name.contains(".")) {
             throw SqlErrors.createUnsupported(
@@ -130,7 +131,17 @@ final class SchemaBinder {
         } else if (catalog.findRelation(name) != null) {
             return skipExisting(commandTag, ifNotExists, ErrorCode.DUPLICATE_TABLE, "relation \"%s\"".formatted(name));
         }
-        return createChange(commandTag, catalog.buildNextVersion().putRelation(relationBinder.get()));
+        return createChange(commandTag, relationBinder.apply(catalog.buildNextVersion()));
+    }
+
+    private Catalog.Builder addView(CreateView create, Catalog.Builder next) {
+        CatalogView view = bindView(create);
+        if (view.materialized()) {
+            next.setPlacement(
+                    view.id(),
+                    PoolBinder.bindPlacement(catalog, view, create.options().get(PoolBinder.OPTION_NAME)));
+        }
+        return next.putRelation(view);
     }
 
     private CatalogView bindView(CreateView create) {
@@ -141,6 +152,9 @@ final class SchemaBinder {
         checkDistinctColumns(query.names());
         Options options = new Options(create.options());
         Duration historyRetention = create.materialized() ? options.takeDuration(HISTORY_RETENTION) : null;
+        if (create.materialized()) {
+            options.takeText(PoolBinder.OPTION_NAME);
+        }
         options.checkAllTaken();
         return new CatalogView(
                 catalog.getNextId(),
@@ -185,6 +199,7 @@ final class SchemaBinder {
         access.requireGrant(Privilege.ADMIN, relation.id());
         boolean isReset = !alter.resetNames().isEmpty();
         Options options = new Options(isReset ? Maps.toMap(alter.resetNames(), _ -> "") : alter.options());
+        String pool = relation instanceof CatalogView ? options.takeText(PoolBinder.OPTION_NAME) : null;
         if (isReset) {
             (relation instanceof CatalogTable ? TableBinder.RETENTION_OPTIONS : List.of(HISTORY_RETENTION))
                     .forEach(options::takeText);
@@ -195,10 +210,16 @@ final class SchemaBinder {
                         table, options, isReset ? null : table.retention(), context.getZone()));
             case CatalogView view ->
                 view.withHistoryRetention(Objects.requireNonNullElse(
-                        options.takeDuration(HISTORY_RETENTION), CatalogView.DEFAULT_HISTORY_RETENTION));
+                        options.takeDuration(HISTORY_RETENTION),
+                        alter.resetNames().contains(HISTORY_RETENTION)
+                                ? CatalogView.DEFAULT_HISTORY_RETENTION
+                                : view.historyRetention()));
         };
         options.checkAllTaken();
         Catalog.Builder next = catalog.buildNextVersion().putRelation(altered);
+        if (pool != null) {
+            PoolBinder.bindMove(catalog, relation.id(), isReset ? Pools.DEFAULT : pool, next);
+        }
         if (altered instanceof CatalogTable table) {
             ConnectorBinder.recordRetentionChange(catalog, table, next);
         }

@@ -264,6 +264,10 @@ public record CheckpointManifest(
                 metadata);
     }
 
+    public CheckpointManifest withMetadata(byte[] newMetadata) {
+        return new CheckpointManifest(timestamp, range, tables, rowParts, logs, newMetadata);
+    }
+
     public byte[] encode() {
         ByteWriter writer = new ByteWriter().writeVarint(FORMAT_VERSION).writeVarint(timestamp);
         writer.writeVarint(range.index()).writeVarint(range.count());

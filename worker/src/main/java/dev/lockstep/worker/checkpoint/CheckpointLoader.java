@@ -1,6 +1,7 @@
 package dev.lockstep.worker.checkpoint;
 
 import com.google.common.collect.Maps;
+import dev.lockstep.dataflow.ShardRestorer;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.state.checkpoint.CheckpointManifest;
 import dev.lockstep.state.checkpoint.ShardRange;
@@ -72,6 +73,10 @@ public final class CheckpointLoader {
     private void restoreShards(Map<Integer, GroupManifest> manifests) {
         manifestsByGroup = manifests;
         shardManifests = GroupManifest.decodeShardManifests(manifests.values());
+        if (checkpoint.isSeed()) {
+            shardManifests =
+                    shardManifests.stream().map(ShardRestorer::selectSeed).toList();
+        }
         partAccess.cacheCheckpoint(listOverlappingManifests());
         for (ShardThread thread : threads) {
             thread.beginRestore(shardManifests, parts -> loadParts(thread, parts));
@@ -101,9 +106,11 @@ public final class CheckpointLoader {
             return;
         }
         partAccess.prefetchRuns(listOverlappingManifests(), () -> {});
-        List<HistoryManifest> histories = Maps.filterKeys(manifestsByGroup, this::inheritsHistory).values().stream()
-                .map(GroupManifest::history)
-                .toList();
+        List<HistoryManifest> histories = checkpoint.isSeed()
+                ? List.of(new HistoryManifest(checkpoint.timestamp(), List.of()))
+                : Maps.filterKeys(manifestsByGroup, this::inheritsHistory).values().stream()
+                        .map(GroupManifest::history)
+                        .toList();
 
         receiver.accept(new RestoredState(shardManifests, histories, catalog));
     }

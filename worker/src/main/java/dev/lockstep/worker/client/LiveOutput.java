@@ -1,6 +1,7 @@
 package dev.lockstep.worker.client;
 
 import dev.lockstep.dataflow.output.OutputChecksum;
+import dev.lockstep.transport.Address;
 import dev.lockstep.transport.rpc.Messenger;
 import dev.lockstep.worker.coordinator.CoordinatorClient;
 import dev.lockstep.worker.output.CompletedTimestamp;
@@ -43,15 +44,18 @@ final class LiveOutput {
         this.coordinator = coordinator;
         this.verifier =
                 new ReplayVerifier(messenger.getEnvironment(), coordinator, historyReader, this::publishTimestamp);
-        messenger.register(OutputMessage.TYPE, (source, message) -> {
-            if (connection != null) {
-                connection.collector.acceptMessage(source, message);
-            }
-        });
+
         messenger
                 .getEnvironment()
                 .getScheduler()
                 .scheduleRepeating(Subscription.RENEWAL_INTERVAL, this::renewSubscription);
+    }
+
+    /** Ignores a message of another subscription. */
+    void acceptMessage(Address source, OutputMessage message) {
+        if (connection != null) {
+            connection.collector.acceptMessage(source, message);
+        }
     }
 
     long getPublishedTimestamp() {

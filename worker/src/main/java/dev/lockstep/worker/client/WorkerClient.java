@@ -19,6 +19,7 @@ import dev.lockstep.worker.history.HistoryPage;
 import dev.lockstep.worker.history.HistoryRequest;
 import dev.lockstep.worker.input.ChunkNotice;
 import dev.lockstep.worker.output.CompletedTimestamp;
+import dev.lockstep.worker.output.OutputMessage;
 import dev.lockstep.worker.output.ViewSelection;
 import dev.lockstep.worker.read.GroupStatistics;
 import dev.lockstep.worker.read.ShardRead;
@@ -45,7 +46,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A gateway's view of the workers as one engine: complete timestamps, their history, and reads at a timestamp.
+ * A gateway's view of one pool's workers as one engine: complete timestamps, their history, and reads at a timestamp.
  *
  * <p>Create one for each node and call it on the event loop, where its callbacks and futures also run. Requests are
  * hedged between replicas and retried for up to 10 s, after which they fail with a retryable {@link LockstepException}.
@@ -63,23 +64,49 @@ public final class WorkerClient {
     private static final long RETRY_TIMEOUT_MILLIS = 10_000;
     private static final int MAX_PARALLEL_SHARD_COUNT = 32;
 
-    private final Messenger messenger;
     private final Environment environment;
     private final CoordinatorClient coordinator;
     private final ReplicaCaller caller;
     private final LiveOutput liveOutput;
+    private final Messenger messenger;
+
+    /** The outputs of all pools for which this node has a client. */
+    private final List<LiveOutput> nodeOutputs;
+
     private final int treeRotation;
     private Topology topology = Topology.INITIAL;
     private LongConsumer discardListener = _ -> {};
 
+    /** Creates the client of the default pool. */
     public WorkerClient(Messenger messenger, SequencerClient sequencers) {
+
+        this(messenger, new CoordinatorClient(messenger, sequencers), new ArrayList<>());
+        messenger.register(
+                OutputMessage.TYPE,
+                (source, message) -> List.copyOf(nodeOutputs).forEach(output -> output.acceptMessage(source, message)));
+    }
+
+    private WorkerClient(Messenger messenger, CoordinatorClient coordinator, List<LiveOutput> nodeOutputs) {
+
         this.messenger = messenger;
         this.environment = messenger.getEnvironment();
-        this.coordinator = new CoordinatorClient(messenger, sequencers);
+        this.coordinator = coordinator;
         this.caller = new ReplicaCaller(messenger);
         this.liveOutput = new LiveOutput(messenger, coordinator, this::readChecksum);
+        this.nodeOutputs = nodeOutputs;
+        nodeOutputs.add(liveOutput);
         this.treeRotation = environment.getRandom().nextInt(Integer.MAX_VALUE);
         environment.getScheduler().execute(this::pollTopology);
+    }
+
+    /** Starts a client of another pool on the same node. */
+    public WorkerClient connectToPool(String pool) {
+        return new WorkerClient(messenger, coordinator.selectPool(pool), nodeOutputs);
+    }
+
+    /** See {@link OutputSeal#discardedTimestamp}. */
+    public long getDiscardedTimestamp() {
+        return topology.getSeal().discardedTimestamp();
     }
 
     /** Returns the client for the workers' status, history holds and draining. */
@@ -315,7 +342,8 @@ public final class WorkerClient {
             Function<Layout, CompletableFuture<T>> call, CompletableFuture<T> result, long startMillis) {
         Layout layout = topology.serving();
         CompletableFuture<T> attempt = layout == null
-                ? CompletableFuture.failedFuture(new LockstepException(ErrorCode.UNAVAILABLE, "no workers have joined"))
+                ? CompletableFuture.failedFuture(
+                        new LockstepException(ErrorCode.UNAVAILABLE, "no workers have joined pool=" + topology.pool()))
                 : call.apply(layout);
         environment.whenComplete(attempt, result::complete, cause -> {
             LockstepException failure = LockstepException.from(cause);

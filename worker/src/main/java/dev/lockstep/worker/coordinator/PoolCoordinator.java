@@ -134,7 +134,8 @@ final class PoolCoordinator {
     }
 
     WorkerClusterStatus getStatus() {
-        return new StatusBuilder(topology, health).buildStatus(rescaler.getMissingLogBytes());
+        return new StatusBuilder(topology, health)
+                .buildStatus(rescaler.getMissingLogBytes(), !Pools.isDefault(pool) && !sequencer.hasViews(pool));
     }
 
     Checkpoint findReplayBase(long timestamp) {

@@ -31,7 +31,7 @@ final class StatusBuilder {
         this.health = health;
     }
 
-    WorkerClusterStatus buildStatus(long rescalingMissingLogBytes) {
+    WorkerClusterStatus buildStatus(long rescalingMissingLogBytes, boolean isRemovable) {
         Set<Address> addresses = new TreeSet<>(serving.getWorkers());
         health.getResponsiveWorkers().forEach(worker -> addresses.add(worker.address()));
         Layout pending = topology.pending();
@@ -43,7 +43,8 @@ final class StatusBuilder {
                 addresses.stream().map(this::describeWorker).toList(),
                 topology.getLayouts().stream().flatMap(health::getReplicas).anyMatch(ReplicaStatus::hasOtherSemantics),
                 describeViews(),
-                pending == null ? rescalingMissingLogBytes : 0);
+                pending == null ? rescalingMissingLogBytes : 0,
+                isRemovable);
     }
 
     WriteCapacity buildWriteCapacity() {

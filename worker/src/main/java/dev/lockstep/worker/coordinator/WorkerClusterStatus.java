@@ -4,7 +4,10 @@ import dev.lockstep.transport.Address;
 import dev.lockstep.transport.rpc.Tag;
 import dev.lockstep.worker.status.MemoryStatus;
 import dev.lockstep.worker.status.ViewStatus;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param isUpgrading whether a worker's semantics version is not, or not yet, known to be that of the log
  * @param views the suspended and the most expensive views, summed over the groups that report them
  * @param rescalingMissingLogBytes the additional free space on each log node for which a due rescaling waits, or 0
+ * @param isRemovable whether this is a pool that has no views, so that its last worker may be drained
  */
 public record WorkerClusterStatus(
         int groupCount,
@@ -27,7 +31,8 @@ public record WorkerClusterStatus(
         List<Worker> workers,
         boolean isUpgrading,
         List<ViewStatus> views,
-        @Tag(8) long rescalingMissingLogBytes) {
+        @Tag(8) long rescalingMissingLogBytes,
+        boolean isRemovable) {
     /**
      * One worker; the timestamp, the lag and the window for {@code AS OF} are 0 unless it is computing in the serving layout.
      *
@@ -68,6 +73,15 @@ public record WorkerClusterStatus(
                 .distinct()
                 .count();
         return groupCount > 0 && servingGroupCount == groupCount;
+    }
+
+    /** Returns the newest timestamp that every group has computed, or 0. */
+    public long getCompletedTimestamp() {
+        Map<Integer, Long> timestampsByGroup = new HashMap<>();
+        workers.stream()
+                .filter(worker -> worker.replicaGroup != null)
+                .forEach(worker -> timestampsByGroup.merge(worker.replicaGroup, worker.completedTimestamp, Math::max));
+        return timestampsByGroup.isEmpty() ? 0 : Collections.min(timestampsByGroup.values());
     }
 
     /** Returns whether the drain of the worker at {@code address} waits because all others in its group are undersized. */

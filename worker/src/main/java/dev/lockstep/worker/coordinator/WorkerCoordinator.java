@@ -164,10 +164,8 @@ public final class WorkerCoordinator {
     private CoordinatorClient.PoolStatuses describePools() {
         Map<String, WorkerClusterStatus> statuses =
                 new TreeMap<>(Maps.transformValues(pools, PoolCoordinator::getStatus));
-        statuses.entrySet()
-                .removeIf(entry -> !Pools.isDefault(entry.getKey())
-                        && entry.getValue().workers().isEmpty()
-                        && !sequencer.hasViews(entry.getKey()));
+        statuses.values()
+                .removeIf(status -> status.isRemovable() && status.workers().isEmpty());
         return new CoordinatorClient.PoolStatuses(statuses);
     }
 

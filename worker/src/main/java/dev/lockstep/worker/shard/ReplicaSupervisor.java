@@ -7,6 +7,7 @@ import dev.lockstep.dataflow.control.SemanticsVersion;
 import dev.lockstep.dataflow.control.ShardSupervisor;
 import dev.lockstep.dataflow.control.ViewFailure;
 import dev.lockstep.plan.catalog.CatalogCodec;
+import dev.lockstep.sequencer.PoolStep;
 import dev.lockstep.sequencer.StoredCatalog;
 import dev.lockstep.sequencer.TimestampRecord;
 import dev.lockstep.transport.Clock;
@@ -96,7 +97,8 @@ public final class ReplicaSupervisor implements ShardSupervisor {
 
     /** Returns the decisions at the timestamp of {@code record}. */
     public ControlRecord getControl(TimestampRecord record, long catalogVersion) {
-        ControlRecord control = ControlCodec.decode(record.control());
+        PoolStep step = record.findStep(topology.pool());
+        ControlRecord control = step == null ? ControlRecord.NONE : ControlCodec.decode(step.control());
         Set<String> stateNames = OperatorFailure.selectOperators(topology.operatorFailures(), record.timestamp());
         if (stateNames.isEmpty()) {
             return control;

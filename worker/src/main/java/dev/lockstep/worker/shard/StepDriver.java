@@ -59,6 +59,7 @@ public final class StepDriver {
     private final class Step {
         final TimestampRecord record;
         final int inputPartCount;
+        final boolean computesViews;
         final StageResult[] results = new StageResult[threads.size()];
         final AtomicInteger resultCount = new AtomicInteger();
         final StepTrace trace = new StepTrace(clock);
@@ -66,7 +67,8 @@ public final class StepDriver {
 
         volatile @Nullable Catalog catalog;
 
-        Step(Input input) {
+        Step(Input input, boolean computesViews) {
+            this.computesViews = computesViews;
             this.record = input.record();
             this.inputPartCount = input.partCount();
         }
@@ -136,7 +138,9 @@ public final class StepDriver {
         private void finishStep() {
             computeTimer.record(trace.getComputeMicros(), TimeUnit.MICROSECONDS);
             exchangeTimer.record(trace.getExchangeMicros(), TimeUnit.MICROSECONDS);
-            activeMicros.addSample(trace.getComputeMicros());
+            if (computesViews) {
+                activeMicros.addSample(trace.getComputeMicros());
+            }
             LOGGER.debug(
                     "Finished timestamp={}: entryCount={}, {}",
                     record.timestamp(),
@@ -195,9 +199,9 @@ public final class StepDriver {
         return activeMicros.getAverage();
     }
 
-    public void startStep(Input input, ControlRecord control) {
+    public void startStep(Input input, ControlRecord control, boolean computesViews) {
         checkState(step == null, "a step is in progress");
-        Step started = new Step(input);
+        Step started = new Step(input, computesViews);
         step = started;
         if (!areRoutesSet) {
             areRoutesSet = true;
@@ -213,20 +217,21 @@ public final class StepDriver {
             int threadIndex = index;
             threads.get(index)
                     .beginStep(
-                            () -> decodeInput(input, started.catalog, firstShard + threadIndex, control),
+                            () -> decodeInput(input, started.catalog, firstShard + threadIndex, control, computesViews),
                             result -> started.handleResult(threadIndex, result));
         }
     }
 
     private static StepInput decodeInput(
-            Input input, @Nullable Catalog catalog, int shardIndex, ControlRecord control) {
+            Input input, @Nullable Catalog catalog, int shardIndex, ControlRecord control, boolean computesViews) {
         return new StepInput(
                 input.record().timestamp(),
                 selectSegments(input, shardIndex),
                 catalog,
                 control,
                 input.partCount(),
-                input.record().catchUpMillis());
+                input.record().catchUpMillis(),
+                computesViews);
     }
 
     private static List<InputSegment> selectSegments(Input input, int shardIndex) {

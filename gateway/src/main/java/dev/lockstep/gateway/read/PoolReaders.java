@@ -1,0 +1,241 @@
+package dev.lockstep.gateway.read;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Maps;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.core.Pools;
+import dev.lockstep.dataflow.control.FailureCause;
+import dev.lockstep.dataflow.read.ReadRequest;
+import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.catalog.ViewPlacement;
+import dev.lockstep.query.RowScan;
+import dev.lockstep.query.Snapshot;
+import dev.lockstep.sequencer.SequencerClient;
+import dev.lockstep.transport.Environment;
+import dev.lockstep.worker.client.WorkerClient;
+import dev.lockstep.worker.output.CompletedTimestamp;
+import dev.lockstep.worker.rpc.Futures;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** Follows the output of every pool that has had a view, and sends each read to its view's pool. Confined to the event loop, except where noted. */
+public final class PoolReaders {
+    /** Receives the output of all pools. */
+    public interface Listener {
+        /** Gets each timestamp before any request that waits for it continues. */
+        void publishTimestamp(String pool, CompletedTimestamp completed);
+
+        /** Gets each timestamp once reads can choose it. */
+        void finishPublication(String pool, CompletedTimestamp completed);
+
+        /** See {@link WorkerClient#setDiscardListener}. */
+        void discardCursors(String pool);
+    }
+
+    private final Environment environment;
+    private final SequencerClient sequencer;
+    private final CatalogCache catalogs;
+    private final WorkerClient defaultWorkers;
+    private final Listener listener;
+    private final Map<String, PoolReader> readers = new ConcurrentSkipListMap<>();
+    private final ViewWaiters viewWaiters;
+
+    public PoolReaders(
+            Environment environment,
+            SequencerClient sequencer,
+            CatalogCache catalogs,
+            WorkerClient defaultWorkers,
+            Listener listener) {
+        this.environment = environment;
+        this.sequencer = sequencer;
+        this.catalogs = catalogs;
+        this.defaultWorkers = defaultWorkers;
+        this.listener = listener;
+        this.viewWaiters = new ViewWaiters(catalogs, this);
+        openReader(Pools.DEFAULT);
+    }
+
+    /** Thread-safe. */
+    public PoolReader getDefaultReader() {
+        return requireNonNull(readers.get(Pools.DEFAULT));
+    }
+
+    public PoolReader openReader(String pool) {
+        return readers.computeIfAbsent(pool, this::connectReader);
+    }
+
+    /** Returns the reader of the pool that serves a relation in {@code catalog}. */
+    public PoolReader openReader(Catalog catalog, int relationId) {
+        return openReader(catalog.getPlacement(relationId).pool());
+    }
+
+    public ViewWaiters getViewWaiters() {
+        return viewWaiters;
+    }
+
+    /** Returns the causes of the views that are suspended in the pools that serve them, by view id. Thread-safe. */
+    public Map<Integer, FailureCause> getFailedViews() {
+        Catalog catalog = catalogs.getCatalog();
+        Map<Integer, FailureCause> causes = new TreeMap<>();
+        readers.forEach((pool, reader) -> causes.putAll(Maps.filterKeys(
+                reader.timeline().getFailedViews(),
+                viewId -> catalog.getPlacement(viewId).pool().equals(pool))));
+        return causes;
+    }
+
+    /** Returns the newest timestamp that the default pool and all of {@code pools} are known to have published, or 0. */
+    long findCommonTimestamp(Set<String> pools) {
+        long timestamp = getDefaultReader().timeline().getPublishedTimestamp();
+        for (long previous = -1; timestamp != previous; ) {
+            previous = timestamp;
+            for (String pool : pools) {
+                timestamp = openReader(pool)
+                        .cursors()
+                        .findRecentTimestamp(timestamp)
+                        .orElse(0);
+            }
+        }
+        return timestamp;
+    }
+
+    /** Returns a snapshot at a timestamp that all of {@code pools} have computed and that is not before {@code strict}, so it is strict too. */
+    public CompletableFuture<Snapshot> advanceSnapshot(Snapshot strict, Set<String> pools) {
+        return pools.isEmpty()
+                ? completedFuture(strict)
+                : awaitCommonTimestamp(pools, strict.timestamp())
+                        .thenApply(timestamp -> new Snapshot(timestamp, catalogs.getCatalogAt(timestamp)));
+    }
+
+    /** The sequencers issue such a timestamp for each step of the slowest pool. A pool that stalls fails the wait. */
+    CompletableFuture<Long> awaitCommonTimestamp(Set<String> pools, long minTimestamp) {
+        long timestamp = findCommonTimestamp(pools);
+        if (timestamp >= minTimestamp) {
+            return completedFuture(timestamp);
+        }
+        Timeline slowest = Stream.concat(pools.stream(), Stream.of(Pools.DEFAULT))
+                .map(pool -> openReader(pool).timeline())
+                .min(Comparator.comparingLong(Timeline::getPublishedTimestamp))
+                .orElseThrow();
+        return slowest.awaitTimestamp(slowest.getPublishedTimestamp() + 1)
+                .thenCompose(_ -> awaitCommonTimestamp(pools, minTimestamp));
+    }
+
+    /** Returns whether the backfills of {@code viewIds} have ended at the snapshot, once their pools have passed it. */
+    public CompletableFuture<Boolean> areViewsActive(Snapshot snapshot, Collection<Integer> viewIds) {
+        Catalog catalog = snapshot.catalog();
+        return Futures.collectAll(viewIds.stream()
+                        .map(viewId -> openReader(catalog, viewId)
+                                .viewStates()
+                                .isCatalogActive(catalog.getActivationVersion(viewId), snapshot.timestamp()))
+                        .toList())
+                .thenApply(results -> !results.contains(false));
+    }
+
+    /** Opens a scan that fails with TIMESTAMP_COMPACTED if the relation's pool has skipped the snapshot's timestamp. Thread-safe. */
+    public RowScan openScan(Snapshot snapshot, ReadRequest request) {
+        int relationId = request.relationId();
+        if (snapshot.catalog().getPlacement(relationId).equals(ViewPlacement.DEFAULT)) {
+            return createScan(getDefaultReader(), snapshot, request);
+        }
+        Supplier<CompletableFuture<RowScan>> scan = Suppliers.memoize(() -> EventLoopCalls.callOnEventLoop(
+                environment,
+                () -> isComputed(snapshot, relationId).thenApply(isComputed -> {
+                    PoolReader reader = openReader(snapshot.catalog(), relationId);
+                    if (!isComputed) {
+                        throw LockstepException.format(
+                                ErrorCode.TIMESTAMP_COMPACTED,
+                                "pool=%s has not computed view \"%s\" at timestamp=%d",
+                                reader.pool(),
+                                snapshot.catalog().getRelation(relationId).name(),
+                                snapshot.timestamp());
+                    }
+                    return createScan(reader, snapshot, request);
+                })));
+        return () -> scan.get().thenCompose(RowScan::fetchPages);
+    }
+
+    /** See {@link dev.lockstep.query.Backend#hasFreedRows}. */
+    public CompletableFuture<Boolean> hasFreedRows(Snapshot snapshot, int viewId) {
+        Catalog catalog = snapshot.catalog();
+        return isComputed(snapshot, viewId).thenCompose(isComputed -> {
+            if (!isComputed) {
+                return snapshot.isAsOf()
+                        ? isCatalogCommitted(catalog.getFirstVersion(viewId), snapshot.timestamp())
+                        : completedFuture(true);
+            }
+            return snapshot.isAsOf() && FreedViews.isDroppedOrRebuilt(catalog, viewId)
+                    ? openReader(catalog, viewId).getFreedViews().hasFreedRows(snapshot, viewId)
+                    : completedFuture(false);
+        });
+    }
+
+    public CompletableFuture<Boolean> isViewInError(Snapshot snapshot, int viewId) {
+        return openReader(snapshot.catalog(), viewId).getFreedViews().isViewInError(snapshot, viewId);
+    }
+
+    /** See {@link dev.lockstep.query.Backend#isCatalogCommitted}. */
+    public CompletableFuture<Boolean> isCatalogCommitted(long version, long timestamp) {
+        return getDefaultReader()
+                .viewStates()
+                .isCatalogActive(version, timestamp)
+                .thenCompose(isActive -> isActive
+                        ? completedFuture(true)
+                        : sequencer
+                                .getCatalogVersion(timestamp)
+                                .thenApply(committedVersion -> version <= committedVersion));
+    }
+
+    /** Returns whether the view's pool served it at the snapshot, and has computed that timestamp. */
+    private CompletableFuture<Boolean> isComputed(Snapshot snapshot, int viewId) {
+        ViewPlacement placement = snapshot.catalog().getPlacement(viewId);
+        CompletableFuture<Boolean> isServed =
+                snapshot.isAsOf() && !placement.moves().isEmpty()
+                        ? isCatalogCommitted(placement.moves().getLast().version(), snapshot.timestamp())
+                        : completedFuture(true);
+        if (Pools.isDefault(placement.pool())) {
+            return isServed;
+        }
+        CompletableFuture<Long> timestamp = snapshot.isAsOf()
+                ? getDefaultReader().cursors().findReadTimestamp(snapshot.timestamp())
+                : completedFuture(snapshot.timestamp());
+        return timestamp
+                .thenCompose(openReader(placement.pool())::hasComputed)
+                .exceptionallyCompose(failure -> LockstepException.from(failure).getCode() == ErrorCode.CURSOR_EXPIRED
+                        ? completedFuture(false)
+                        : failedFuture(failure))
+                .thenCombine(isServed, Boolean::logicalAnd);
+    }
+
+    private RowScan createScan(PoolReader reader, Snapshot snapshot, ReadRequest request) {
+        return new ClusterScan(environment, reader.router(), reader.viewStates(), snapshot, request);
+    }
+
+    private PoolReader connectReader(String pool) {
+        WorkerClient workers = Pools.isDefault(pool) ? defaultWorkers : defaultWorkers.connectToPool(pool);
+        PoolReader reader = PoolReader.create(environment, sequencer, catalogs, pool, workers);
+        ErrorHistoryHold errorHold = ErrorHistoryHold.create(environment.getClock(), defaultWorkers, pool);
+        workers.setDiscardListener(_ -> listener.discardCursors(pool));
+        workers.subscribe(new Publisher(environment, catalogs, completed -> {
+            reader.cursors().addTimestamp(completed);
+            listener.publishTimestamp(pool, completed);
+            reader.timeline().publishTimestamp(completed);
+            listener.finishPublication(pool, completed);
+            errorHold.publishTimestamp(completed, catalogs.getCatalog());
+            viewWaiters.completeWaiters();
+            catalogs.releaseVersions(findCommonTimestamp(catalogs.getCatalog().listPools()));
+        })::addTimestamp);
+        return reader;
+    }
+}

@@ -1,0 +1,200 @@
+package dev.lockstep.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.lockstep.client.ChangeEvent;
+import dev.lockstep.client.LockstepClient;
+import dev.lockstep.client.Subscription;
+import dev.lockstep.client.SubscriptionRequest;
+import dev.lockstep.dataflow.control.SemanticsVersion;
+import dev.lockstep.dataflow.runtime.ResourceLimits;
+import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.query.ReadOptions;
+import dev.lockstep.query.Snapshot;
+import dev.lockstep.transport.runtime.NodeEnvironment;
+import dev.lockstep.worker.DataflowOptions;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Views in other pools, through SQL and the Java client. A blocked event loop stands for a paused worker. */
+class PoolsTest {
+    private static final Map<String, NodeEnvironment> WORKERS_BY_POOL = new HashMap<>();
+    private static TestCluster cluster;
+    private static LockstepClient client;
+
+    private final String table = cluster.createAccounts();
+    private final String view = table + "_pooled";
+
+    @BeforeAll
+    static void startCluster() throws IOException {
+        cluster = new TestCluster(DataflowOptions.DEFAULT);
+        client = cluster.administrator;
+        client.execute(
+                "CREATE TABLE rates (id bigint PRIMARY KEY, rate bigint); INSERT INTO rates VALUES (0, 1), (1, 1)");
+        ResourceLimits limits = new ResourceLimits(Long.MAX_VALUE, 100, Long.MAX_VALUE);
+        WORKERS_BY_POOL.put("risk", cluster.startWorker("risk", DataflowOptions.DEFAULT.withPool("risk")));
+        WORKERS_BY_POOL.put(
+                "small",
+                cluster.startWorker("small", new DataflowOptions(limits, 256, SemanticsVersion.CURRENT, "small")));
+        TestCluster.waitUntil(
+                () -> cluster.gateways.getFirst().fetchPools().join().containsAll(WORKERS_BY_POOL.keySet()));
+    }
+
+    @BeforeEach
+    void createView() {
+        execute("INSERT INTO %1$s SELECT id, 10, 'a note of account ' || id FROM generate_series(1, 100) id");
+        execute(
+                "CREATE MATERIALIZED VIEW %2$s WITH (pool = 'risk') AS SELECT sum(balance * rate)::bigint AS total FROM %1$s a JOIN rates r ON r.id = a.id %% 2");
+    }
+
+    @Test
+    void holdsBackNeitherWritesNorDdlNorAnotherPoolWhilePaused() {
+        execute("CREATE MATERIALIZED VIEW %2$s_other WITH (pool = 'small') AS SELECT count(*) FROM %1$s");
+        execute("CREATE USER %1$s PASSWORD 'secret'; GRANT SELECT ON %2$s TO %1$s");
+        try (LockstepClient reader = TestCluster.connect(
+                        table, "secret", cluster.servers.getFirst().getClientPort());
+                Subscription feed = reader.subscribe(SubscriptionRequest.of(view), _ -> {})) {
+            TestCluster.waitUntil(() -> feed.getCursor() != null);
+            runWhilePaused(() -> {
+                execute("DELETE FROM %1$s WHERE id > 50");
+                execute("CREATE MATERIALIZED VIEW %2$s_default AS SELECT max(id) FROM %1$s");
+                execute("REVOKE SELECT ON %2$s FROM %1$s");
+                assertThat(queryValue("SELECT * FROM %2$s_default")).isEqualTo(50L);
+                assertThat(queryValue("SELECT * FROM %2$s_other")).isEqualTo(50L);
+                assertThatThrownBy(feed.getCompletion()::join).hasMessageContaining("permission denied");
+            });
+        }
+        assertThat(queryValue("SELECT total + count FROM %2$s, %2$s_other")).isEqualTo(550L);
+    }
+
+    @Test
+    void recomputesSkippedTimestampAndRefusesItsCursor() {
+        List<Snapshot> snapshots = new ArrayList<>();
+        Gateway gateway = cluster.gateways.getFirst();
+        runWhilePaused(() -> {
+            execute("UPDATE %1$s SET balance = 20");
+            snapshots.add(gateway.acquireSnapshot(ReadOptions.STRICT).join());
+            execute("UPDATE %1$s SET balance = 30");
+            Catalog catalog = gateway.getCachedCatalog();
+            ReadOptions bounded = new ReadOptions(null, 300L, 0)
+                    .withRelations(catalog, List.of(catalog.getRelation(view).id()));
+            assertThatThrownBy(gateway.acquireSnapshot(bounded)::join).hasMessageContaining("max_staleness_ms=300");
+        });
+        long timestamp = snapshots.getFirst().timestamp();
+        assertThat(queryValue("SELECT * FROM %2$s AS OF " + timestamp)).isEqualTo(2000L);
+        assertThat(queryValue("SELECT * FROM %2$s")).isEqualTo(3000L);
+        try (Subscription feed = client.subscribe(
+                SubscriptionRequest.of(view)
+                        .withCursor(gateway.createCursor(timestamp).toString()),
+                _ -> {})) {
+            assertThatThrownBy(feed.getCompletion()::join).hasMessageContaining("pool=risk has skipped");
+        }
+    }
+
+    @Test
+    void consolidatesTheChangesOfSkippedTimestampsInFeedOverTwoPools() {
+        List<ChangeEvent> events = new CopyOnWriteArrayList<>();
+        try (Subscription feed = client.subscribe(SubscriptionRequest.of(view, table + "_total"), events::add)) {
+            TestCluster.waitUntil(() -> feed.getCursor() != null);
+            runWhilePaused(() -> IntStream.range(0, 5).forEach(_ -> execute("UPDATE %1$s SET balance = balance + 1")));
+            TestCluster.waitUntil(() -> countChanges(events, view) > 1);
+        }
+        assertThat(countChanges(events, view)).isEqualTo(3);
+        assertThat(countChanges(events, table + "_total")).isEqualTo(3);
+    }
+
+    @Test
+    void keepsFeedsAndCursorsThroughMoves() {
+        List<ChangeEvent> events = new CopyOnWriteArrayList<>();
+        List<ChangeEvent> resumedEvents = new CopyOnWriteArrayList<>();
+        try (Subscription feed = client.subscribe(SubscriptionRequest.of(view), events::add)) {
+            TestCluster.waitUntil(() -> feed.getCursor() != null);
+            for (String pool : List.of("default", "small", "risk")) {
+                execute("ALTER MATERIALIZED VIEW %2$s SET (pool = '" + pool + "')");
+                assertThat(getPool(view)).isEqualTo(pool);
+                execute("UPDATE %1$s SET balance = balance + 1");
+                assertThat(queryValue("SELECT a.total = b.total FROM %2$s a, %1$s_total b"))
+                        .isEqualTo(true);
+            }
+            try (var _ = client.subscribe(
+                    SubscriptionRequest.of(view).withCursor(events.getFirst().getCursor()), resumedEvents::add)) {
+                TestCluster.waitUntil(() -> countChanges(events, view) == 7 && countChanges(resumedEvents, view) == 6);
+            }
+            assertThat(queryValue(
+                            "SELECT * FROM %2$s AS OF " + events.getFirst().getTimestamp()))
+                    .isEqualTo(1000L);
+        }
+    }
+
+    @Test
+    void leavesViewInItsPoolIfTheTargetCannotBuildIt() {
+
+        String query = "SELECT count(*) FROM %1$s a JOIN %1$s b ON a.balance = b.balance AND a.note <> b.note";
+        assertThatThrownBy(() -> execute("CREATE MATERIALIZED VIEW %2$s_large WITH (pool = 'small') AS " + query))
+                .hasMessageContaining("cannot be built");
+        execute("CREATE MATERIALIZED VIEW %2$s_large AS " + query);
+        assertThatThrownBy(() -> execute("ALTER MATERIALIZED VIEW %2$s_large SET (pool = 'small')"))
+                .hasMessageContaining("pool=small");
+        assertThat(queryValue("SELECT count FROM %2$s_large")).isEqualTo(9900L);
+    }
+
+    @Test
+    void placesViewInThePoolOfItsInputAndRefusesUnknownPools() {
+        execute("CREATE MATERIALIZED VIEW %2$s_doubled AS SELECT 2 * total FROM %2$s");
+        assertThat(getPool(view + "_doubled")).isEqualTo("risk");
+        assertThatThrownBy(() -> execute("ALTER MATERIALIZED VIEW %2$s SET (pool = 'rsik')"))
+                .hasMessageContaining("pool \"rsik\" does not exist");
+        assertThatThrownBy(() -> execute("ALTER MATERIALIZED VIEW %2$s SET (pool = 'a/b')"))
+                .hasMessageContaining("must be a lowercase letter");
+        assertThatThrownBy(() -> execute("CREATE VIEW plain WITH (pool = 'risk') AS SELECT 1"))
+                .hasMessageContaining("not supported");
+    }
+
+    /** Runs {@code action} at timestamps that the pool {@code risk} skips. */
+    private void runWhilePaused(Runnable action) {
+        CompletableFuture<Void> pause = new CompletableFuture<>();
+        CompletableFuture<Void> release = new CompletableFuture<>();
+        WORKERS_BY_POOL.get("risk").getScheduler().execute(() -> {
+            pause.complete(null);
+            release.join();
+        });
+        try {
+            pause.join();
+            Gateway gateway = cluster.gateways.getFirst();
+            long pauseTimestamp = gateway.fetchStrictSnapshot().join().timestamp();
+            TestCluster.waitUntil(() -> gateway.getPublishedTimestamp() > pauseTimestamp + 500);
+            action.run();
+        } finally {
+            release.complete(null);
+        }
+    }
+
+    private static int countChanges(List<ChangeEvent> events, String viewName) {
+        return events.stream()
+                .mapToInt(event -> event.getChanges(viewName).getRowCount())
+                .sum();
+    }
+
+    private static String getPool(String viewName) {
+        Catalog catalog = cluster.gateways.getFirst().getCachedCatalog();
+        return catalog.getPlacement(catalog.getRelation(viewName).id()).pool();
+    }
+
+    private void execute(String template) {
+        client.execute(template.formatted(table, view));
+    }
+
+    private Object queryValue(String template) {
+        return client.query(template.formatted(table, view)).getValue(0, 0);
+    }
+}
