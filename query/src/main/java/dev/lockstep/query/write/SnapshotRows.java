@@ -86,7 +86,7 @@ final class SnapshotRows implements StoredRows {
             BitSet predicateColumns = Expressions.getReferencedColumns(rule.predicate());
             if (index >= firstRuleIndex) {
                 boolean isLocal = predicateColumns.intersects(assignedColumns)
-                        || !ExpressionCosts.hasBoundedCost(rule.predicate());
+                        || !ExpressionCosts.hasBoundedScanCost(rule.predicate());
                 predicates.add(isLocal ? Expressions.TRUE : rule.predicate());
             }
             for (RowRule.Assignment assignment : rule.assignments()) {

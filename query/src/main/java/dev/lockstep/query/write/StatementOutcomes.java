@@ -81,7 +81,7 @@ final class StatementOutcomes implements AutoCloseable {
     /** Notes which clauses of a statement's rule have no bounded cost. See {@link RowRule#hasBoundedAssignments} for {@code hasOneRow}. */
     void registerRule(PendingStatement statement, RowRule rule, boolean hasOneRow) {
         costlyAssignments.set(statement.index, !rule.hasBoundedAssignments(hasOneRow));
-        costlyPredicates.set(statement.index, !ExpressionCosts.hasBoundedCost(rule.predicate()));
+        costlyPredicates.set(statement.index, !ExpressionCosts.hasBoundedScanCost(rule.predicate()));
         if (costlyAssignments.get(statement.index) || costlyPredicates.get(statement.index)) {
             predictor.markUnboundedCost(statement.table);
         }
