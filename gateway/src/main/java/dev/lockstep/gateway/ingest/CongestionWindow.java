@@ -16,10 +16,12 @@ final class CongestionWindow {
     private static final long MAX_TARGET_MILLIS = 3_000;
     private static final int FIXED_COST_FACTOR = 3;
     private static final int PROBE_DIVISOR = 8;
-    private static final int CYCLE_ROUND_COUNT = 16;
+    private static final int CYCLE_ROUND_COUNT = 32;
     private static final int FIRST_PROBE_ROUND = 3;
 
-    private static final int PROBE_ROUND_COUNT = 2;
+    
+/** The first few also wait for the timestamps that the sequencers have issued ahead of slow workers. */
+private static final int PROBE_ROUND_COUNT = 8;
 
     private long sizeBytes = INITIAL_BYTES;
     private long targetMillis = MIN_TARGET_MILLIS;
@@ -61,7 +63,7 @@ final class CongestionWindow {
     private void finishRound(long roundMillis) {
         if (isProbe(roundNumber - 1)) {
             minProbeMillis = isProbe(roundNumber - 2) ? Math.min(minProbeMillis, roundMillis) : roundMillis;
-            targetMillis = Math.clamp(FIXED_COST_FACTOR * minProbeMillis, MIN_TARGET_MILLIS, MAX_TARGET_MILLIS);
+            if (!isProbe(roundNumber)) { targetMillis = Math.clamp(FIXED_COST_FACTOR * minProbeMillis, MIN_TARGET_MILLIS, MAX_TARGET_MILLIS); }
         } else if (roundNumber > firstSaturatedRound) {
             long scaledBytes = Math.clamp(roundBytes * targetMillis / roundMillis, sizeBytes / 2, 2 * sizeBytes);
             sizeBytes = Math.clamp(scaledBytes, MIN_BYTES, MAX_BYTES);
