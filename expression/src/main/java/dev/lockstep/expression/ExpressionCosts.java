@@ -19,8 +19,9 @@ public final class ExpressionCosts {
 
     private static final int NODE_BYTES = 48;
     private static final int MAX_BOUNDED_SIZE_BYTES = 4096;
-private static final int MAX_SCANNED_DIGIT_COUNT = 100;
-private static final Set<ScalarFunction> EXACT_ARITHMETIC = Set.of(ScalarFunction.ADD, ScalarFunction.SUBTRACT, ScalarFunction.MULTIPLY, ScalarFunction.NEGATE);
+    private static final int MAX_SCANNED_DIGIT_COUNT = 100;
+    private static final Set<ScalarFunction> EXACT_ARITHMETIC =
+            Set.of(ScalarFunction.ADD, ScalarFunction.SUBTRACT, ScalarFunction.MULTIPLY, ScalarFunction.NEGATE);
 
     /** Functions that take at most one pass over operands of any length. */
     private static final Set<ScalarFunction> SINGLE_PASS_FUNCTIONS = Set.of(
@@ -59,28 +60,36 @@ private static final Set<ScalarFunction> EXACT_ARITHMETIC = Set.of(ScalarFunctio
     }
 
     /** Like {@link #hasBoundedCost}, whose answer logged writes depend on, but also true of sums and products of numbers with a declared precision. */
-public static boolean hasBoundedScanCost(Expression predicate) {
-return estimateSizeBytes(predicate) <= MAX_BOUNDED_SIZE_BYTES && !Expressions.containsNode(predicate, node -> isUnboundedNode(node) && estimateDigitCount(node) > MAX_SCANNED_DIGIT_COUNT);
-}
+    public static boolean hasBoundedScanCost(Expression predicate) {
+        return estimateSizeBytes(predicate) <= MAX_BOUNDED_SIZE_BYTES
+                && !Expressions.containsNode(
+                        predicate, node -> isUnboundedNode(node) && estimateDigitCount(node) > MAX_SCANNED_DIGIT_COUNT);
+    }
 
-/** Returns an upper bound for a number and its intermediate results, or more than {@link #MAX_SCANNED_DIGIT_COUNT}. */
-private static int estimateDigitCount(Expression node) {
-DataType type = node.type();
-int unknownCount = MAX_SCANNED_DIGIT_COUNT + 1;
-if (!type.isFixedPoint()) { return unknownCount; }
-int operandCount = node.getChildren().stream().mapToInt(ExpressionCosts::estimateDigitCount).sum();
-return switch (node) {
-case Expression.Literal(Number value, DataType _) -> value.toString().length() + Math.abs(type.scale());
-case Expression.ColumnReference _ when type.isInteger() -> FixedPoint.MAX_LONG_DIGITS + 1;
-case Expression.ColumnReference _ when type.precision() != DataType.UNSPECIFIED -> type.precision() + Math.abs(type.scale());
-case Expression.Cast _ -> operandCount + Math.abs(type.scale());
-case Expression.Call call when EXACT_ARITHMETIC.contains(call.function()) -> operandCount;
-default -> unknownCount;
-};
-}
+    /** Returns an upper bound for a number and its intermediate results, or more than {@link #MAX_SCANNED_DIGIT_COUNT}. */
+    private static int estimateDigitCount(Expression node) {
+        DataType type = node.type();
+        int unknownCount = MAX_SCANNED_DIGIT_COUNT + 1;
+        if (!type.isFixedPoint()) {
+            return unknownCount;
+        }
+        int operandCount = node.getChildren().stream()
+                .mapToInt(ExpressionCosts::estimateDigitCount)
+                .sum();
+        return switch (node) {
+            case Expression.Literal(Number value, DataType _) ->
+                value.toString().length() + Math.abs(type.scale());
+            case Expression.ColumnReference _ when type.isInteger() -> FixedPoint.MAX_LONG_DIGITS + 1;
+            case Expression.ColumnReference _
+            when type.precision() != DataType.UNSPECIFIED -> type.precision() + Math.abs(type.scale());
+            case Expression.Cast _ -> operandCount + Math.abs(type.scale());
+            case Expression.Call call when EXACT_ARITHMETIC.contains(call.function()) -> operandCount;
+            default -> unknownCount;
+        };
+    }
 
-/**
- * Returns whether {@code node} is a call whose work or result can be far larger than its operands. The answer decides whether a backfill
+    /**
+     * Returns whether {@code node} is a call whose work or result can be far larger than its operands. The answer decides whether a backfill
      * activates in its first timestamp, so a change needs a new semantics revision.
      */
     public static boolean isExpensiveCall(Expression node) {

@@ -35,7 +35,7 @@ class SuspendedViewTest {
             insertNumbers(100_000);
             TestCluster.waitUntil(() -> events.getLast().getErrors().containsKey(view));
             assertThatThrownBy(() -> client.query("SELECT * FROM " + view))
-                    .hasMessageContaining("max_excess_cpu=400 ms");
+                    .hasMessageContainingAll("max_excess_cpu=400 ms", "WITH (pool = ");
             assertThat(client.query("SELECT count(*) FROM " + table).getValue(0, 0))
                     .isEqualTo(100_000L);
             assertThat(cluster.createHttpClient(0).get("/v1/status").toString())

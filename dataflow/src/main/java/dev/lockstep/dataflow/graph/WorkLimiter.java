@@ -51,6 +51,9 @@ public final class WorkLimiter {
     /** The share of the time that a view's slow timestamps may take. It is below 1, so that a backlog or a catch-up ends. */
     private static final double MAX_TIME_SHARE = 0.75;
 
+    private static final String POOL_HINT =
+            " (a pool has no such limit: CREATE MATERIALIZED VIEW ... WITH (pool = 'NAME'), or ALTER MATERIALIZED VIEW ... SET (pool = 'NAME'))";
+
     private static final long MAX_DEBT_MILLIS = 1_500;
     private static final int MIN_SLOW_STEP_COUNT = 3;
 
@@ -167,7 +170,7 @@ public final class WorkLimiter {
         if (excessNanos > MAX_EXCESS_NANOS) {
             proposer.suggestFailure(
                     List.of(operator),
-                    "at one timestamp its %s operator took %d ms more CPU time than its input and its state allow, above max_excess_cpu=%d ms"
+                    "at one timestamp its %s operator took %d ms more CPU time than its input and its state allow, above max_excess_cpu=%d ms%s"
                             .formatted(
                                     operator.getContext()
                                             .getNode()
@@ -175,7 +178,8 @@ public final class WorkLimiter {
                                             .getClass()
                                             .getSimpleName(),
                                     excessNanos / MILLI_NANOS,
-                                    MAX_EXCESS_NANOS / MILLI_NANOS));
+                                    MAX_EXCESS_NANOS / MILLI_NANOS,
+                                    POOL_HINT));
         }
         return excessNanos > MAX_EXCESS_NANOS;
     }
@@ -230,8 +234,8 @@ public final class WorkLimiter {
         if (!suspended.isEmpty()) {
             proposer.suggestFailure(
                     suspended,
-                    "it cannot keep up: at %d recent timestamps its CPU time exceeded what their changes allow by max_excess_cpu=%d ms"
-                            .formatted(slowCount, MAX_EXCESS_NANOS / MILLI_NANOS));
+                    "it cannot keep up: at %d recent timestamps its CPU time exceeded what their changes allow by max_excess_cpu=%d ms%s"
+                            .formatted(slowCount, MAX_EXCESS_NANOS / MILLI_NANOS, POOL_HINT));
         }
     }
 

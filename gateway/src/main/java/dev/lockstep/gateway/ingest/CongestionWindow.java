@@ -19,9 +19,8 @@ final class CongestionWindow {
     private static final int CYCLE_ROUND_COUNT = 32;
     private static final int FIRST_PROBE_ROUND = 3;
 
-    
-/** The first few also wait for the timestamps that the sequencers have issued ahead of slow workers. */
-private static final int PROBE_ROUND_COUNT = 8;
+    /** The first few also wait for the timestamps that the sequencers have issued ahead of slow workers. */
+    private static final int PROBE_ROUND_COUNT = 8;
 
     private long sizeBytes = INITIAL_BYTES;
     private long targetMillis = MIN_TARGET_MILLIS;
@@ -63,7 +62,9 @@ private static final int PROBE_ROUND_COUNT = 8;
     private void finishRound(long roundMillis) {
         if (isProbe(roundNumber - 1)) {
             minProbeMillis = isProbe(roundNumber - 2) ? Math.min(minProbeMillis, roundMillis) : roundMillis;
-            if (!isProbe(roundNumber)) { targetMillis = Math.clamp(FIXED_COST_FACTOR * minProbeMillis, MIN_TARGET_MILLIS, MAX_TARGET_MILLIS); }
+            if (!isProbe(roundNumber)) {
+                targetMillis = Math.clamp(FIXED_COST_FACTOR * minProbeMillis, MIN_TARGET_MILLIS, MAX_TARGET_MILLIS);
+            }
         } else if (roundNumber > firstSaturatedRound) {
             long scaledBytes = Math.clamp(roundBytes * targetMillis / roundMillis, sizeBytes / 2, 2 * sizeBytes);
             sizeBytes = Math.clamp(scaledBytes, MIN_BYTES, MAX_BYTES);
