@@ -26,6 +26,10 @@
       <groupId>com.fasterxml.jackson.core</groupId>
       <artifactId>jackson-databind</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.apache.avro</groupId>
+      <artifactId>avro</artifactId>
+    </dependency>
     <!-- The compiler warns about pgjdbc's annotations without their classes. -->
     <dependency>
       <groupId>org.checkerframework</groupId>

@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,7 +35,7 @@ final class KafkaBroker {
     private final int proxyPort = ReservedPorts.reservePort();
     private final Path certificateDirectory =
             Files.createTempDirectory(Path.of("target").toAbsolutePath(), "kafka-tls");
-    private Process process;
+    private final JavaServer server;
 
     KafkaBroker(Path directory) throws Exception {
         this(directory, ReservedPorts.reservePort(), ReservedPorts.reservePort());
@@ -87,13 +86,13 @@ final class KafkaBroker {
                         certificateDirectory,
                         ClusterCertificates.AUTHORITY_FILE));
         if (!Files.exists(directory.resolve("meta.properties"))) {
-            LockstepCommand.runProgram(createCommand(
+            LockstepCommand.runProgram(JavaServer.createCommand(
                     "kafka.tools.StorageTool",
                     "format",
                     "--cluster-id=" + Uuid.randomUuid(),
                     "--config=" + configurationFile));
         }
-        startProcess();
+        server = new JavaServer(directory.resolve("broker.log"), "kafka.Kafka", configurationFile.toString());
     }
 
     String getAddress() {
@@ -123,14 +122,11 @@ final class KafkaBroker {
     }
 
     void startProcess() throws IOException {
-        process = new ProcessBuilder(createCommand("kafka.Kafka", configurationFile.toString()))
-                .redirectErrorStream(true)
-                .redirectOutput(directory.resolve("broker.log").toFile())
-                .start();
+        server.startProcess();
     }
 
-    void killProcess() throws InterruptedException {
-        process.destroyForcibly().waitFor();
+    void killProcess() {
+        server.killProcess();
     }
 
     Path getDirectory() {
@@ -168,16 +164,5 @@ final class KafkaBroker {
                         "earliest"),
                 new StringDeserializer(),
                 new StringDeserializer());
-    }
-
-    private static List<String> createCommand(String... arguments) {
-        List<String> command = new ArrayList<>(List.of(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-Xmx512m",
-                "-XX:ActiveProcessorCount=2",
-                "-cp",
-                System.getProperty("java.class.path")));
-        command.addAll(List.of(arguments));
-        return command;
     }
 }

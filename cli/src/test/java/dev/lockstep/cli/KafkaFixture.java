@@ -4,6 +4,8 @@ import static dev.lockstep.cli.Database.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.util.Map;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Timeout;
@@ -32,6 +34,12 @@ abstract class KafkaFixture {
 
     static String getServerOption() {
         return "bootstrap_servers = '%s'".formatted(broker.getAddress());
+    }
+
+    static void sendRecord(String topic, String key, String value) throws Exception {
+        try (var producer = broker.createProducer(Map.of())) {
+            producer.send(new ProducerRecord<>(topic, key, value)).get();
+        }
     }
 
     static void waitForState(String name, String expectedState) throws InterruptedException {

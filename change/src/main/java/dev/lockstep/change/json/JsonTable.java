@@ -16,12 +16,13 @@ import dev.lockstep.expression.text.TextInput;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Converts the JSON values of one table's columns and puts them into a {@link ChangeDraft}. */
-final class JsonTable {
+public final class JsonTable {
     private static final int MAX_MESSAGE_VALUE_LENGTH = 100;
 
-    final ChangeDraft draft;
+    public final ChangeDraft draft;
 
     private final TableDefinition table;
 
@@ -31,7 +32,7 @@ final class JsonTable {
 
     private byte[] asciiScratch = new byte[64];
 
-    JsonTable(TargetTable target, ChangeSegmentBuilder builder) {
+    public JsonTable(TargetTable target, ChangeSegmentBuilder builder) {
         this.table = target.definition();
 
         this.draft = new ChangeDraft(table, target::defaults, builder);
@@ -48,14 +49,18 @@ final class JsonTable {
     }
 
     /** Matches a name exactly, or else in lower case, as SQL folds an unquoted name. */
-    int getColumnIndex(String name) {
+    public @Nullable Integer findColumnIndex(String name) {
         Integer index = indexesByName.get(name);
-        index = index != null ? index : indexesByName.get(name.toLowerCase(Locale.ROOT));
+        return index != null ? index : indexesByName.get(name.toLowerCase(Locale.ROOT));
+    }
+
+    int getColumnIndex(String name) {
+        Integer index = findColumnIndex(name);
         return index != null ? index : table.getColumnIndex(name);
     }
 
     /** Puts the scalar with this token type and text. */
-    void putValue(ChangeDraft.Role role, int column, JsonToken token, char[] text, int offset, int length) {
+    public void putValue(ChangeDraft.Role role, int column, JsonToken token, char[] text, int offset, int length) {
         long word;
         try {
             word = convertValue(role, types[column], token, text, offset, length);

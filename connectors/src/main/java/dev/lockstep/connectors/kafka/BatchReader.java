@@ -39,11 +39,11 @@ final class BatchReader {
     /** After this much, the rest of a response is fetched again, so that other partitions and the status get their turn. */
     private static final int MAX_DECOMPRESSED_BYTES = 4 << 20;
 
-    private final RecordApplier applier;
+    private final RecordHandler handler;
     private final BufferSupplier buffers = BufferSupplier.create();
 
-    BatchReader(RecordApplier applier) {
-        this.applier = applier;
+    BatchReader(RecordHandler handler) {
+        this.handler = handler;
     }
 
     /** Throws if the fetch has failed or shows a gap. */
@@ -84,6 +84,9 @@ final class BatchReader {
                 passUnreadableBatch(cursor, batch);
             } else {
                 decompressedBytes += applyRecords(cursor, batch);
+                if (!handler.hasCapacity(cursor)) {
+                    break;
+                }
                 cursor.passDeletedOffsets(batch.nextOffset());
             }
             if (decompressedBytes > MAX_DECOMPRESSED_BYTES) {
@@ -103,7 +106,7 @@ final class BatchReader {
     private long applyRecords(PartitionCursor cursor, RecordBatch batch) {
         long sizeBytes = 0;
         try (CloseableIterator<Record> records = batch.streamingIterator(buffers, MAX_RECORD_BYTES)) {
-            while (records.hasNext()) {
+            while (handler.hasCapacity(cursor) && records.hasNext()) {
                 Record record = records.next();
                 sizeBytes += record.sizeInBytes();
                 applyRecord(cursor, batch, record);
@@ -157,14 +160,17 @@ final class BatchReader {
     private void applyRecord(PartitionCursor cursor, RecordBatch batch, Record record) {
         byte[] value = record.hasValue() ? Utils.toArray(record.value()) : null;
         long fingerprint = computeFingerprint(batch, record.timestamp(), requireNonNullElse(value, new byte[0]));
-        cursor.readRecord(record.offset(), fingerprint, () -> applier.addRecord(cursor, value));
+        cursor.readRecord(
+                record.offset(),
+                fingerprint,
+                () -> handler.addRecord(cursor, Utils.toNullableArray(record.key()), value));
     }
 
     private void rejectRecord(PartitionCursor cursor, RecordBatch batch, long offset, String error) {
         cursor.readRecord(
                 offset,
                 computeFingerprint(batch, batch.maxTimestamp(), new byte[0]),
-                () -> applier.rejectRecord(cursor, error));
+                () -> handler.rejectRecord(cursor, error));
     }
 
     private static ConnectorException createBatchError(PartitionCursor cursor, RecordBatch batch, String error) {

@@ -1,5 +1,6 @@
 package dev.lockstep.connectors.kafka;
 
+import dev.lockstep.connectors.kafka.format.RecordFormat;
 import dev.lockstep.connectors.runtime.Connector;
 import dev.lockstep.connectors.runtime.ConnectorContext;
 import dev.lockstep.connectors.runtime.ConnectorException;
@@ -7,6 +8,9 @@ import dev.lockstep.connectors.runtime.IntervalTimer;
 import dev.lockstep.connectors.source.SourceState;
 import dev.lockstep.connectors.source.SourceWriter;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
@@ -16,7 +20,7 @@ import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.utils.Utils;
 
 /**
- * Applies each record of a topic as one transaction, in the order of its partition. The position of a partition is the
+ * Applies each record of a topic as one transaction, in the order of its partition, or else the upstream transactions of several topics. The position of a partition is the
  * offset of its next record.
  */
 public final class KafkaSource implements Connector {
@@ -36,7 +40,8 @@ public final class KafkaSource implements Connector {
 
     @Override
     public void runAttempt() throws InterruptedException {
-        try (SourceWriter writer = SourceWriter.open(context)) {
+        try (SourceWriter writer = SourceWriter.open(context);
+                RecordFormat format = new RecordFormat(context)) {
             reportStoppedPosition(writer);
             String configuredServers = context.getOption("bootstrap_servers");
             String servers = configuredServers;
@@ -44,7 +49,7 @@ public final class KafkaSource implements Connector {
             while (!Thread.currentThread().isInterrupted()) {
                 IntervalTimer stableTimer = new IntervalTimer(STABLE_INTERVAL);
                 try {
-                    readFromLeaders(servers, writer);
+                    readFromLeaders(servers, writer, format);
                 } catch (LeaderChangeException change) {
                     Node broker = change.getInformedBroker();
                     servers = broker == null ? configuredServers : Utils.formatAddress(broker.host(), broker.port());
@@ -76,37 +81,44 @@ public final class KafkaSource implements Connector {
         }
     }
 
-    private void readFromLeaders(String bootstrapServers, SourceWriter writer) {
+    private void readFromLeaders(String bootstrapServers, SourceWriter writer, RecordFormat format) {
         SourceState state = new SourceState(context, writer);
+        List<String> topics = new ArrayList<>(context.getDefinition().getListOption("topic"));
+        topics.addAll(context.getDefinition().getListOption("transaction_topic"));
+        RecordHandler handler = topics.size() == 1
+                ? new RecordApplier(context, writer, state, format)
+                : new TransactionAssembler(context, writer, state, format);
         Map<String, Object> settings = KafkaSettings.createClientSettings(context, bootstrapServers);
         try (Admin admin = Admin.create(settings);
                 BrokerClient metadataClient = new BrokerClient(settings);
                 BrokerClient fetchClient = new BrokerClient(settings)) {
             TopicReader reader = new TopicReader(
                     context,
-                    new TopicMetadata(admin, context.getOption("topic")),
+                    new TopicMetadata(admin, topics),
                     fetchClient,
                     () -> new BrokerClient(settings),
-                    writer);
+                    writer,
+                    handler);
             if (state.isGapAccepted()) {
-                reader.acceptGap(state::revealTables);
+                reader.acceptGap(handler::endGap);
             }
             try {
                 reader.startReading();
-                copyRecords(reader, metadataClient, writer);
+                copyRecords(reader, metadataClient, writer, handler);
             } catch (GapException gap) {
                 throw state.saveGap(reader.commitLosses(gap));
             }
         }
     }
 
-    private void copyRecords(TopicReader reader, BrokerClient metadataClient, SourceWriter writer) {
+    private void copyRecords(
+            TopicReader reader, BrokerClient metadataClient, SourceWriter writer, RecordHandler handler) {
         IntervalTimer progressTimer = new IntervalTimer(PROGRESS_INTERVAL);
         try (WatermarkTracker watermarks = new WatermarkTracker(
                 reader, metadataClient, context.getCluster().gateway()::getPublishedTimestamp)) {
             while (!Thread.currentThread().isInterrupted()) {
                 reader.applyRecords();
-                writer.commitCurrentAsOf(watermarks.pollReachedTimestamp());
+                handler.commitCurrentAsOf(watermarks.pollReachedTimestamp());
                 if (progressTimer.restartIfElapsed() && !reader.isAtMalformedRecord()) {
                     context.reportPosition(formatOffsets(writer.getSavedPositions()));
                 }
@@ -118,10 +130,10 @@ public final class KafkaSource implements Connector {
     /** Uses the syntax of the option {@code start_offsets}. */
     static String formatOffsets(Map<String, Long> positions) {
         return positions.keySet().stream()
-                .filter(name -> name.matches("\\d+"))
-                .map(Integer::parseInt)
-                .sorted()
-                .map(partition -> partition + ":" + positions.get(partition.toString()))
+                .filter(name -> name.matches("([\\w.-]+/)?\\d+"))
+                .sorted(Comparator.comparing((String name) -> name.substring(0, name.indexOf('/') + 1))
+                        .thenComparingInt(name -> Integer.parseInt(name.substring(name.indexOf('/') + 1))))
+                .map(name -> name + ":" + positions.get(name))
                 .collect(Collectors.joining(","));
     }
 }

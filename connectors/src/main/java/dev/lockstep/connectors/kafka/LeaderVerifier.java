@@ -3,7 +3,6 @@ package dev.lockstep.connectors.kafka;
 import dev.lockstep.connectors.runtime.IntervalTimer;
 import java.time.Duration;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.common.Node;
@@ -15,7 +14,7 @@ import org.apache.kafka.common.requests.MetadataResponse;
  * Confirms that the leaders which the source reads are still the leaders. A broker that has lost its controller keeps answering
  * with its old metadata and end offsets. Its successor is one of the other replicas, so those are asked for their epochs.
  */
-record LeaderVerifier(BrokerClient client, String topicName) {
+record LeaderVerifier(BrokerClient client) {
     /** Includes the handshakes of TCP, TLS and SASL, which take about 10 round trips. */
     private static final Duration TIMEOUT = Duration.ofSeconds(8);
 
@@ -34,7 +33,8 @@ record LeaderVerifier(BrokerClient client, String topicName) {
         Set<Node> unanswered = new HashSet<>();
         for (Node broker : topic.followers()) {
             if (!client.isPending(broker)) {
-                client.addRequest(broker, new MetadataRequest.Builder(List.of(topicName), false));
+                client.addRequest(
+                        broker, new MetadataRequest.Builder(topic.ids().keySet().asList(), false));
                 unanswered.add(broker);
             }
         }
@@ -51,23 +51,24 @@ record LeaderVerifier(BrokerClient client, String topicName) {
         return isConfirmed && unanswered.isEmpty();
     }
 
-    /** Returns false if the request has failed, or the broker does not know the topic. */
+    /** Returns false if the request has failed, or the broker does not know a topic. */
     private static boolean compareEpochs(
             BrokerClient.Response response, TopicMetadata.Description topic, Map<TopicPartition, Integer> epochs) {
         if (!(response.body() instanceof MetadataResponse body)) {
             return false;
         }
+        int knownCount = 0;
         for (MetadataResponse.TopicMetadata metadata : body.topicMetadata()) {
-            if (metadata.topicId().equals(topic.id())) {
+            if (metadata.topicId().equals(topic.ids().get(metadata.topic()))) {
                 for (MetadataResponse.PartitionMetadata partition : metadata.partitionMetadata()) {
                     Integer epoch = epochs.get(partition.topicPartition);
                     if (epoch == null || (epoch >= 0 && partition.leaderEpoch.orElse(epoch) > epoch)) {
                         throw new LeaderChangeException(response.broker());
                     }
                 }
-                return true;
+                knownCount++;
             }
         }
-        return false;
+        return knownCount == topic.ids().size();
     }
 }

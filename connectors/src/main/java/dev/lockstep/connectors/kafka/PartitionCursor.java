@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.lockstep.connectors.kafka.GapException.Reason;
-import dev.lockstep.connectors.source.SourceWriter;
+import dev.lockstep.connectors.source.PositionStore;
 import java.util.Optional;
 import org.apache.kafka.common.TopicPartition;
 
@@ -17,7 +17,7 @@ final class PartitionCursor {
     static final String RECORDS_DELETIONS_NAME = "records_deletions";
 
     private final TopicPartition partition;
-    private final SourceWriter writer;
+    private final PositionStore writer;
     private final GroupOffsets groupOffsets;
     private final boolean allowsCompaction;
 
@@ -44,6 +44,7 @@ final class PartitionCursor {
     /** The offset of the last malformed record at which the source has stopped. */
     private final String malformedOffsetName;
 
+    private PositionStore positions;
     /** The next offset to examine. It precedes the position until the last record is read again. */
     private long readOffset;
 
@@ -60,16 +61,18 @@ final class PartitionCursor {
 
     PartitionCursor(
             TopicPartition partition,
-            SourceWriter writer,
+            String offsetName,
+            PositionStore writer,
             GroupOffsets groupOffsets,
             boolean allowsCompaction,
             boolean isDryRun) {
         this.partition = partition;
         this.writer = writer;
+        this.positions = writer;
         this.groupOffsets = groupOffsets;
         this.allowsCompaction = allowsCompaction;
         this.isDryRun = isDryRun;
-        offsetName = getOffsetName(partition);
+        this.offsetName = offsetName;
         fingerprintName = "fingerprint of " + offsetName;
         skippedCountName = "skipped count of " + offsetName;
         acceptedOffsetName = "accepted offset of " + offsetName;
@@ -79,11 +82,12 @@ final class PartitionCursor {
     }
 
     PartitionCursor createDryRun() {
-        return new PartitionCursor(partition, writer, groupOffsets, allowsCompaction, true);
+        return new PartitionCursor(partition, offsetName, writer, groupOffsets, allowsCompaction, true);
     }
 
-    static String getOffsetName(TopicPartition partition) {
-        return Integer.toString(partition.partition());
+    /** Makes the cursor read ahead of the writer: it commits to queue, whose owner passes the positions on. */
+    void deferPositions(PositionStore queue) {
+        positions = queue;
     }
 
     TopicPartition getPartition() {
@@ -107,7 +111,7 @@ final class PartitionCursor {
         if (getLastRecordOffset() < firstOffset && hasLostGroupOffset()) {
             throw new GapException(Reason.GROUP_OFFSET_LOST, partition);
         }
-        boolean hasFingerprint = writer.getPosition(fingerprintName) != null;
+        boolean hasFingerprint = positions.getPosition(fingerprintName) != null;
         if (!hasFingerprint) {
             // A log that had deleted the record before the position, and now has that offset, may have been refilled.
             if (isDeletionRecorded() && getLastRecordOffset() >= firstOffset) {
@@ -122,7 +126,7 @@ final class PartitionCursor {
             return;
         }
         isVerified = getLastRecordOffset() < firstOffset;
-        if (isVerified && writer.getPosition(RECORDS_DELETIONS_NAME) == null) {
+        if (isVerified && positions.getPosition(RECORDS_DELETIONS_NAME) == null) {
             recordFirstOffset(firstOffset);
         }
         if (isVerified && !isDeletionRecorded()) {
@@ -140,8 +144,8 @@ final class PartitionCursor {
         }
         fetchedFirstOffset = firstOffset;
         if (groupOffsets.isAcknowledged(partition, getDeletedEndOffset()) && !isGroupOffsetRecorded()) {
-            writer.putPosition(deletedOffsetName, getLastRecordOffset());
-            writer.commitTransaction(groupOffsetName, getDeletedEndOffset());
+            positions.putPosition(deletedOffsetName, getLastRecordOffset());
+            positions.commitTransaction(groupOffsetName, getDeletedEndOffset());
         }
     }
 
@@ -152,7 +156,7 @@ final class PartitionCursor {
 
     /** Verifies an applied record, or commits a new one with what {@code applier} adds to the open transaction. */
     void readRecord(long offset, long fingerprint, Runnable applier) {
-        Long lastFingerprint = writer.getPosition(fingerprintName);
+        Long lastFingerprint = positions.getPosition(fingerprintName);
         if (offset < readOffset) {
             // A fetch returns whole batches, so it may include a last record that precedes the log's start.
             if (lastFingerprint != null && offset == getLastRecordOffset() && fingerprint != lastFingerprint) {
@@ -182,7 +186,8 @@ final class PartitionCursor {
         if (endOffset <= readOffset) {
             return;
         }
-        long requiredOffset = Math.max(getNextOffset(), requireNonNullElse(writer.getPosition(acceptedOffsetName), 0L));
+        long requiredOffset =
+                Math.max(getNextOffset(), requireNonNullElse(positions.getPosition(acceptedOffsetName), 0L));
         if (!allowsCompaction && endOffset > requiredOffset) {
             throw new GapException(isVerified ? Reason.UNREAD_COMPACTED : Reason.LAST_AND_UNREAD_COMPACTED, partition);
         }
@@ -199,7 +204,7 @@ final class PartitionCursor {
      */
     void passUnreadableOffsets(long endOffset, long fingerprint) {
         if (endOffset > readOffset) {
-            Long lastFingerprint = writer.getPosition(fingerprintName);
+            Long lastFingerprint = positions.getPosition(fingerprintName);
             if (lastFingerprint == null) {
                 commitRecord(readOffset, fingerprint);
             } else if (!isVerified) {
@@ -216,8 +221,8 @@ final class PartitionCursor {
     /** Commits the position past the offsets without a record that precede {@link #readOffset}. */
     void commitSkip() {
         if (!isDryRun && readOffset > getNextOffset()) {
-            writer.putPosition(skippedCountName, readOffset - getLastRecordOffset() - 1);
-            writer.commitTransaction(offsetName, readOffset);
+            positions.putPosition(skippedCountName, readOffset - getLastRecordOffset() - 1);
+            positions.commitTransaction(offsetName, readOffset);
         }
     }
 
@@ -225,12 +230,12 @@ final class PartitionCursor {
     void commitMalformedRecord() {
         commitSkip();
         if (!isAtMalformedRecord()) {
-            writer.commitTransaction(malformedOffsetName, readOffset);
+            positions.commitTransaction(malformedOffsetName, readOffset);
         }
     }
 
     boolean isAtMalformedRecord() {
-        return Long.valueOf(getNextOffset()).equals(writer.getPosition(malformedOffsetName));
+        return Long.valueOf(getNextOffset()).equals(positions.getPosition(malformedOffsetName));
     }
 
     boolean isPositionVerified() {
@@ -243,7 +248,7 @@ final class PartitionCursor {
     }
 
     boolean hasReached(long offset) {
-        return isPositionVerified() && getNextOffset() >= offset;
+        return isPositionVerified() && requireNonNull(writer.getPosition(offsetName)) >= offset;
     }
 
     /** Throws if the log of the partition's confirmed leader, which has leaderEpoch, lacks applied records. */
@@ -255,18 +260,18 @@ final class PartitionCursor {
 
     /** Continues at offset from the open transaction on, whatever precedes it. */
     void resumeAt(long offset) {
-        writer.removePosition(fingerprintName);
-        writer.removePosition(skippedCountName);
-        writer.removePosition(deletedOffsetName);
-        writer.removePosition(groupOffsetName);
-        writer.removePosition(malformedOffsetName);
-        writer.removePosition(acceptedOffsetName);
-        writer.putPosition(offsetName, offset);
+        positions.removePosition(fingerprintName);
+        positions.removePosition(skippedCountName);
+        positions.removePosition(deletedOffsetName);
+        positions.removePosition(groupOffsetName);
+        positions.removePosition(malformedOffsetName);
+        positions.removePosition(acceptedOffsetName);
+        positions.putPosition(offsetName, offset);
     }
 
     /** Passes the compacted records before endOffset from the open transaction on. */
     void acceptCompaction(long endOffset) {
-        writer.putPosition(acceptedOffsetName, endOffset);
+        positions.putPosition(acceptedOffsetName, endOffset);
     }
 
     GapException createTruncationError() {
@@ -278,24 +283,24 @@ final class PartitionCursor {
             return;
         }
         if (getSkippedCount() > 0) {
-            writer.removePosition(skippedCountName);
+            positions.removePosition(skippedCountName);
         }
-        writer.putPosition(fingerprintName, fingerprint);
-        writer.commitTransaction(offsetName, offset + 1);
+        positions.putPosition(fingerprintName, fingerprint);
+        positions.commitTransaction(offsetName, offset + 1);
     }
 
     private void recordFirstOffset(long firstOffset) {
         if (getLastRecordOffset() < firstOffset && !isDeletionRecorded()) {
-            writer.commitTransaction(deletedOffsetName, getLastRecordOffset());
+            positions.commitTransaction(deletedOffsetName, getLastRecordOffset());
         }
     }
 
     private boolean isDeletionRecorded() {
-        return Long.valueOf(getLastRecordOffset()).equals(writer.getPosition(deletedOffsetName));
+        return Long.valueOf(getLastRecordOffset()).equals(positions.getPosition(deletedOffsetName));
     }
 
     private boolean isGroupOffsetRecorded() {
-        return Long.valueOf(getLastRecordOffset() + 1).equals(writer.getPosition(groupOffsetName));
+        return Long.valueOf(getLastRecordOffset() + 1).equals(positions.getPosition(groupOffsetName));
     }
 
     private boolean hasLostGroupOffset() {
@@ -306,17 +311,17 @@ final class PartitionCursor {
     }
 
     private Optional<Integer> getLastEpoch() {
-        return Optional.ofNullable(writer.getPosition(fingerprintName))
+        return Optional.ofNullable(positions.getPosition(fingerprintName))
                 .map(fingerprint -> (int) (fingerprint >> Integer.SIZE))
                 .filter(epoch -> epoch >= 0);
     }
 
     long getNextOffset() {
-        return requireNonNull(writer.getPosition(offsetName));
+        return requireNonNull(positions.getPosition(offsetName));
     }
 
     private long getSkippedCount() {
-        return requireNonNullElse(writer.getPosition(skippedCountName), 0L);
+        return requireNonNullElse(positions.getPosition(skippedCountName), 0L);
     }
 
     private long getLastRecordOffset() {

@@ -1,11 +1,17 @@
 package dev.lockstep.connectors.kafka;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.NullNode;
 import dev.lockstep.change.ChangeDraft;
 import dev.lockstep.change.json.JsonTransactionReader;
 import dev.lockstep.change.json.TargetTable;
+import dev.lockstep.connectors.kafka.format.DebeziumChange;
+import dev.lockstep.connectors.kafka.format.RecordDecoder;
+import dev.lockstep.connectors.kafka.format.RecordFormat;
+import dev.lockstep.connectors.kafka.format.RowWriter;
 import dev.lockstep.connectors.runtime.ConnectorContext;
-import dev.lockstep.connectors.runtime.ConnectorException;
 import dev.lockstep.connectors.runtime.Drafts;
+import dev.lockstep.connectors.source.SourceState;
 import dev.lockstep.connectors.source.SourceWriter;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
@@ -20,47 +26,61 @@ import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /** Turns one record into one transaction: its changes, or its row in {@code lockstep.rejected_records}. */
-final class RecordApplier {
+final class RecordApplier implements RecordHandler {
+    /** Adds a record's changes to the open transaction, or throws a LockstepException. */
+    private interface ChangeReader {
+        void addChanges(byte @Nullable [] key, byte @Nullable [] value) throws IOException;
+    }
+
+    private final SourceState state;
     private final ConnectorContext context;
     private final SourceWriter writer;
-    private final JsonTransactionReader reader;
+    private final ChangeReader reader;
     private final ChangeDraft rejectionDraft;
     private final Map<String, TargetTable> tablesByName = new HashMap<>();
 
     /** By partition, the highest offset that had a rejection before this applier's first one there. */
     private final Map<Integer, Long> lastRejectedOffsets = new HashMap<>();
 
-    RecordApplier(ConnectorContext context, SourceWriter writer) {
+    RecordApplier(ConnectorContext context, SourceWriter writer, SourceState state, RecordFormat format) {
+        this.state = state;
         this.context = context;
         this.writer = writer;
         for (CatalogTable table : context.getRelations(CatalogTable.class)) {
             tablesByName.put(table.name(), new TargetTable(table.definition(), table.defaults()));
         }
-        reader = new JsonTransactionReader(writer.getBuilder(), this::resolveTable, writer::sendIfFull);
+        reader = context.getOption("format", "lockstep").equals("lockstep")
+                ? createTransactionReader()
+                : createRowReader(format);
         rejectionDraft = context.getCluster().createDraft(ConnectorTable.REJECTED_RECORDS, writer.getBuilder());
     }
 
-    /** Adds the record that cursor is reading to the open transaction, which the caller commits. */
-    void addRecord(PartitionCursor cursor, byte @Nullable [] value) {
-        String error = "the record has no value";
+    @Override
+    public void addRecord(PartitionCursor cursor, byte @Nullable [] key, byte @Nullable [] value) {
         try {
-            if (value != null && reader.readTransaction(new ByteArrayInputStream(value))) {
-                return;
-            }
+            reader.addChanges(key, value);
         } catch (LockstepException | IOException failure) {
-            error = String.valueOf(failure.getMessage());
+            rejectRecord(cursor, String.valueOf(failure.getMessage()));
         }
-        rejectRecord(cursor, error);
     }
 
-    void rejectRecord(PartitionCursor cursor, String error) {
+    @Override
+    public void commitCurrentAsOf(long timestamp) {
+        writer.commitCurrentAsOf(timestamp);
+    }
+
+    @Override
+    public void endGap() {
+        state.revealTables();
+    }
+
+    @Override
+    public void rejectRecord(PartitionCursor cursor, String error) {
         TopicPartition partition = cursor.getPartition();
         writer.rollBackTransaction();
         if (context.getOption("on_error").equals("stop")) {
             cursor.commitMalformedRecord();
-            throw ConnectorException.createPermanent(
-                    "malformed record at topic=%s partition=%d offset=%d: %s",
-                    partition.topic(), partition.partition(), cursor.getReadOffset(), error);
+            throw RecordHandler.createRecordError(partition, cursor.getReadOffset(), error);
         }
         Drafts.insertRow(
                 rejectionDraft,
@@ -68,6 +88,45 @@ final class RecordApplier {
                 (long) partition.partition(),
                 cursor.getReadOffset(),
                 context.redactSecrets(error) + fetchEarlierErrors(partition.partition(), cursor.getReadOffset()));
+    }
+
+    private ChangeReader createTransactionReader() {
+        JsonTransactionReader transactions =
+                new JsonTransactionReader(writer.getBuilder(), this::resolveTable, writer::sendIfFull);
+        return (_, value) -> {
+            if (value == null || !transactions.readTransaction(new ByteArrayInputStream(value))) {
+                throw RecordDecoder.createError("the record has no value");
+            }
+        };
+    }
+
+    private ChangeReader createRowReader(RecordFormat format) {
+        RecordDecoder decoder = format.createDecoder();
+        RowWriter table =
+                format.createRowWriter(context.getRelations(CatalogTable.class).getFirst(), writer);
+        boolean isDebezium = context.getOption("envelope").equals("debezium");
+        return (key, value) -> {
+            JsonNode decoded = value == null ? NullNode.getInstance() : decoder.decodeBytes(value);
+            if (isDebezium) {
+                addEvent(decoded, key, table);
+            } else if (value == null) {
+                table.deleteKey(key);
+            } else {
+                table.insertRow(decoded);
+            }
+        };
+    }
+
+    /** A null event is the tombstone that follows a delete. */
+    private static void addEvent(JsonNode event, byte @Nullable [] key, RowWriter table) {
+        if (!event.isNull()) {
+            DebeziumChange change = DebeziumChange.parseEvent(event, key);
+            if (change.operation() == DebeziumChange.Operation.TRUNCATE) {
+                throw RecordDecoder.createError(
+                        "a truncation needs transaction_topic, which orders it among the records of other partitions");
+            }
+            change.writeTo(table);
+        }
     }
 
     /** Returns what the row of a reused offset must keep, or an empty string. One applier reads each offset only once. */

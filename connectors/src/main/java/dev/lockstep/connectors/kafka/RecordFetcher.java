@@ -93,11 +93,13 @@ final class RecordFetcher {
             long sizeBytes = 0;
             for (FetchResponseData.FetchableTopicResponse topicResponse :
                     fetched.data().responses()) {
+                boolean isByName = topicResponse.topicId().equals(Uuid.ZERO_UUID);
+                String name = isByName ? topicResponse.topic() : topic.getName(topicResponse.topicId());
                 for (FetchResponseData.PartitionData data : topicResponse.partitions()) {
-                    partitions.put(new TopicPartition(topic.getName(), data.partitionIndex()), data);
+                    partitions.put(new TopicPartition(name, data.partitionIndex()), data);
                     sizeBytes += FetchResponse.recordsSize(data);
                 }
-                needsTopicCheck |= sizeBytes > 0 && topicResponse.topicId().equals(Uuid.ZERO_UUID);
+                needsTopicCheck |= sizeBytes > 0 && isByName;
             }
             long elapsedNanos = System.nanoTime() - requireNonNull(requestNanos.get(response.broker()));
             deliverableBytes.put(
@@ -117,7 +119,7 @@ final class RecordFetcher {
             requests.put(
                     cursor.getPartition(),
                     new FetchRequest.PartitionData(
-                            topic.id(),
+                            topic.getId(cursor.getPartition()),
                             cursor.getReadOffset(),
                             FetchRequest.INVALID_LOG_START_OFFSET,
                             MAX_PARTITION_BYTES,
@@ -125,7 +127,7 @@ final class RecordFetcher {
                                     .filter(epoch -> epoch >= 0),
                             cursor.getUnverifiedEpoch()));
         }
-        short maxVersion = topic.id().equals(Uuid.ZERO_UUID) ? TOPIC_NAME_VERSION : TOPIC_ID_VERSION;
+        short maxVersion = topic.ids().containsValue(Uuid.ZERO_UUID) ? TOPIC_NAME_VERSION : TOPIC_ID_VERSION;
         return FetchRequest.Builder.forConsumer(maxVersion, MAX_WAIT_MILLIS, 1, requests)
                 .isolationLevel(IsolationLevel.READ_COMMITTED)
                 .setMaxBytes(maxBytes);

@@ -12,7 +12,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /** The losses that a gap's message names, saved as positions. ACCEPT GAP passes only these, so any other is a new gap. */
-record SavedGap(SourceWriter writer) {
+record SavedGap(SourceWriter writer, TopicMetadata metadata) {
     private static final String PREFIX = "gap ";
     private static final String TOPIC_ID_NAME = PREFIX + "topic_id";
     private static final String RESUME_OFFSET_PREFIX = PREFIX + "resume offset of ";
@@ -57,10 +57,11 @@ record SavedGap(SourceWriter writer) {
             }
             detailsByReason.computeIfAbsent(loss.reason, _ -> new ArrayList<>()).add(detail);
             if (loss.reason.affectsPosition()) {
-                writer.putPosition(RESUME_OFFSET_PREFIX + loss.partition.partition(), loss.getResumeOffset());
+                writer.putPosition(
+                        RESUME_OFFSET_PREFIX + metadata.formatPartition(loss.partition), loss.getResumeOffset());
             }
             if (loss.reason.isUnreadCompacted()) {
-                writer.putPosition(COMPACTION_END_PREFIX + loss.partition.partition(), loss.endOffset);
+                writer.putPosition(COMPACTION_END_PREFIX + metadata.formatPartition(loss.partition), loss.endOffset);
             }
         }
         writer.commitTransaction(TOPIC_ID_NAME, topicId);
@@ -85,13 +86,13 @@ record SavedGap(SourceWriter writer) {
     /** Returns null unless the message has named a loss at the partition's position. */
     @Nullable
     Long getResumeOffset(TopicPartition partition) {
-        return writer.getPosition(RESUME_OFFSET_PREFIX + partition.partition());
+        return writer.getPosition(RESUME_OFFSET_PREFIX + metadata.formatPartition(partition));
     }
 
     /** Returns the offset before which the message has named compacted records, or null. */
     @Nullable
     Long getCompactionEnd(TopicPartition partition) {
-        return writer.getPosition(COMPACTION_END_PREFIX + partition.partition());
+        return writer.getPosition(COMPACTION_END_PREFIX + metadata.formatPartition(partition));
     }
 
     /** Deletes the losses in the open transaction. */

@@ -2,6 +2,7 @@ package dev.lockstep.connectors.kafka;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
 import dev.lockstep.connectors.runtime.ConnectorException;
 import java.util.Collection;
@@ -18,22 +19,29 @@ import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 
-/** Blocking requests about one topic. */
-record TopicMetadata(Admin admin, String topic) {
+/** Blocking requests about the topics of a source. */
+record TopicMetadata(Admin admin, List<String> topics) {
     /**
-     * One broker's view of the topic.
+     * One broker's view of the topics.
      *
-     * @param id changes when the topic is deleted and created again
+     * @param ids by name; one changes when its topic is deleted and created again
      * @param followers the running brokers that have a replica which they do not lead
      */
-    record Description(Uuid id, Map<TopicPartition, Node> leaders, Set<Node> followers) {
+    record Description(ImmutableMap<String, Uuid> ids, Map<TopicPartition, Node> leaders, Set<Node> followers) {
         long getIdHash() {
-            return id.getMostSignificantBits() ^ id.getLeastSignificantBits();
+            return ids.values().stream()
+                    .mapToLong(id -> id.getMostSignificantBits() ^ id.getLeastSignificantBits())
+                    .sum();
         }
 
-        String getName() {
-            return getPartitions().iterator().next().topic();
+        Uuid getId(TopicPartition partition) {
+            return requireNonNull(ids.get(partition.topic()));
+        }
+
+        String getName(Uuid id) {
+            return Maps.filterValues(ids, id::equals).keySet().iterator().next();
         }
 
         Set<TopicPartition> getPartitions() {
@@ -41,24 +49,40 @@ record TopicMetadata(Admin admin, String topic) {
         }
     }
 
+    /** Returns the name of partition in positions and options: its index, after the topic and a slash if there are several topics. */
+    String formatPartition(TopicPartition partition) {
+        return (topics.size() == 1 ? "" : partition.topic() + "/") + partition.partition();
+    }
+
+    String formatTopics() {
+        return String.join(", ", topics);
+    }
+
     Description fetchDescription() {
-        TopicDescription description = requireNonNull(
-                KafkaFutures.awaitResult(admin.describeTopics(List.of(topic)).allTopicNames())
-                        .get(topic));
+        Map<String, Uuid> ids = new HashMap<>();
         Map<TopicPartition, Node> leaders = new HashMap<>();
         Set<Node> followers = new HashSet<>();
-        for (TopicPartitionInfo info : description.partitions()) {
-            TopicPartition partition = new TopicPartition(topic, info.partition());
-            if (info.leader() == null || info.leader().isEmpty()) {
-                throw ConnectorException.createTransient("partition=%s has no leader", partition);
+        admin.describeTopics(topics).topicNameValues().forEach((topic, result) -> {
+            TopicDescription description;
+            try {
+                description = KafkaFutures.awaitResult(result);
+            } catch (UnknownTopicOrPartitionException _) {
+                throw ConnectorException.createTransient("topic \"%s\" does not exist", topic);
             }
-            leaders.put(partition, info.leader());
-            info.replicas().stream()
-                    .filter(replica ->
-                            !replica.isEmpty() && replica.id() != info.leader().id())
-                    .forEach(followers::add);
-        }
-        return new Description(description.topicId(), leaders, followers);
+            ids.put(topic, description.topicId());
+            for (TopicPartitionInfo info : description.partitions()) {
+                TopicPartition partition = new TopicPartition(topic, info.partition());
+                if (info.leader() == null || info.leader().isEmpty()) {
+                    throw ConnectorException.createTransient("partition=%s has no leader", partition);
+                }
+                leaders.put(partition, info.leader());
+                info.replicas().stream()
+                        .filter(replica -> !replica.isEmpty()
+                                && replica.id() != info.leader().id())
+                        .forEach(followers::add);
+            }
+        });
+        return new Description(ImmutableMap.copyOf(ids), leaders, followers);
     }
 
     /** The latest offsets come with the epochs of the leaders that have answered. */

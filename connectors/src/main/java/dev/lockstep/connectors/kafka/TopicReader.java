@@ -28,7 +28,7 @@ import org.apache.kafka.common.message.FetchResponseData;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Applies a topic's records from the saved positions on, and throws a {@link GapException} if any are missing. It reads from the
+ * Applies the records of a source's topics from the saved positions on, and throws a {@link GapException} if any are missing. It reads from the
  * leaders that it finds at its start, and throws a {@link LeaderChangeException} once they or the partitions have changed.
  */
 final class TopicReader {
@@ -44,6 +44,7 @@ final class TopicReader {
     private final TopicMetadata metadata;
     private final GroupOffsets groupOffsets;
     private final SourceWriter writer;
+    private final RecordHandler handler;
     private final BatchReader batchReader;
     private final TopicMetadata.Description topic;
     private final Map<TopicPartition, Integer> epochs;
@@ -57,14 +58,16 @@ final class TopicReader {
             TopicMetadata metadata,
             BrokerClient fetchClient,
             Supplier<BrokerClient> clientFactory,
-            SourceWriter writer) {
+            SourceWriter writer,
+            RecordHandler handler) {
+        this.handler = handler;
         this.context = context;
         this.metadata = metadata;
         this.writer = writer;
         this.clientFactory = clientFactory;
-        savedGap = new SavedGap(writer);
+        savedGap = new SavedGap(writer, metadata);
         groupOffsets = new GroupOffsets(context, metadata);
-        batchReader = new BatchReader(new RecordApplier(context, writer));
+        batchReader = new BatchReader(handler);
         topic = metadata.fetchDescription();
         epochs = getEpochs(metadata.fetchOffsets(topic.getPartitions(), OffsetSpec.latest()));
         fetcher = new RecordFetcher(fetchClient, topic, epochs, this::fetchUnchangedTopic);
@@ -72,11 +75,17 @@ final class TopicReader {
                 Boolean.parseBoolean(context.getDefinition().options().get("allow_compaction"));
         cursors = Maps.toMap(
                 topic.getPartitions(),
-                partition -> new PartitionCursor(partition, writer, groupOffsets, allowsCompaction, false));
+                partition -> new PartitionCursor(
+                        partition, metadata.formatPartition(partition), writer, groupOffsets, allowsCompaction, false));
     }
 
     /** Passes the losses that the saved gap has named, in one transaction with the changes of tableRevealer. */
     void acceptGap(Runnable tableRevealer) {
+        if (metadata.topics().size() > 1 && isTopicReplaced()) {
+            throw ConnectorException.createPermanent(
+                    "one of the topics %s was replaced, so their transactions no longer match; drop the source, truncate its tables and create it",
+                    metadata.topics());
+        }
         boolean isDescribed = savedGap.describesTopic(topic.getIdHash());
         Map<TopicPartition, PartitionCursor> verifiedCursors = Map.of();
         if (isDescribed && !isTopicReplaced()) {
@@ -130,7 +139,7 @@ final class TopicReader {
             } else if (offsets.putIfAbsent(partition, nearestOffset) == null
                     && !isTopicReplaced()
                     && nearestOffset < cursor.getNextOffset()) {
-                lowerOffsets.put(PartitionCursor.getOffsetName(partition), nearestOffset);
+                lowerOffsets.put(metadata.formatPartition(partition), nearestOffset);
             }
         });
         if (!lowerOffsets.isEmpty()) {
@@ -183,12 +192,13 @@ final class TopicReader {
         reasons.forEach((partition, reason) -> losses.add(new SavedGap.Loss(
                 partition,
                 reason,
-                isReplaced ? 0 : requireNonNull(writer.getPosition(PartitionCursor.getOffsetName(partition))),
+                isReplaced ? 0 : requireNonNull(writer.getPosition(metadata.formatPartition(partition))),
                 requireNonNull(firstOffsets.get(partition)),
                 requireNonNull(endOffsets.get(partition)))));
         String message = savedGap.commitLosses(topic.getIdHash(), losses);
         return isReplaced
-                ? "topic \"%s\" was replaced%s".formatted(metadata.topic(), message.isEmpty() ? "" : "; " + message)
+                ? "topic \"%s\" was replaced%s"
+                        .formatted(metadata.formatTopics(), message.isEmpty() ? "" : "; " + message)
                 : message;
     }
 
@@ -219,7 +229,7 @@ final class TopicReader {
         boolean isFirstStart = KafkaSource.formatOffsets(writer.getPositions()).isEmpty();
         Map<TopicPartition, Long> startOffsets = isFirstStart ? listStartOffsets(firstOffsets) : Map.of();
         for (TopicPartition partition : cursors.keySet()) {
-            String name = PartitionCursor.getOffsetName(partition);
+            String name = metadata.formatPartition(partition);
             if (writer.getPosition(name) == null) {
                 writer.putPosition(name, startOffsets.getOrDefault(partition, 0L));
             }
@@ -227,6 +237,7 @@ final class TopicReader {
         writer.commitTransaction(TOPIC_ID_NAME, topic.getIdHash());
         firstOffsets.forEach((partition, firstOffset) -> getCursor(partition).rewindToLastRecord(firstOffset));
         writer.commitTransaction(PartitionCursor.RECORDS_DELETIONS_NAME, 1);
+        handler.startReading(cursors.values(), this::requireEndOffsets);
     }
 
     /** Returns offsets that include every record acknowledged before this call, or null if the leaders cannot be confirmed. Any thread may call it with a client of its own. */
@@ -238,7 +249,7 @@ final class TopicReader {
         if (!getEpochs(offsets).equals(epochs)) {
             throw new LeaderChangeException(null);
         }
-        return new LeaderVerifier(client, metadata.topic()).confirmEpochs(current, epochs)
+        return new LeaderVerifier(client).confirmEpochs(current, epochs)
                 ? Maps.transformValues(offsets, ListOffsetsResultInfo::offset)
                 : null;
     }
@@ -251,7 +262,8 @@ final class TopicReader {
         }
         if (endOffsets == null) {
             throw ConnectorException.createTransient(
-                    "a replica of topic \"%s\" does not answer, so its leaders cannot be confirmed", metadata.topic());
+                    "a replica of topic \"%s\" does not answer, so its leaders cannot be confirmed",
+                    metadata.formatTopics());
         }
         return endOffsets;
     }
@@ -284,9 +296,10 @@ final class TopicReader {
                 ? cursors.values().stream()
                         .filter(PartitionCursor::isAtMalformedRecord)
                         .toList()
-                : cursors.values();
+                : Collections2.filter(cursors.values(), handler::hasCapacity);
         Map<TopicPartition, FetchResponseData.PartitionData> partitions = fetcher.pollPartitions(readCursors);
         partitions.forEach((partition, data) -> batchReader.applyFetch(getCursor(partition), data));
+        handler.applyQueuedRecords();
         groupOffsets.commitDeletions(Collections2.transform(partitions.keySet(), this::getCursor));
     }
 
@@ -300,7 +313,11 @@ final class TopicReader {
         Map<TopicPartition, Long> offsets = new HashMap<>();
         for (String item : Splitter.on(',').trimResults().omitEmptyStrings().split(text)) {
             List<String> parts = Splitter.on(':').splitToList(item);
-            TopicPartition partition = new TopicPartition(metadata.topic(), Integer.parseInt(parts.get(0)));
+            int slashIndex = parts.get(0).indexOf('/');
+            String topicName =
+                    slashIndex < 0 ? metadata.formatTopics() : parts.get(0).substring(0, slashIndex);
+            TopicPartition partition =
+                    new TopicPartition(topicName, Integer.parseInt(parts.get(0).substring(slashIndex + 1)));
             if (!cursors.containsKey(partition)) {
                 throw ConnectorException.createPermanent(
                         "%s names partition=%s, which does not exist", parameterName, partition);
@@ -322,7 +339,7 @@ final class TopicReader {
     /** Topic ids are never reused, so all records fetched before a success belong to the saved topic. */
     private TopicMetadata.Description fetchUnchangedTopic() {
         TopicMetadata.Description current = metadata.fetchDescription();
-        if (!current.id().equals(topic.id()) || !current.leaders().equals(topic.leaders())) {
+        if (!current.ids().equals(topic.ids()) || !current.leaders().equals(topic.leaders())) {
             throw new LeaderChangeException(null);
         }
         return current;

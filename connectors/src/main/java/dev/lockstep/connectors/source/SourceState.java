@@ -167,12 +167,18 @@ public final class SourceState {
      * tables are unavailable and every attempt fails in the same way until an operator decides.
      */
     public ConnectorException saveGap(String cause) {
+        return saveGap(cause, () -> {});
+    }
+
+    /** Like {@link #saveGap(String)}, in one transaction with what positionWriter adds. */
+    public ConnectorException saveGap(String cause, Runnable positionWriter) {
         // An ACCEPT GAP or RESNAPSHOT of a later revision precedes this gap, but would count as the decision on it.
         writer.requireUnaltered(source);
         String message = "%s; to continue, run ALTER SOURCE %s %s"
                 .formatted(
                         cause, SqlText.quoteIdentifier(source.name()), source.isMirror() ? "RESNAPSHOT" : "ACCEPT GAP");
         writer.rollBackTransaction();
+        positionWriter.run();
         hideTables(message, false);
         writer.commitTransaction(GAP_REVISION, source.getRevision(Request.RETRY));
         writer.saveCommitted();

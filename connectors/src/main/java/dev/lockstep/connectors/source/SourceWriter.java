@@ -41,7 +41,7 @@ import org.jspecify.annotations.Nullable;
  * two attempts differ, so that the loser gets one. After any failure the writer must be closed. One thread
  * owns it.
  */
-public final class SourceWriter implements AutoCloseable {
+public final class SourceWriter implements PositionStore, AutoCloseable {
     /** The position of a transaction that does not move the source in its upstream. */
     private static final String PART_NAME = "part";
 
@@ -152,7 +152,7 @@ public final class SourceWriter implements AutoCloseable {
         });
     }
 
-    /** Returns a position as of the last committed transaction, which may not be saved yet. */
+    @Override
     public @Nullable Long getPosition(String name) {
         return positions.get(name);
     }
@@ -176,19 +176,19 @@ public final class SourceWriter implements AutoCloseable {
         return lastSequence + 1;
     }
 
-    /** Adds a value to the open transaction, which must be committed before anything more is sent. */
+    @Override
     public void putPosition(String name, long value) {
         Drafts.insertRow(positionDraft, (long) sourceId, name, value, getSequence(), attemptId);
         openPositions.put(name, value);
     }
 
-    /** Deletes a value in the open transaction. */
+    @Override
     public void removePosition(String name) {
         Drafts.deleteRow(positionDraft, (long) sourceId, name);
         openPositions.put(name, null);
     }
 
-    /** Closes the open transaction, which takes the source to a position. */
+    @Override
     public void commitTransaction(String positionName, long position) {
         putPosition(positionName, position);
         openPositions.forEach((name, value) -> positions.compute(name, (_, _) -> value));

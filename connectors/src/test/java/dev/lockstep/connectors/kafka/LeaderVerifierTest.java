@@ -2,6 +2,7 @@ package dev.lockstep.connectors.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ImmutableMap;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.util.Map;
@@ -20,8 +21,10 @@ final class LeaderVerifierTest {
                 BrokerClient client =
                         new BrokerClient(Map.of("bootstrap.servers", "127.0.0.1:" + follower.getLocalPort()))) {
             TopicMetadata.Description topic = new TopicMetadata.Description(
-                    Uuid.randomUuid(), Map.of(), Set.of(new Node(1, "127.0.0.1", follower.getLocalPort())));
-            LeaderVerifier verifier = new LeaderVerifier(client, FakeBroker.TOPIC);
+                    ImmutableMap.of(FakeBroker.TOPIC, Uuid.randomUuid()),
+                    Map.of(),
+                    Set.of(new Node(1, "127.0.0.1", follower.getLocalPort())));
+            LeaderVerifier verifier = new LeaderVerifier(client);
 
             for (int index = 0; index < 1000; index++) {
                 assertThat(verifier.confirmEpochs(topic, Map.of())).isFalse();

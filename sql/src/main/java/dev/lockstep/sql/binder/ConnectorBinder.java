@@ -95,6 +95,9 @@ final class ConnectorBinder {
                     CatalogConnector.ACCEPTED_OFFSETS, ConnectorOptions.checkAcceptedOffsets(alter.acceptedOffsets()));
         }
         checkRelations(catalog, altered);
+        if (isKafkaSource) {
+            KafkaSourceRules.checkAlteration(connector, altered);
+        }
         return ConnectorTable.addMissingTables(catalog).buildNextVersion().putConnector(altered);
     }
 
@@ -115,6 +118,9 @@ final class ConnectorBinder {
 
     /** Throws unless the options of connector fit its tables or views. */
     private static void checkRelations(Catalog catalog, CatalogConnector connector) {
+        if (connector.direction() == Direction.SOURCE && connector.system().equals("kafka")) {
+            KafkaSourceRules.checkSource(catalog, connector);
+        }
         for (int id : connector.relationIds()) {
             if (catalog.getRelation(id) instanceof CatalogView view) {
                 connector.findKeyIndexes(view);

@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 /** Validates the options of a source or sink and fills in the defaults. An error never quotes a value. */
 final class ConnectorOptions {
     private static final String HOST = "([\\w.-]++|\\[[\\p{XDigit}:.]++])";
-    private static final String OFFSET = "\\s*+\\d{1,9}:\\d{1,18}\\s*+";
+    private static final String TOPIC = "[\\w.-]{1,249}+";
+    private static final String OFFSET = "\\s*+([\\w.-]++/)?\\d{1,9}:\\d{1,18}\\s*+";
     private static final String OFFSET_LIST = "(%1$s(,%1$s)*+)?".formatted(OFFSET);
     private static final int DEFAULT_POSTGRES_PORT = 5432;
     private static final int MAX_PORT = 65_535;
@@ -164,7 +165,21 @@ final class ConnectorOptions {
     }
 
     private void bindKafkaSourceOptions() {
-        takeMatching("topic", null, "[\\w.-]{1,249}", "a Kafka topic name");
+        takeMatching(
+                "topic", null, "%1$s(\\s*+,\\s*+%1$s)*+".formatted(TOPIC), "a Kafka topic name, or a list of them");
+        takeMatching("transaction_topic", "", "(%s)?".formatted(TOPIC), "a Kafka topic name");
+        takeChoice("format", "lockstep", "json", "avro");
+        takeChoice("envelope", "none", "debezium");
+        takeChoice("atomicity", "transaction", "record");
+        takeChoice("unknown_fields", "error", "ignore");
+        takeMatching(
+                "schema_registry_url",
+                "",
+                "(https?://%s(:\\d{1,5})?(/[\\w.~-]*+)*+)?".formatted(HOST),
+                "an http or https URL without credentials or a query");
+        takeText("schema_registry_user", "");
+        takeMatching("schema_registry_password_file", "", "(/.*+)?", "an absolute path");
+        takeText("schema_registry_sslrootcert", "");
         takeMatching("start_offsets", "", OFFSET_LIST, "a list of partition:offset");
         takeChoice("on_error", "stop", "reject");
         takeChoice("allow_compaction", "false", "true");

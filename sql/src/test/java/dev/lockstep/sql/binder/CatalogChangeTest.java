@@ -80,6 +80,14 @@ class CatalogChangeTest {
     @ParameterizedTest
     @CsvSource(delimiterString = " => ", quoteCharacter = '`', textBlock = """
             CREATE SOURCE s FROM kafka WITH (topic = t) => needs INTO
+            CREATE SOURCE s FROM kafka INTO events WITH (bootstrap_servers = 'a:1', topic = t, format = json) => set atomicity = record
+            CREATE SOURCE s FROM kafka INTO events WITH (bootstrap_servers = 'a:1', topic = 'a,b') => must be one name
+            CREATE SOURCE s FROM kafka INTO events WITH (bootstrap_servers = 'a:1', topic = t, format = avro, atomicity = record) => must be given together
+            CREATE SOURCE s FROM kafka INTO events WITH (bootstrap_servers = 'a:1', topic = t, schema_registry_url = 'http://u:secret@h') => without credentials
+            CREATE SOURCE s FROM kafka INTO events WITH (bootstrap_servers = 'a:1', topic = t, sslcert = secret) => must be given together
+            CREATE SOURCE s FROM kafka INTO events WITH (bootstrap_servers = 'a:1', format = json, envelope = debezium, transaction_topic = 'p.transaction', topic = 'routed') => PREFIX.SCHEMA.TABLE
+            CREATE SOURCE s FROM kafka INTO events WITH (bootstrap_servers = 'a:1', format = json, envelope = debezium, transaction_topic = 'p.transaction', topic = 'p.s.a,p.s.b') => one topic for each table
+            CREATE SOURCE s FROM kafka INTO events WITH (bootstrap_servers = 'a:1', format = json, envelope = debezium, transaction_topic = 'p.transaction', topic = 'p.s.a', on_error = reject) => only whole transactions
             CREATE SOURCE s FROM kafka INTO events WITH (topic = t) => "bootstrap_servers" is required
             CREATE SOURCE s FROM kafka INTO events WITH (bootstrap_servers = 'secret') => a list of host:port
             CREATE SOURCE s FROM kafka INTO events WITH (bootstrap_servers = 'a:1', topic = t, on_error = secret) => one of stop, reject

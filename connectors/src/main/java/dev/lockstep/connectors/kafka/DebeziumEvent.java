@@ -1,0 +1,148 @@
+package dev.lockstep.connectors.kafka;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.primitives.Longs;
+import dev.lockstep.connectors.kafka.format.DebeziumChange;
+import dev.lockstep.connectors.kafka.format.RecordDecoder;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A record of Debezium's PostgreSQL connector, with what orders it. An LSN is a position in the upstream's log. */
+sealed interface DebeziumEvent {
+    /**
+     * A change in a transaction.
+     *
+     * @param previousCommitLsn the LSN of the last commit before this transaction's, or 0 if it is unknown
+     * @param order counts from 1 among the transaction's changes of this table
+     */
+    record Change(DebeziumChange change, long transactionId, long previousCommitLsn, long lsn, long order)
+            implements DebeziumEvent {}
+
+    /**
+     * A row of the snapshot that was taken at lsn.
+     *
+     * @param marker the value of {@code source.snapshot}
+     */
+    record SnapshotRow(DebeziumChange change, long lsn, String marker) implements DebeziumEvent {}
+
+    /** The END record of a transaction. */
+    record Commit(long transactionId, long lsn, long timeMillis, Map<String, Long> changeCountsByTopic)
+            implements DebeziumEvent {}
+
+    record Malformed(String error) implements DebeziumEvent {}
+
+    /** Returns whether the upstream's log has earlier before later. */
+    static boolean isBefore(DebeziumEvent earlier, DebeziumEvent later) {
+        if (earlier instanceof Change first && later instanceof Change second) {
+            return first.transactionId == second.transactionId
+                    ? first.lsn < second.lsn
+                    : first.previousCommitLsn < second.previousCommitLsn;
+        }
+        return earlier instanceof Commit first
+                && later instanceof Commit second
+                && first.lsn < second.lsn
+                && first.timeMillis <= second.timeMillis;
+    }
+
+    /** Parses a record of the transaction topic. Returns null for BEGIN. */
+    static @Nullable Commit parseBoundary(JsonNode value, String topicPrefix) {
+        String status = value.path("status").asText();
+        if (status.equals("BEGIN")) {
+            return null;
+        } else if (!status.equals("END")) {
+            throw RecordDecoder.createError("a record of transaction_topic needs \"status\" with BEGIN or END");
+        }
+        Map<String, Long> counts = new HashMap<>();
+        long totalCount = 0;
+        for (JsonNode collection : value.path("data_collections")) {
+            long count = getNumber(collection, "event_count");
+            counts.merge(
+                    formatTopic(topicPrefix, collection.path("data_collection").asText()), count, Long::sum);
+            totalCount += count;
+        }
+        if (totalCount != getNumber(value, "event_count")) {
+            throw RecordDecoder.createError(
+                    "event_count=%s is not the sum of data_collections, which is %d",
+                    value.get("event_count"), totalCount);
+        }
+        return new Commit(parseIdPart(value, 0), parseIdPart(value, 1), getNumber(value, "ts_ms"), counts);
+    }
+
+    /** Parses a record of a table's topic. */
+    static DebeziumEvent parseChange(JsonNode value, byte @Nullable [] key, String topicPrefix, String topic) {
+        DebeziumChange change = DebeziumChange.parseEvent(value, key);
+        JsonNode source = value.path("source");
+        if (!source.path("connector").asText().equals("postgresql")) {
+            throw RecordDecoder.createError(
+                    "transaction_topic needs Debezium's connector for PostgreSQL, but the event has connector=%.100s",
+                    source.get("connector"));
+        }
+        String tableName =
+                source.path("schema").asText() + "." + source.path("table").asText();
+        if (!formatTopic(topicPrefix, tableName).equals(topic)) {
+            throw RecordDecoder.createError(
+                    "transaction_topic needs Debezium's default topic names, but the event is of table %s", tableName);
+        }
+        if (value.path("op").asText().equals("r")) {
+            return new SnapshotRow(
+                    change, source.path("lsn").asLong(), source.path("snapshot").asText());
+        }
+        JsonNode transaction = value.path("transaction");
+        if (!transaction.isObject()) {
+            throw RecordDecoder.createError(
+                    "the event names no transaction; Debezium needs provide.transaction.metadata=true");
+        }
+        return new Change(
+                change,
+                parseIdPart(transaction, 0),
+                parsePreviousCommit(source.path("sequence").asText()),
+                getNumber(source, "lsn"),
+                getNumber(transaction, "data_collection_order"));
+    }
+
+    /** Debezium replaces the characters that a topic's name cannot have. */
+    private static String formatTopic(String topicPrefix, String tableName) {
+        char[] name = tableName.toCharArray();
+        for (int index = 0; index < name.length; index++) {
+            boolean isValid = name[index] == '.'
+                    || name[index] == '-'
+                    || (name[index] < 0x80 && Character.isLetterOrDigit(name[index]));
+            name[index] = isValid ? name[index] : '_';
+        }
+        return topicPrefix + new String(name);
+    }
+
+    /** An id is {@code TRANSACTION:LSN}, with the LSN of its own record. */
+    private static long parseIdPart(JsonNode parent, int index) {
+        String[] parts = parent.path("id").asText().split(":", 2);
+        Long part = parts.length == 2 ? Longs.tryParse(parts[index]) : null;
+        if (part == null) {
+            throw RecordDecoder.createError(
+                    "id=%.100s is not a transaction id of Debezium's connector for PostgreSQL", parent.get("id"));
+        }
+        return part;
+    }
+
+    /** sequence is {@code ["COMMIT_LSN","LSN"]}, with null before the connector's first commit. */
+    private static long parsePreviousCommit(String sequence) {
+        if (sequence.startsWith("[null,")) {
+            return 0;
+        }
+        int endIndex = sequence.indexOf('"', 2);
+        Long lsn = sequence.startsWith("[\"") && endIndex > 0 ? Longs.tryParse(sequence.substring(2, endIndex)) : null;
+        if (lsn == null) {
+            throw RecordDecoder.createError("source.sequence=%.100s is not a pair of LSNs", sequence);
+        }
+        return lsn;
+    }
+
+    private static long getNumber(JsonNode parent, String fieldName) {
+        JsonNode value = parent.path(fieldName);
+        if (!value.isIntegralNumber() || !value.canConvertToLong() || value.longValue() < 0) {
+            throw RecordDecoder.createError(
+                    "%s=%.100s is not a non-negative integer", fieldName, parent.get(fieldName));
+        }
+        return value.longValue();
+    }
+}

@@ -1,0 +1,122 @@
+package dev.lockstep.connectors.kafka;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.lockstep.connectors.runtime.ConnectorException;
+import dev.lockstep.connectors.source.PositionStore;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The records that a cursor has read ahead of the source's writer, each with the positions that it has committed for them. */
+final class PartitionQueue implements PositionStore {
+    private static final int ENTRY_OVERHEAD_BYTES = 400;
+
+    /** A record or a run of offsets. Its event is null if it changes no row. A null position is a removed one. */
+    private static final class Entry {
+        private final Map<String, @Nullable Long> positions = HashMap.newHashMap(2);
+        private long sizeBytes = ENTRY_OVERHEAD_BYTES;
+        private long offset;
+        private @Nullable DebeziumEvent event;
+    }
+
+    private final PartitionCursor cursor;
+    private final PositionStore writer;
+    private final long maxSizeBytes;
+    private final Map<String, @Nullable Long> readPositions = new HashMap<>();
+    private final Deque<Entry> entries = new ArrayDeque<>();
+    /** Receives the positions of the removed entries. */
+    private final OpenPositions passedPositions;
+
+    private Entry openEntry = new Entry();
+    private long sizeBytes;
+
+    PartitionQueue(PartitionCursor cursor, PositionStore writer, OpenPositions passedPositions, long maxSizeBytes) {
+        this.cursor = cursor;
+        this.writer = writer;
+        this.passedPositions = passedPositions;
+        this.maxSizeBytes = maxSizeBytes;
+    }
+
+    PartitionCursor getCursor() {
+        return cursor;
+    }
+
+    String getTopic() {
+        return cursor.getPartition().topic();
+    }
+
+    boolean hasCapacity() {
+        return sizeBytes < maxSizeBytes;
+    }
+
+    /**
+     * Sets the event of the record that the cursor is reading. One that precedes queued events begins a replay, which repeats those. They
+     * are discarded, since their producer may have lost an event before them.
+     */
+    void setEvent(DebeziumEvent event, long eventBytes) {
+        Map<String, @Nullable Long> discardedPositions = openEntry.positions;
+        while (!entries.isEmpty() && DebeziumEvent.isBefore(event, requireNonNull(entries.getLast().event))) {
+            Entry discarded = entries.removeLast();
+            sizeBytes -= discarded.sizeBytes;
+            discarded.positions.putAll(discardedPositions);
+            discardedPositions.putAll(discarded.positions);
+        }
+        openEntry.event = event;
+        openEntry.offset = cursor.getReadOffset();
+        openEntry.sizeBytes += eventBytes;
+    }
+
+    @Nullable
+    DebeziumEvent peekEvent() {
+        return entries.isEmpty() ? null : entries.getFirst().event;
+    }
+
+    void removeEvent() {
+        Entry entry = entries.removeFirst();
+        sizeBytes -= entry.sizeBytes;
+        passedPositions.putPositions(entry.positions);
+    }
+
+    /** Returns the failure of the first event. */
+    ConnectorException createError(@Nullable String error) {
+        return RecordHandler.createRecordError(cursor.getPartition(), entries.getFirst().offset, error);
+    }
+
+    String describeFirstRecord() {
+        return "the record at partition=%s offset=%d".formatted(cursor.getPartition(), entries.getFirst().offset);
+    }
+
+    @Override
+    public @Nullable Long getPosition(String name) {
+        return readPositions.containsKey(name) ? readPositions.get(name) : writer.getPosition(name);
+    }
+
+    @Override
+    public void putPosition(String name, long value) {
+        openEntry.positions.put(name, value);
+    }
+
+    @Override
+    public void removePosition(String name) {
+        openEntry.positions.put(name, null);
+    }
+
+    /** Positions without an event are passed together with the event before them. */
+    @Override
+    public void commitTransaction(String positionName, long position) {
+        putPosition(positionName, position);
+        readPositions.putAll(openEntry.positions);
+        if (openEntry.event != null) {
+            entries.add(openEntry);
+            sizeBytes += openEntry.sizeBytes;
+        } else if (entries.isEmpty()) {
+            passedPositions.putPositions(openEntry.positions);
+        } else {
+            entries.getLast().positions.putAll(openEntry.positions);
+        }
+        openEntry = new Entry();
+    }
+}

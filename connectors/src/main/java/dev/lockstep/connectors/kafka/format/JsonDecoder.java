@@ -1,0 +1,122 @@
+package dev.lockstep.connectors.kafka.format;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.NullNode;
+import dev.lockstep.change.json.JsonInput;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** Decodes JSON. Kafka Connect's {@code {"schema":...,"payload":...}} becomes its payload, with the schema's logical types converted. */
+public final class JsonDecoder implements RecordDecoder {
+    private static final JsonMapper MAPPER = createMapper();
+
+    /** What precedes the payload in a record with the last schema. Most of a record is its schema, which is thus parsed once. */
+    private byte[] schemaPrefix = new byte[0];
+
+    private @Nullable UnaryOperator<JsonNode> schemaConversion;
+
+    @Override
+    public JsonNode decodeBytes(byte[] bytes) {
+        int prefixLength = schemaPrefix.length;
+        if (prefixLength > 0
+                && bytes.length > prefixLength
+                && bytes[bytes.length - 1] == '}'
+                && Arrays.equals(bytes, 0, prefixLength, schemaPrefix, 0, prefixLength)) {
+            return convertValue(schemaConversion, parseJson(bytes, prefixLength, bytes.length - prefixLength - 1));
+        }
+        JsonNode root = parseJson(bytes, 0, bytes.length);
+        JsonNode schema = root.path("schema");
+        if (root.size() != 2 || !root.has("payload") || !schema.path("type").isTextual()) {
+            return root;
+        }
+        schemaConversion = compileSchema(schema);
+        schemaPrefix = ("{\"schema\":" + schema + ",\"payload\":").getBytes(UTF_8);
+        return convertValue(schemaConversion, root.path("payload"));
+    }
+
+    static JsonNode parseJson(byte[] bytes, int offset, int length) {
+        try {
+            return requireNonNullElse(MAPPER.readValue(bytes, offset, length, JsonNode.class), NullNode.getInstance());
+        } catch (JsonProcessingException failure) {
+            throw JsonInput.toLockstepException(failure);
+        } catch (IOException | NumberFormatException failure) {
+            throw RecordDecoder.createError("invalid JSON: %s", failure.getMessage());
+        }
+    }
+
+    private static JsonMapper createMapper() {
+        JsonFactory factory = JsonInput.createFactory();
+        factory.setStreamReadConstraints(factory.streamReadConstraints()
+                .rebuild()
+                .maxNestingDepth(MAX_NESTING_DEPTH)
+                .maxTokenCount(2L * MAX_VALUE_COUNT)
+                .build());
+        return JsonMapper.builder(factory)
+                .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+                .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+                .enable(DeserializationFeature.FAIL_ON_READING_DUP_TREE_KEY)
+                .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
+                .build();
+    }
+
+    /** Returns null if the values of schema need no conversion. Containers are converted in place. */
+    private static @Nullable UnaryOperator<JsonNode> compileSchema(JsonNode schema) {
+        UnaryOperator<JsonNode> logical = LogicalValues.findConversion(
+                schema.path("name").asText(),
+                schema.path("parameters").path("scale").asInt(),
+                schema.path("type").asText().equals("bytes"));
+        if (logical != null) {
+            return logical;
+        }
+        JsonNode elementSchema = schema.has("items") ? schema.get("items") : schema.get("values");
+        return elementSchema == null ? compileFields(schema.path("fields")) : compileElements(elementSchema);
+    }
+
+    private static @Nullable UnaryOperator<JsonNode> compileFields(JsonNode fields) {
+        Map<String, UnaryOperator<JsonNode>> conversions = new HashMap<>();
+        for (JsonNode field : fields) {
+            UnaryOperator<JsonNode> conversion = compileSchema(field);
+            if (conversion != null) {
+                conversions.put(field.path("field").asText(), conversion);
+            }
+        }
+        return conversions.isEmpty()
+                ? null
+                : value -> {
+                    value.properties()
+                            .forEach(field ->
+                                    field.setValue(convertValue(conversions.get(field.getKey()), field.getValue())));
+                    return value;
+                };
+    }
+
+    private static @Nullable UnaryOperator<JsonNode> compileElements(JsonNode elementSchema) {
+        UnaryOperator<JsonNode> conversion = compileSchema(elementSchema);
+        return conversion == null
+                ? null
+                : value -> {
+                    for (int index = 0; value instanceof ArrayNode array && index < array.size(); index++) {
+                        array.set(index, convertValue(conversion, array.get(index)));
+                    }
+                    value.properties().forEach(entry -> entry.setValue(convertValue(conversion, entry.getValue())));
+                    return value;
+                };
+    }
+
+    private static JsonNode convertValue(@Nullable UnaryOperator<JsonNode> conversion, JsonNode value) {
+        return conversion == null || value.isNull() ? value : conversion.apply(value);
+    }
+}

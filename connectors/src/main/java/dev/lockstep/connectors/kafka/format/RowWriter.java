@@ -1,0 +1,165 @@
+package dev.lockstep.connectors.kafka.format;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import dev.lockstep.change.ChangeDraft;
+import dev.lockstep.change.ChangeShape;
+import dev.lockstep.change.json.JsonTable;
+import dev.lockstep.change.json.TargetTable;
+import dev.lockstep.connectors.source.SourceWriter;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.core.TableDefinition;
+import dev.lockstep.expression.Expressions;
+import dev.lockstep.plan.catalog.CatalogTable;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiFunction;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Adds decoded rows to the open transaction, as changes of one table. A LockstepException means that a row does not fit the table. */
+public final class RowWriter {
+    private final TableDefinition table;
+    private final SourceWriter writer;
+    private final JsonTable columns;
+    private final RecordDecoder keyDecoder;
+    private final boolean ignoresUnknownFields;
+    private boolean isKeyChecked;
+
+    RowWriter(CatalogTable table, SourceWriter writer, RecordDecoder keyDecoder, boolean ignoresUnknownFields) {
+        this.table = table.definition();
+        this.writer = writer;
+        this.columns = new JsonTable(new TargetTable(table.definition(), table.defaults()), writer.getBuilder());
+        this.keyDecoder = keyDecoder;
+        this.ignoresUnknownFields = ignoresUnknownFields;
+    }
+
+    /** Inserts row, in place of any row with its primary key. */
+    public void insertRow(JsonNode row) {
+        putFields(row, (_, _) -> ChangeDraft.Role.VALUE, ignoresUnknownFields);
+        columns.draft.appendInsert();
+        writer.sendIfFull();
+    }
+
+    /** Deletes the row whose primary key is in a record's key. */
+    public void deleteKey(byte @Nullable [] recordKey) {
+        if (recordKey == null) {
+            throw RecordDecoder.createError("the record has neither a key nor a value");
+        }
+        try {
+            JsonNode key = keyDecoder.decodeBytes(recordKey);
+            deleteRow(
+                    key.isValueNode() && table.primaryKey().size() == 1
+                            ? JsonNodeFactory.instance
+                                    .objectNode()
+                                    .set(
+                                            table.columns()
+                                                    .get(table.primaryKey().getFirst())
+                                                    .name(),
+                                            key)
+                            : key);
+        } catch (LockstepException failure) {
+            throw RecordDecoder.createError(
+                    "the record has no value, and its key names no row to delete: %s", failure.getMessage());
+        }
+    }
+
+    /** Sets the columns of an existing row, except those whose value isOmitted. */
+    void updateRow(JsonNode row, Predicate<JsonNode> isOmitted) {
+        int valueCount = putFields(
+                row,
+                (column, value) -> {
+                    if (table.primaryKey().contains(column)) {
+                        return ChangeDraft.Role.KEY;
+                    }
+                    return isOmitted.test(value) ? null : ChangeDraft.Role.VALUE;
+                },
+                ignoresUnknownFields);
+        if (valueCount > table.primaryKey().size()) {
+            columns.draft.appendUpdate();
+            writer.sendIfFull();
+        }
+    }
+
+    void deleteRow(JsonNode row) {
+        putFields(row, (column, _) -> table.primaryKey().contains(column) ? ChangeDraft.Role.KEY : null, true);
+        columns.draft.appendDelete();
+        writer.sendIfFull();
+    }
+
+    public void deleteAllRows() {
+        writer.getBuilder().addChange(ChangeShape.forDeleteWhere(table, Expressions.TRUE));
+    }
+
+    /** Throws if the first record's key has other fields than the primary key. A key in another format says nothing. */
+    void checkFirstKey(byte @Nullable [] recordKey) {
+        if (isKeyChecked || recordKey == null) {
+            return;
+        }
+        List<String> names;
+        try {
+            names = keyDecoder
+                    .decodeBytes(recordKey)
+                    .propertyStream()
+                    .map(Map.Entry::getKey)
+                    .toList();
+        } catch (LockstepException _) {
+            names = List.of();
+        }
+        if (!names.isEmpty()
+                && !names.stream()
+                        .map(name -> requireNonNullElse(columns.findColumnIndex(name), -1))
+                        .collect(Collectors.toSet())
+                        .equals(new HashSet<>(table.primaryKey()))) {
+            throw RecordDecoder.createError(
+                    "the record's key has the fields %s, which are not the primary key of table \"%s\"",
+                    names, table.name());
+        }
+        isKeyChecked = true;
+    }
+
+    /** Returns the number of values that it has put. roleFinder gets a column's index and value, and returns null to omit it. */
+    private int putFields(
+            JsonNode row,
+            BiFunction<Integer, JsonNode, ChangeDraft.@Nullable Role> roleFinder,
+            boolean allowsUnknownFields) {
+        if (!row.isObject()) {
+            throw RecordDecoder.createError(
+                    "a row must be an object, but is %.100s", row.isMissingNode() ? "absent" : row);
+        }
+        columns.draft.clear();
+        boolean hasColumn = false;
+        int valueCount = 0;
+        for (Map.Entry<String, JsonNode> field : row.properties()) {
+            Integer column = columns.findColumnIndex(field.getKey());
+            if (column != null) {
+                hasColumn = true;
+                ChangeDraft.Role role = roleFinder.apply(column, field.getValue());
+                if (role != null) {
+                    putValue(role, column, field.getValue());
+                    valueCount++;
+                }
+            } else if (!allowsUnknownFields) {
+                throw RecordDecoder.createError(
+                        "field \"%s\" is not a column of table \"%s\"; to omit such fields, set unknown_fields = ignore",
+                        field.getKey(), table.name());
+            }
+        }
+        if (!hasColumn) {
+            throw RecordDecoder.createError("no field of the row is a column of table \"%s\"", table.name());
+        }
+        return valueCount;
+    }
+
+    /** An object or array becomes its JSON text. */
+    private void putValue(ChangeDraft.Role role, int column, JsonNode value) {
+        char[] text = (value.isContainerNode() ? value.toString() : value.asText()).toCharArray();
+        columns.putValue(
+                role, column, value.isContainerNode() ? JsonToken.VALUE_STRING : value.asToken(), text, 0, text.length);
+    }
+}

@@ -1,0 +1,111 @@
+package dev.lockstep.sql.binder;
+
+import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.catalog.CatalogConnector;
+import dev.lockstep.plan.catalog.CatalogTable;
+import java.util.List;
+import java.util.Set;
+
+/** Checks that the options of a Kafka source, each of which is valid, fit each other and its tables. */
+final class KafkaSourceRules {
+    private KafkaSourceRules() {}
+
+    static void checkSource(Catalog catalog, CatalogConnector source) {
+        List<CatalogTable> tables =
+                source.relationIds().stream().map(catalog::getTable).toList();
+        boolean hasRows = !hasValue(source, "format", "lockstep");
+        boolean isDebezium = hasValue(source, "envelope", "debezium");
+        requireOption(hasRows || !isDebezium, "envelope", "needs format json or avro");
+        requireOption(
+                hasRows || hasValue(source, "unknown_fields", "error"), "unknown_fields", "needs format json or avro");
+        requireOption(
+                hasValue(source, "format", "avro") != hasValue(source, "schema_registry_url", ""),
+                "schema_registry_url",
+                "and format = avro must be given together");
+        requireOption(
+                hasValue(source, "schema_registry_sslrootcert", "")
+                        || source.options()
+                                .getOrDefault("schema_registry_url", "")
+                                .startsWith("https"),
+                "schema_registry_sslrootcert",
+                "needs an https URL");
+        for (CatalogTable table : tables) {
+            requireOption(
+                    !isDebezium || table.definition().hasPrimaryKey(),
+                    "envelope",
+                    "needs a primary key in table \"%s\"".formatted(table.name()));
+        }
+        if (hasValue(source, "transaction_topic", "")) {
+            requireOption(
+                    source.getListOption("topic").size() == 1,
+                    "topic",
+                    "must be one name, except with transaction_topic");
+            requireOption(
+                    !hasRows || tables.size() == 1,
+                    "format",
+                    "needs one table after INTO, except with transaction_topic");
+            requireOption(
+                    !hasRows || hasValue(source, "atomicity", "record"),
+                    "format",
+                    "has one row in each record, so views can show a part of an upstream transaction; to accept that, set atomicity = record"
+                            + (isDebezium ? ", or else set transaction_topic" : ""));
+        } else {
+            requireOption(isDebezium, "transaction_topic", "needs envelope = debezium");
+            requireOption(
+                    hasValue(source, "atomicity", "transaction")
+                            && hasValue(source, "on_error", "stop")
+                            && hasValue(source, "allow_compaction", "false"),
+                    "transaction_topic",
+                    "applies only whole transactions, so it excludes atomicity = record, on_error = reject and allow_compaction");
+            checkTopics(source, tables.stream().map(CatalogTable::name).toList());
+        }
+    }
+
+    /** The saved positions of several topics belong to exactly those topics. */
+    static void checkAlteration(CatalogConnector source, CatalogConnector altered) {
+        List<String> transactionTopic = source.getListOption("transaction_topic");
+        requireOption(
+                transactionTopic.equals(altered.getListOption("transaction_topic")),
+                "transaction_topic",
+                "cannot be altered");
+        requireOption(
+                transactionTopic.isEmpty() || source.getListOption("topic").equals(altered.getListOption("topic")),
+                "topic",
+                "cannot be altered with transaction_topic");
+    }
+
+    /** A transaction's END record names tables, so a topic with another name would seem to have none of its changes. */
+    private static void checkTopics(CatalogConnector source, List<String> tableNames) {
+        List<String> topics = source.getListOption("topic");
+        String transactionTopic = source.getListOption("transaction_topic").getFirst();
+        String prefix = transactionTopic.substring(0, transactionTopic.lastIndexOf('.') + 1);
+        requireOption(
+                topics.size() == tableNames.size() && Set.copyOf(topics).size() == topics.size(),
+                "topic",
+                "must list one topic for each table after INTO");
+        for (int index = 0; index < topics.size(); index++) {
+            String topic = topics.get(index);
+            requireOption(
+                    !prefix.isEmpty() && topic.startsWith(prefix) && topic.lastIndexOf('.') > prefix.length(),
+                    "topic",
+                    "must list Debezium's names PREFIX.SCHEMA.TABLE, where transaction_topic is PREFIX.transaction");
+            int tableIndex = tableNames.indexOf(topic.substring(topic.lastIndexOf('.') + 1));
+            requireOption(
+                    tableIndex < 0
+                            || tableIndex == index
+                            || topics.get(tableIndex).endsWith("." + tableNames.get(tableIndex)),
+                    "topic",
+                    "must have the order of the tables after INTO");
+        }
+    }
+
+    private static boolean hasValue(CatalogConnector source, String name, String value) {
+        return value.equals(source.options().get(name));
+    }
+
+    private static void requireOption(boolean condition, String name, String problem) {
+        if (!condition) {
+            throw Options.createInvalidValue(name, problem);
+        }
+    }
+}
