@@ -73,6 +73,16 @@ public final class Expressions {
         return predicate.equals(TRUE) ? List.of() : List.of(predicate);
     }
 
+    /** Returns a comparison as it is and with its operands exchanged, and nothing for any other expression. */
+    public static List<Call> listOrientations(Expression expression) {
+        return expression instanceof Call call && call.function().isComparison()
+                ? List.of(
+                        call,
+                        new Call(
+                                call.function().swapOperands(), call.arguments().reversed(), call.type()))
+                : List.of();
+    }
+
     /** Returns a predicate that selects the same rows, in which a NULL conjunct discards the errors of the others as false does. */
     public static Expression rejectNullConjuncts(Expression predicate) {
         return predicate instanceof And

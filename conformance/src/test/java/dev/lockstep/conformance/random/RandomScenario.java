@@ -41,6 +41,7 @@ final class RandomScenario {
         this.workload = switch (workloadName) {
             case "star" -> new StarWorkload(choices);
             case "shortcuts" -> new ShortcutWorkload(choices);
+            case "range" -> new RangeWorkload(choices);
             default -> new GeneralWorkload(choices);
         };
     }

@@ -1,6 +1,5 @@
 package dev.lockstep.dataflow.graph;
 
-import dev.lockstep.plan.logical.JoinKind;
 import dev.lockstep.plan.physical.Operator;
 import dev.lockstep.plan.physical.PhysicalNode;
 import dev.lockstep.plan.physical.PhysicalPlan;
@@ -15,8 +14,8 @@ final class InsertOnlyStreams {
         BitSet nodeIds = new BitSet();
         for (PhysicalNode node : plan.nodes()) {
             // An outer or anti join emits an unmatched row at once, and retracts it when a match arrives.
-            boolean retracts = node.operator() instanceof Operator.Join join
-                    && (join.kind() == JoinKind.LEFT || join.kind() == JoinKind.ANTI);
+            boolean retracts =
+                    node.operator() instanceof Operator.Join join && join.kind().keepsUnmatchedRows();
             boolean consolidates = node.operator() instanceof Operator.Aggregate;
             nodeIds.set(
                     node.id(),

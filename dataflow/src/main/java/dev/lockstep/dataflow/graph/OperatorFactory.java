@@ -1,5 +1,7 @@
 package dev.lockstep.dataflow.graph;
 
+import dev.lockstep.dataflow.join.AsOfJoin;
+import dev.lockstep.plan.logical.JoinKind;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.dataflow.exchange.ExchangeOperator;
@@ -103,7 +105,7 @@ public final class OperatorFactory {
 
     private StreamOperator createJoin(PhysicalPlan plan, OperatorContext context, Operator.Join join) {
         return switch (join.rightAccess()) {
-            case MULTIMAP -> new MultimapJoin(context, join);
+            case MULTIMAP -> join.kind() == JoinKind.AS_OF ? new AsOfJoin(context, join) : new MultimapJoin(context, join);
             case UNIQUE -> new LookupJoin(plan, context, join, null, null);
             case TABLE -> new LookupJoin(plan, context, join, null, findScannedRows(plan, context.getInput(1)));
             case EXTENSION -> new LookupJoin(plan, context, join, findScannedRows(plan, context.getInput(0)), null);

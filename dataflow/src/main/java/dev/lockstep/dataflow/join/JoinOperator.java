@@ -1,8 +1,12 @@
 package dev.lockstep.dataflow.join;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ObjectArrays;
 import com.google.common.primitives.Ints;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.Words;
+import dev.lockstep.dataflow.runtime.Arrangement;
 import dev.lockstep.dataflow.runtime.Batches;
 import dev.lockstep.dataflow.runtime.ColumnEvaluator;
 import dev.lockstep.dataflow.runtime.OperatorContext;
@@ -16,6 +20,8 @@ import dev.lockstep.plan.physical.Operator;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 abstract class JoinOperator extends StreamOperator {
     static final int LEFT_INPUT = 0;
 
-    private static final long[] NULLS =
+    static final long[] NULLS =
             LongStream.generate(() -> Words.NULL).limit(Scratch.CHUNK_ROWS).toArray();
 
     protected final JoinKind kind;
@@ -36,6 +42,10 @@ abstract class JoinOperator extends StreamOperator {
     protected final int rightCount;
     protected final int measureCount;
     private final @Nullable ColumnEvaluator residual;
+    private final Operator.Join join;
+    private final @Nullable ColumnEvaluator comparisons;
+
+    /** Indexes into the columns of a chunk of pairs, followed by the comparisons. */
     private final int[] outputColumns;
 
     JoinOperator(OperatorContext context, Operator.Join join) {
@@ -51,7 +61,35 @@ abstract class JoinOperator extends StreamOperator {
                 : new ColumnEvaluator(List.of(Expressions.rejectNullConjuncts(join.residual())), context);
         int firstMeasure = leftCount + rightCount;
         outputColumns = Ints.concat(
-                Ints.toArray(join.outputColumns()), Batches.listRange(firstMeasure, firstMeasure + measureCount));
+                join.outputColumns().stream()
+                        .mapToInt(column -> column < firstMeasure ? column : column + measureCount)
+                        .toArray(),
+                Batches.listRange(firstMeasure, firstMeasure + measureCount));
+        this.join = join;
+        comparisons = join.outputColumns().stream().allMatch(column -> column < firstMeasure)
+                ? null
+                : new ColumnEvaluator(join.comparisons(), context);
+    }
+
+    /** Returns a side that stores {@code rows}, sorted if the join has a predicate to search by. */
+    final StoredSide createSide(Arrangement rows, boolean isLeft) {
+        JoinPredicates predicates = new JoinPredicates(
+                join.residual(), comparisons == null ? List.of() : join.comparisons(), leftCount, isLeft);
+        return predicates.getStoredOperands().isEmpty()
+                ? new IndexedSide(rows, scratch)
+                : new SortedSide(context, rows, isLeft ? leftKeys : rightKeys, predicates, listVisibleColumns(!isLeft));
+    }
+
+    /** Returns the columns of one input that affect the output other than through predicates. */
+    private int[] listVisibleColumns(boolean isLeft) {
+        if (isLeft && (kind != JoinKind.INNER || measureCount > 0)) {
+            // Each left row needs the count of all its matches, or has measures of its own.
+            return Batches.listRange(0, leftCount);
+        }
+        IntStream visible = Arrays.stream(outputColumns)
+                .map(column -> isLeft ? column : column - leftCount)
+                .filter(column -> column >= 0 && column < (isLeft ? leftCount : rightCount));
+        return Ints.concat(isLeft ? leftKeys : rightKeys, visible.toArray());
     }
 
     final boolean hasResidual() {
@@ -123,6 +161,9 @@ abstract class JoinOperator extends StreamOperator {
             return count;
         }
         long[] results = residual.evaluate(pairs)[0];
+        if (!Words.containsError(results, pairs.getRowCount())) {
+            return selectTrueRows(results, selection, count);
+        }
         int matchCount = 0;
         for (int index = 0; index < count; index++) {
             int row = selection[index];
@@ -135,10 +176,36 @@ abstract class JoinOperator extends StreamOperator {
         return matchCount;
     }
 
+    /** Narrows {@code selection[0..count)} to the rows whose condition, which is no error, is true, and returns their number. */
+    static int selectTrueRows(long[] conditions, int[] selection, int count) {
+        int trueCount = 0;
+        for (int index = 0; index < count; index++) {
+            int row = selection[index];
+            selection[trueCount] = row;
+            trueCount += (int) conditions[row] & 1;
+        }
+        return trueCount;
+    }
+
+    /** Visits the indexes of the pairs whose residual is true or an error. */
+    final void forEachCandidate(Batch pairs, IntConsumer visitor) {
+        countRows(pairs.getRowCount());
+        long[] results = requireNonNull(residual).evaluate(pairs)[0];
+        for (int row = 0; row < pairs.getRowCount(); row++) {
+            if (results[row] == Words.TRUE || Words.isError(results[row])) {
+                visitor.accept(row);
+            }
+        }
+    }
+
     /** Emits the output columns of the pairs {@code selection[0..count)}. */
     final void emitPairs(Batch pairs, int[] selection, int count) {
-        if (count > 0) {
+        if (count > 0 && comparisons == null) {
             emit(scratch.selectRows(Batches.projectColumns(pairs, outputColumns), selection, count));
+        } else if (count > 0 && comparisons != null) {
+            Batch selected = scratch.selectRows(pairs, selection, count);
+            long[][] columns = ObjectArrays.concat(selected.getColumns(), comparisons.evaluate(selected), long[].class);
+            emit(Batches.projectColumns(new Batch(columns, selected.getWeights(), count), outputColumns));
         }
     }
 

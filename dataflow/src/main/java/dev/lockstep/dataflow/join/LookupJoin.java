@@ -1,5 +1,6 @@
 package dev.lockstep.dataflow.join;
 
+import dev.lockstep.expression.Expression;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Ints;
@@ -46,8 +47,11 @@ public final class LookupJoin extends JoinOperator {
     /** The pending left input if it has a unique key, because it is then stored in place and must be consolidated. */
     private final @Nullable RowAccumulator leftDelta;
 
-    /** The right columns that the residual or the output refers to. */
+    /** The right columns that a predicate or the output refers to. */
     private final int[] neededRightColumns;
+
+    /** Whether this is an inner join whose residual refers to right columns only. */
+    private final boolean filtersRightRows;
 
     private @Nullable StoredRows right;
 
@@ -73,17 +77,18 @@ public final class LookupJoin extends JoinOperator {
         this.leftDelta =
                 left instanceof DerivedSide || shape.uniqueKey() == null ? null : context.createAccumulator(shape);
         this.right = rightTable;
-        BitSet residualColumns = Expressions.getReferencedColumns(join.residual());
+        BitSet predicateColumns = Expressions.getReferencedColumns(join.residual());
+        this.filtersRightRows = kind == JoinKind.INNER && predicateColumns.nextSetBit(0) >= leftCount;
+        join.comparisons().forEach(comparison -> predicateColumns.or(Expressions.getReferencedColumns(comparison)));
         this.neededRightColumns = IntStream.range(0, rightCount)
-                .filter(column -> residualColumns.get(leftCount + column)
+                .filter(column -> predicateColumns.get(leftCount + column)
                         || join.outputColumns().contains(leftCount + column))
                 .toArray();
     }
 
     private StoredSide createLeftSide(PhysicalPlan plan, Operator.Join join, StreamShape shape) {
-        StoredSide thresholdSide = ThresholdSide.tryCreate(context, join);
-        if (thresholdSide != null) {
-            return thresholdSide;
+        if (!join.comparisons().isEmpty() || isThresholdJoin(join)) {
+            return createSide(new Arrangement(context, "left", shape.withoutUniqueKey(), leftKeys, false), true);
         }
         if (AggregateSide.isApplicable(plan, context.getInput(0), join.leftKeys())) {
             return new AggregateSide(scratch);
@@ -91,6 +96,19 @@ public final class LookupJoin extends JoinOperator {
         return shape.uniqueKey() == null
                 ? new AppendedSide(new AppendedRows(context, "left", shape, leftKeys), scratch)
                 : new IndexedSide(new Arrangement(context, "left", shape, leftKeys, false), scratch);
+    }
+
+    /** Recognizes the joins whose left side is stored as for comparisons, which plans up to build 2bbc5462 do not list. */
+    private boolean isThresholdJoin(Operator.Join join) {
+        return !kind.hasRightColumns()
+                && join.rightAccess() == Operator.RightAccess.UNIQUE
+                && Expressions.listOrientations(join.residual()).stream().anyMatch(this::comparesLeftWithRight);
+    }
+
+    private boolean comparesLeftWithRight(Expression.Call comparison) {
+        List<Expression> operands = comparison.arguments();
+        return Expressions.getReferencedColumns(operands.getFirst()).length() <= leftCount
+                && Expressions.getReferencedColumns(operands.getLast()).nextSetBit(0) >= leftCount;
     }
 
     /**
@@ -114,7 +132,7 @@ public final class LookupJoin extends JoinOperator {
         } else if (inputIndex == LEFT_INPUT) {
             joinLeftChunk(passErrorKeys(rows));
         } else {
-            joinRightDelta(dropUnusedUpdates(groupRowsByKey(rows)));
+            joinRightDelta(selectVisibleChanges(groupRowsByKey(rows)));
         }
     }
 
@@ -153,14 +171,21 @@ public final class LookupJoin extends JoinOperator {
         }
     }
 
-    /** Drops the right updates that change only columns of other joins, because finding their left rows is costly. */
-    private Batch dropUnusedUpdates(Batch rows) {
-        long[][] columns = new long[rightCount][];
-        Arrays.fill(columns, Sums.ZEROS);
+    /** Drops the right rows that cannot match and the updates of unused columns, because finding their left rows is costly. */
+    private Batch selectVisibleChanges(Batch rows) {
+        int count = rows.getRowCount();
+        long[][] columns = new long[leftCount + rightCount][];
+        Arrays.fill(columns, NULLS);
         for (int column : Ints.concat(rightKeys, neededRightColumns)) {
-            columns[column] = rows.getColumn(column);
+            columns[leftCount + column] = rows.getColumn(column);
         }
-        return Updates.dropUnchanged(new Batch(columns, rows.getWeights(), rows.getRowCount()), scratch);
+        Batch visible = new Batch(Arrays.copyOfRange(columns, leftCount, columns.length), rows.getWeights(), count);
+        if (filtersRightRows) {
+            int[] matches = selectAll(count);
+            int matchCount = selectMatches(new Batch(columns, rows.getWeights(), count), matches, count);
+            visible = scratch.selectRows(visible, matches, matchCount);
+        }
+        return visible.isEmpty() ? visible : Updates.dropUnchanged(visible, scratch);
     }
 
     @Override

@@ -9,6 +9,7 @@ import dev.lockstep.dataflow.runtime.RepeatedKeys;
 import dev.lockstep.dataflow.runtime.ResourceLimitException;
 import dev.lockstep.dataflow.runtime.ResourceLimits;
 import dev.lockstep.dataflow.runtime.RowAccumulator;
+import dev.lockstep.expression.Expressions;
 import dev.lockstep.plan.logical.JoinKind;
 import dev.lockstep.plan.physical.Operator;
 import dev.lockstep.state.RowTable;
@@ -26,72 +27,38 @@ import org.jspecify.annotations.Nullable;
  * that is when its right group appears or disappears, so no other right change reads the left rows. With a residual each
  * left row stores the total weight of its matches.
  */
-public final class MultimapJoin extends JoinOperator {
+public final class MultimapJoin extends ConsolidatingJoin {
     /** Up to this many pairs for each stored row are linear work; updating all rows of a unique side takes 2. */
     private static final int LINEAR_PAIRS_PER_ROW = 4;
 
-    private static final int MIN_FORECAST_PAIR_COUNT = 1 << 16;
-
-    private final Arrangement left;
-    private final Arrangement right;
     private final StoredSide leftSide;
     private final StoredSide rightSide;
-    private final RowAccumulator leftDelta;
-    private final RowAccumulator rightDelta;
     private final RowAccumulator changedKeys;
     private final boolean countsMatches;
-    private long pairCount;
-    private long matchCount;
-    private long initialRowCount;
     private final boolean hasRangeIndex;
 
-    /** Returns the pairs that the current chunk will have examined at its end; null once that has been computed. */
-    private @Nullable LongSupplier pairForecast;
-
-    private long chunkStartPairCount;
-
     public MultimapJoin(OperatorContext context, Operator.Join join) {
-        super(context, join);
-        countsMatches = kind != JoinKind.INNER && hasResidual();
-        left = new Arrangement(context, "left", context.getInputShape(0).withoutUniqueKey(), leftKeys, countsMatches);
-        right = new Arrangement(context, "right", context.getInputShape(1).withoutUniqueKey(), rightKeys, false);
-        RangeCondition range = RangeCondition.extract(join.residual(), leftCount);
-        hasRangeIndex = range != null;
-        leftSide = createSide(left, true, range);
-        rightSide = createSide(right, false, range);
-        leftDelta = context.createAccumulator(leftCount, measureCount);
-        rightDelta = context.createAccumulator(rightCount, 0);
+        super(context, join, countsMatches(join), LINEAR_PAIRS_PER_ROW);
+        countsMatches = countsMatches(join);
+        leftSide = createSide(left, true);
+        rightSide = createSide(right, false);
+        hasRangeIndex = leftSide instanceof SortedSide sorted && sorted.canSkipRows();
         changedKeys = context.createAccumulator(rightKeys.length, 0);
     }
 
     @Override
-    protected void accept(int inputIndex, Batch rows) {
-        if (inputIndex == LEFT_INPUT) {
-            leftDelta.addRows(passErrorKeys(rows));
-        } else {
-            rightDelta.addRows(context.removeErrorRows(rows, rightKeys));
-        }
-    }
-
-    @Override
-    protected void flush() {
-        if (leftDelta.isEmpty() && rightDelta.isEmpty()) {
-            return;
-        }
-        pairCount = 0;
-        matchCount = 0;
-        initialRowCount = countStoredRows();
+    void joinDeltas() {
         leftDelta.drain(this::joinLeftChunk);
         rightDelta.drain(this::joinRightChunk);
         changedKeys.drain(this::emitChangedGroups);
     }
 
     private void joinLeftChunk(Batch rows) {
-        beginChunk(rows, leftKeys, right);
+        beginChunk(rows, forecastPairs(rows, leftKeys, right));
         long[] matchWeights = scratch.allocateColumn();
         Arrays.fill(matchWeights, 0, rows.getRowCount(), 0);
         if (emitsPairs() || hasResidual()) {
-            rightSide.forEachPair(rows, leftKeys, (rightChunk, _, leftIndexes) -> {
+            rightSide.forEachAffectedPair(rows, leftKeys, (rightChunk, _, leftIndexes) -> {
                 Batch leftChunk = scratch.gatherRows(rows, leftIndexes, 0, rightChunk.getRowCount());
                 joinPairs(leftChunk, rightChunk)
                         .forEach(index -> matchWeights[leftIndexes[index]] += rightChunk.getWeight(index));
@@ -112,9 +79,9 @@ public final class MultimapJoin extends JoinOperator {
     }
 
     private void joinRightChunk(Batch rows) {
-        beginChunk(rows, rightKeys, left);
+        beginChunk(rows, forecastPairs(rows, rightKeys, left));
         if (emitsPairs() || hasResidual()) {
-            leftSide.forEachPair(rows, rightKeys, (leftChunk, leftRows, rightIndexes) -> {
+            leftSide.forEachAffectedPair(rows, rightKeys, (leftChunk, leftRows, rightIndexes) -> {
                 Batch rightChunk = scratch.gatherRows(rows, rightIndexes, 0, leftChunk.getRowCount());
 
                 IntList matches = joinPairs(leftChunk, rightChunk);
@@ -194,18 +161,6 @@ public final class MultimapJoin extends JoinOperator {
         return kind == JoinKind.SEMI ? matchChange : -matchChange;
     }
 
-    private StoredSide createSide(Arrangement rows, boolean isLeft, @Nullable RangeCondition range) {
-        if (range == null) {
-            return new IndexedSide(rows, scratch);
-        }
-        return new RangeIndexedSide(
-                rows,
-                isLeft ? leftKeys : rightKeys,
-                new ColumnEvaluator(range.getInterval(isLeft), context),
-                new ColumnEvaluator(range.getInterval(!isLeft), context),
-                scratch);
-    }
-
     private void markNonemptyGroups(Batch rows, int[] keys, long[] marks) {
         int[] firstRows = findGroups(rows, keys, right);
         for (int row = 0; row < rows.getRowCount(); row++) {
@@ -213,10 +168,12 @@ public final class MultimapJoin extends JoinOperator {
         }
     }
 
-    private void beginChunk(Batch rows, int[] keys, Arrangement other) {
-        context.getShard().timer().countAmplifiedRows(rows.getRowCount());
-        chunkStartPairCount = pairCount;
-        pairForecast = hasRangeIndex
+    private static boolean countsMatches(Operator.Join join) {
+        return join.kind() != JoinKind.INNER && !join.residual().equals(Expressions.TRUE);
+    }
+
+    private @Nullable LongSupplier forecastPairs(Batch rows, int[] keys, Arrangement other) {
+        return hasRangeIndex
                 ? null
                 : () -> Arrays.stream(findGroups(rows, keys, other), 0, rows.getRowCount())
                         .filter(firstRow -> firstRow != RowTable.ABSENT)
@@ -228,29 +185,5 @@ public final class MultimapJoin extends JoinOperator {
         int[] firstRows = scratch.allocateIndexes();
         side.getTable().findGroups(Batches.projectColumns(rows, keys).getColumns(), rows.getRowCount(), firstRows);
         return firstRows;
-    }
-
-    private void countWork(int examinedCount, int emittedCount) {
-        ResourceLimits limits = context.getShard().getLimits();
-        pairCount += examinedCount;
-        matchCount += emittedCount;
-        long expectedCount = pairCount;
-        if (pairForecast != null && pairCount - chunkStartPairCount > MIN_FORECAST_PAIR_COUNT) {
-            expectedCount = chunkStartPairCount + pairForecast.getAsLong();
-            pairForecast = null;
-        }
-        if (expectedCount > LINEAR_PAIRS_PER_ROW * Math.max(initialRowCount, countStoredRows())) {
-            context.getShard().timer().beginAmplification();
-        }
-        if (pairCount > limits.maxJoinPairsPerStep()) {
-            throw new ResourceLimitException("max_join_pairs", limits.maxJoinPairsPerStep(), pairCount);
-        }
-        if (matchCount > limits.maxJoinRowsPerStep()) {
-            throw new ResourceLimitException("max_join_rows", limits.maxJoinRowsPerStep(), matchCount);
-        }
-    }
-
-    private long countStoredRows() {
-        return (long) left.getTable().getRowCount() + right.getTable().getRowCount();
     }
 }

@@ -20,7 +20,7 @@ interface StoredSide {
      */
     void forEachPair(Batch probes, int[] probeKeys, PairConsumer consumer);
 
-    /** Pairs a chunk of the other side's delta as {@link #forEachPair} does, but may omit pairs whose effects cancel. */
+    /** Pairs a chunk of the other side's delta as {@link #forEachPair} does, but may omit pairs that do not match or whose effects cancel. */
     default void forEachAffectedPair(Batch rightRows, int[] rightKeys, PairConsumer consumer) {
         forEachPair(rightRows, rightKeys, consumer);
     }

@@ -73,7 +73,10 @@ final class ColumnNames {
             case Operator.Project project -> formatExpressions(project.expressions(), node);
             case Operator.Combine combine -> formatExpressions(combine.keys(), node);
             case Operator.Sink sink -> formatExpressions(sink.expressions(), node);
-            case Operator.Join join -> Scalars.mapAll(join.outputColumns(), input::get);
+            case Operator.Join join ->
+                Scalars.mapAll(
+                        join.outputColumns(),
+                        Scalars.concatenate(input, formatExpressions(join.comparisons(), node))::get);
             case Operator.Aggregate _ ->
                 Stream.of(
                                 input,

@@ -81,7 +81,10 @@ final class OperatorFormatter {
             case MULTIMAP -> "with many right rows per key";
         };
         return join.kind() + " on " + formatColumns(join.leftKeys(), node)
-                + formatCondition(names.formatExpression(join.residual(), node), join.residual()) + ", " + access;
+                + formatCondition(names.formatExpression(join.residual(), node), join.residual()) + ", " + access
+                + (join.comparisons().isEmpty()
+                        ? ""
+                        : ", sorted for " + formatList(names.formatExpressions(join.comparisons(), node)));
     }
 
     private String formatSink(Operator.Sink sink, PhysicalNode node) {

@@ -1,5 +1,6 @@
 package dev.lockstep.optimizer.lowering;
 
+import dev.lockstep.expression.Expressions;
 import static com.google.common.collect.ImmutableSet.toImmutableSet;
 
 import com.google.common.collect.ImmutableSet;
@@ -211,9 +212,10 @@ record ChainRequest(
         ImmutableSet.Builder<Expression> conditions =
                 ImmutableSet.<Expression>builder().addAll(getRowCount().conditions());
         for (Expression argument : listOperands(call)) {
-            if (!getChain().isNonNull(argument)
-                    || (call.function() == AggregateFunction.COUNT && getChain().mayBeError(argument))) {
+            if (call.function() == AggregateFunction.COUNT && getChain().mayBeError(argument)) {
                 conditions.add(Scalars.createIsNotNull(argument));
+            } else if (!getChain().isNonNull(argument)) {
+                conditions.addAll(Expressions.splitConjuncts(SumExpansion.createIsNotNull(argument, getChain())));
             }
         }
         return new MeasureDefinition(conditions.build(), null);
@@ -231,7 +233,10 @@ record ChainRequest(
         Expression argument = call.arguments().getFirst();
         return getChain().steps().isEmpty()
                 ? List.of(new SumTerm(List.of(), argument, false))
-                : SumTerm.split(argument);
+                : SumTerm.split(argument).stream()
+                        .flatMap(term ->
+                                factorsProducts ? SumExpansion.expandTerm(term, getChain()).stream() : Stream.of(term))
+                        .toList();
     }
 
     MeasureDefinition getSum(SumTerm term) {

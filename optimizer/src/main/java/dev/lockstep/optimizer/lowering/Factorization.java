@@ -49,14 +49,14 @@ record Factorization(Expression base, List<Expression> factors) {
         return factors.stream().noneMatch(Expressions::isFallible);
     }
 
-    private static boolean isExactProduct(Expression expression) {
+    static boolean isExactProduct(Expression expression) {
         return expression instanceof Call call
                 && call.function() == ScalarFunction.MULTIPLY
                 && call.type().kind() == TypeKind.NUMERIC
                 && call.type().isFixedPoint();
     }
 
-    private static int getFirstSource(Expression expression) {
+    static int getFirstSource(Expression expression) {
         return Scalars.getSources(expression).stream().findFirst().orElse(Integer.MAX_VALUE);
     }
 

@@ -3,6 +3,7 @@ package dev.lockstep.optimizer.lowering;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.ColumnReference;
 import dev.lockstep.expression.Expressions;
+import dev.lockstep.optimizer.relation.Cardinality;
 import dev.lockstep.optimizer.relation.JoinChain;
 import dev.lockstep.optimizer.relation.JoinStep;
 import dev.lockstep.optimizer.relation.RelationNode;
@@ -12,15 +13,20 @@ import dev.lockstep.plan.physical.Distribution;
 import dev.lockstep.plan.physical.Operator;
 import dev.lockstep.plan.physical.PhysicalNode;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Adds the join operator of one {@link JoinStep}, with the exchanges and NULL filters that it needs. */
 final class JoinLowering {
+    
+
     private final SourceOpener opener;
+    
 
     JoinLowering(SourceOpener opener) {
         this.opener = opener;
+        
     }
 
     /** Joins the next source to {@code branch}, whose stream has a column for each left key. */
@@ -45,9 +51,20 @@ final class JoinLowering {
                 addJoin(left.flushFilters(), right.flushFilters(), step, source, Scalars.getColumns(used, source)),
                 source,
                 branch.requests());
-        return step.kind() == JoinKind.INNER && step.access() == Operator.RightAccess.MULTIMAP
-                ? mergePredicatesIntoJoin(joined)
-                : joined;
+        List<Expression> comparisons = JoinComparisons.findComparisons(branch, step);
+        if (step.kind() == JoinKind.INNER) {
+            boolean mergesAll = step.access() == Operator.RightAccess.MULTIMAP || !comparisons.isEmpty();
+            joined = mergePredicatesIntoJoin(
+                    joined,
+                    predicate -> mergesAll || (!hasFilteredCopy(step) && Scalars.refersOnlyTo(predicate, source)));
+        }
+        return comparisons.isEmpty() ? joined : JoinComparisons.addComparisons(joined, comparisons);
+    }
+
+
+
+    private static boolean hasFilteredCopy(JoinStep step) {
+        return step.access() != Operator.RightAccess.TABLE && !isIndexShared(step);
     }
 
     /** The columns of a join's result are pruned already, so one index of all of them serves every branch. */
@@ -71,7 +88,7 @@ final class JoinLowering {
     private static RowStream dropNullKeys(Branch branch, JoinStep step) {
         boolean probesInPlace =
                 step.access() == Operator.RightAccess.TABLE && branch.stream().isColocated(step.getLeftKeys());
-        if (step.kind() == JoinKind.LEFT || step.kind() == JoinKind.ANTI || probesInPlace) {
+        if (step.kind().keepsUnmatchedRows() || probesInPlace) {
             return branch.stream();
         }
         JoinChain chain = branch.requests().getFirst().getChain();
@@ -151,11 +168,12 @@ final class JoinLowering {
                                 chainColumns.get(index).type())));
     }
 
-    /** Makes the common predicates a prefilter in the join's residual, so that the pairs they reject are never materialized. */
-    private static Branch mergePredicatesIntoJoin(Branch joined) {
+    /** Makes common predicates a prefilter in the join's residual. The pairs that they reject are never materialized, and a right row that they reject is never looked up. */
+    private static Branch mergePredicatesIntoJoin(Branch joined, Predicate<Expression> isMerged) {
         RowStream stream = joined.stream();
         List<Expression> common = joined.findCommonPredicates().stream()
                 .filter(joined.requests().getFirst().findUnappliedPredicates(stream)::contains)
+                .filter(isMerged)
                 .toList();
         if (common.isEmpty()) {
             return joined;

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The output of a physical node, and how to compute a relation's or chain's expressions from it. Filters and projections
- * stay pending until an operator needs them, so that they merge and a sink can absorb them. Methods take logical
+ * stay pending until an operator needs them, so that they merge and a sink can evaluate them. Methods take logical
  * expressions, and return new streams.
  *
  * @param bindings for a logical column or a precomputed expression, its expression over the node's columns

@@ -10,7 +10,7 @@ import dev.lockstep.plan.physical.Operator;
 import java.util.Comparator;
 import java.util.List;
 
-/** Adds the sink of a family of views, which absorbs the pending filter and projection where it can. */
+/** Adds the sink of a family of views, which evaluates the pending filter and projection where it can. */
 final class SinkLowering {
     /** A change of one member rebuilds its whole sink, so a larger family has several. */
     private static final int MAX_ROUTE_COUNT = 128;

@@ -37,10 +37,12 @@ record SumTerm(List<Expression> conditions, Expression value, boolean isNegated)
             when isNumeric && call.function() == ScalarFunction.NEGATE ->
                 Scalars.mapAll(split(call.arguments().getFirst()), SumTerm::negate);
             case Call call
-            when isNumeric && call.function() == ScalarFunction.ABS ->
+            when isNumeric
+                    && call.function() == ScalarFunction.ABS
+                    && Scalars.getSources(call).cardinality() == 1 ->
                 splitBySign(call.arguments().getFirst());
             case Case choice
-            when choice.branches().size() == 1 && (isZero(choice.otherwise()) || isNull(choice.otherwise())) ->
+            when choice.branches().size() == 1 && isZeroOrNull(choice.otherwise()) ->
                 splitBranch(choice, choice.branches().getFirst());
             default -> List.of(new SumTerm(List.of(), argument, false));
         };
@@ -73,7 +75,7 @@ record SumTerm(List<Expression> conditions, Expression value, boolean isNegated)
                 new SumTerm(List.of(isNegative), value, true));
     }
 
-    private SumTerm negate() {
+    SumTerm negate() {
         return new SumTerm(conditions, value, !isNegated);
     }
 
@@ -97,8 +99,8 @@ record SumTerm(List<Expression> conditions, Expression value, boolean isNegated)
         };
     }
 
-    private static boolean isNull(Expression expression) {
-        return expression instanceof Literal literal && literal.value() == null;
+    static boolean isZeroOrNull(Expression expression) {
+        return isZero(expression) || (expression instanceof Literal literal && literal.value() == null);
     }
 
     private static boolean isZero(Expression expression) {

@@ -165,6 +165,10 @@ public final class Scalars {
         return Expressions.not(Expressions.isNull(operand));
     }
 
+    public static Expression createIsNotTrue(Expression predicate) {
+        return Expressions.not(new Expression.Coalesce(List.of(predicate, Expressions.FALSE), DataType.BOOLEAN));
+    }
+
     public static <T, R> List<R> mapAll(Collection<T> elements, Function<? super T, ? extends R> mapper) {
         WorkBudget.chargeCurrent(elements.size() * WorkBudget.UNITS_PER_ROW);
         return elements.stream().<R>map(mapper).toList();

@@ -49,7 +49,7 @@ final class Barriers {
         return barriers;
     }
 
-    private static boolean isStateless(LogicalPlan plan) {
+    static boolean isStateless(LogicalPlan plan) {
         return switch (plan) {
             case LogicalPlan.Project project -> isStateless(project.input());
             case LogicalPlan.Filter filter -> isStateless(filter.input());

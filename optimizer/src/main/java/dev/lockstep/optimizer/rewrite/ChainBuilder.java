@@ -93,7 +93,8 @@ final class ChainBuilder {
                 : filterSource(choice.source(), hasFallibleKey);
         List<Expression> residual =
                 source.kind() == JoinKind.INNER ? List.of() : Scalars.mapAll(source.conjuncts(), this::translate);
-        return new JoinStep(relation, source.kind(), keys, residual, choice.access());
+        boolean hasOnlyMatch = source.kind() == JoinKind.AS_OF && choice.access() != Operator.RightAccess.MULTIMAP;
+        return new JoinStep(relation, hasOnlyMatch ? JoinKind.LEFT : source.kind(), keys, residual, choice.access());
     }
 
     /**

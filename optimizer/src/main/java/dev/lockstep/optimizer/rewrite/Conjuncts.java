@@ -9,6 +9,7 @@ import dev.lockstep.expression.ScalarFunction;
 import dev.lockstep.optimizer.relation.ConstantEquality;
 import dev.lockstep.optimizer.relation.Scalars;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -22,11 +23,41 @@ final class Conjuncts {
         for (Expression conjunct : Expressions.splitConjuncts(predicate)) {
             if (conjunct instanceof Or disjunction) {
                 conjuncts.addAll(factorDisjunction(disjunction));
+            } else if (conjunct instanceof Call outer
+                    && outer.function() == ScalarFunction.NOT
+                    && outer.arguments().getFirst() instanceof Call inner
+                    && inner.function() == ScalarFunction.NOT) {
+                conjuncts.addAll(split(inner.arguments().getFirst()));
             } else {
                 conjuncts.add(conjunct);
             }
         }
         return conjuncts;
+    }
+
+    /** Returns whether {@code conjunct} equates expressions over two disjoint, nonempty sets of sources. */
+    static boolean isEquijoin(Expression conjunct) {
+        if (!(conjunct instanceof Call call) || !JoinOrder.isEquality(call.function())) {
+            return false;
+        }
+        BitSet left = Scalars.getSources(call.arguments().getFirst());
+        BitSet right = Scalars.getSources(call.arguments().getLast());
+        return !left.isEmpty() && !right.isEmpty() && !left.intersects(right);
+    }
+
+    /** Returns {@code source} and the sources that chains of equalities among {@code conjuncts} connect with it. */
+    static BitSet findEquijoinedSources(List<Expression> conjuncts, int source) {
+        List<BitSet> edges = conjuncts.stream()
+                .filter(Conjuncts::isEquijoin)
+                .map(Scalars::getSources)
+                .toList();
+        BitSet reached = new BitSet();
+        reached.set(source);
+        for (int oldCount = 0; oldCount < reached.cardinality(); ) {
+            oldCount = reached.cardinality();
+            edges.stream().filter(reached::intersects).forEach(reached::or);
+        }
+        return reached;
     }
 
     private static List<Expression> factorDisjunction(Or disjunction) {

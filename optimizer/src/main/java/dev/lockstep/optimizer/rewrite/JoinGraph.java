@@ -10,8 +10,13 @@ import dev.lockstep.plan.logical.JoinKind;
 import dev.lockstep.plan.logical.LogicalPlan;
 import dev.lockstep.plan.logical.LogicalPlans;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.function.IntUnaryOperator;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 
 /**
  * A maximal tree of projections, filters and joins, flattened into its leaves and its conjuncts. Leaf i is source i in
@@ -30,6 +35,83 @@ final class JoinGraph {
     JoinGraph(LogicalPlan plan, Set<LogicalPlan> barriers) {
         this.barriers = barriers;
         this.columns = flatten(plan);
+    }
+
+    private JoinGraph(JoinGraph original, UnaryOperator<Expression> mapper) {
+        this.barriers = original.barriers;
+        this.columns = Scalars.mapAll(original.columns, mapper);
+        predicates.addAll(Scalars.mapAll(original.predicates, mapper));
+        for (Leaf leaf : original.leaves) {
+            leaves.add(new Leaf(leaf.plan(), leaf.kind(), new ArrayList<>(Scalars.mapAll(leaf.condition(), mapper))));
+        }
+    }
+
+    JoinGraph copy() {
+        return new JoinGraph(this, UnaryOperator.identity());
+    }
+
+    /** Returns a copy in whose expressions {@code mapper} has replaced each column. */
+    JoinGraph mapColumns(Function<ColumnReference, Expression> mapper) {
+        return new JoinGraph(this, expression -> Scalars.mapColumns(expression, mapper));
+    }
+
+    /** Returns a copy in which {@code merged} replaces leaf {@code first} and the later leaf {@code second}, whose columns {@code mapping} moves. */
+    JoinGraph mergeLeaves(int first, int second, Leaf merged, IntUnaryOperator mapping) {
+        JoinGraph moved = new JoinGraph(this, expression -> moveColumns(expression, second, first, mapping));
+        moved.leaves.set(first, merged);
+        moved.leaves.remove(second);
+        return moved.mapColumns(column -> Scalars.getSource(column) > second
+                ? Scalars.createColumn(Scalars.getSource(column) - 1, Scalars.getColumn(column), column.type())
+                : column);
+    }
+
+    /** Replaces each column of {@code source} by the column of {@code target} that {@code mapping} gives. */
+    static Expression moveColumns(Expression expression, int source, int target, IntUnaryOperator mapping) {
+        return Scalars.mapColumns(
+                expression,
+                column -> Scalars.getSource(column) == source
+                        ? Scalars.createColumn(target, mapping.applyAsInt(Scalars.getColumn(column)), column.type())
+                        : column);
+    }
+
+    /** Returns a plan that flattens to this graph. */
+    LogicalPlan toPlan() {
+        List<Integer> sources = Scalars.listIndexes(leaves.size()).stream()
+                .sorted(Comparator.comparing(source -> leaves.get(source).kind() != JoinKind.INNER))
+                .collect(Collectors.toCollection(ArrayList::new));
+        int[] offsets = new int[leaves.size()];
+        UnaryOperator<Expression> toPositions = expression -> Scalars.mapColumns(
+                expression,
+                column -> new ColumnReference(
+                        offsets[Scalars.getSource(column)] + Scalars.getColumn(column), column.type()));
+        LogicalPlan plan = leaves.get(sources.removeFirst()).plan();
+        while (!sources.isEmpty()) {
+            Integer next = sources.stream()
+                    .filter(source -> isReady(source, sources))
+                    .findFirst()
+                    .orElseThrow();
+            sources.remove(/* element */ next);
+            Leaf leaf = leaves.get(next);
+            offsets[next] = plan.getColumnCount();
+            plan = new LogicalPlan.Join(
+                    leaf.kind(), plan, leaf.plan(), toPositions.apply(Expressions.and(leaf.condition())));
+        }
+        return new LogicalPlan.Project(
+                new LogicalPlan.Filter(plan, toPositions.apply(Expressions.and(predicates))),
+                Scalars.mapAll(columns, toPositions));
+    }
+
+    private boolean isReady(int source, List<Integer> pendingSources) {
+        return leaves.get(source).condition().stream()
+                .flatMapToInt(conjunct -> Scalars.getSources(conjunct).stream())
+                .allMatch(other -> other == source || !pendingSources.contains(other));
+    }
+
+    /** Returns the mutable conjuncts that can join leaf {@code source}: the predicates if it is INNER, otherwise its condition. */
+    List<Expression> getConjuncts(int source) {
+        return leaves.get(source).kind() == JoinKind.INNER
+                ? predicates
+                : leaves.get(source).condition();
     }
 
     List<Leaf> getLeaves() {
@@ -118,7 +200,7 @@ final class JoinGraph {
     private List<Expression> flattenOptionalSide(LogicalPlan plan, JoinKind kind, List<Expression> condition) {
         boolean computesColumns = plan instanceof LogicalPlan.Project project
                 && !project.expressions().stream().allMatch(ColumnReference.class::isInstance);
-        if (isUnaryInlinable(plan) && !(kind == JoinKind.LEFT && computesColumns) && !hasJoinBelow(plan)) {
+        if (isUnaryInlinable(plan) && !(kind.hasRightColumns() && computesColumns) && !hasJoinBelow(plan)) {
             return flattenUnary(plan, flattenOptionalSide(plan.getInputs().getFirst(), kind, condition), condition);
         }
         return addLeaf(new Leaf(plan, kind, condition));

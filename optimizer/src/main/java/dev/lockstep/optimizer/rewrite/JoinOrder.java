@@ -198,7 +198,7 @@ final class JoinOrder {
         return found;
     }
 
-    private static boolean isEquality(ScalarFunction function) {
+    static boolean isEquality(ScalarFunction function) {
         return function == ScalarFunction.EQUAL || function == ScalarFunction.IS_NOT_DISTINCT_FROM;
     }
 }

@@ -10,7 +10,6 @@ import dev.lockstep.optimizer.relation.Relations;
 import dev.lockstep.optimizer.relation.Rule;
 import dev.lockstep.optimizer.relation.Scalars;
 import dev.lockstep.plan.logical.AggregateCall;
-import dev.lockstep.plan.logical.JoinKind;
 import dev.lockstep.plan.logical.LogicalPlan;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -37,6 +36,7 @@ public final class Normalizer {
     private final RequiredColumns requiredColumns;
     private final IdentityHashMap<LogicalPlan, Relation> barrierRelations = new IdentityHashMap<>();
     private final PartitionedPlanner partitionedPlanner;
+    private final DisjunctiveJoins disjunctiveJoins = new DisjunctiveJoins();
 
     private Normalizer(Relations relations, StoredRelations storedRelations, Set<Rule> rules, LogicalPlan root) {
         this.relations = relations;
@@ -70,9 +70,9 @@ public final class Normalizer {
             List<Expression> outputs,
             List<Expression> summands,
             long rowLimit) {
-        JoinGraph graph = new JoinGraph(plan, barriers);
-        predicates.forEach(predicate -> graph.getPredicates().addAll(Conjuncts.split(graph.inline(predicate))));
-        graph.reduceOuterJoins();
+        JoinGraph graph = ScalarSubqueries.mergeLeaves(
+                flatten(plan, predicates), Scalars.concatenate(outputs, summands), barriers);
+        RangeExistence.convertLeaves(graph);
         // In a view, a further equality costs sharing, and pays only where it can keep a row from failing.
         Conjuncts.propagateConstants(
                 graph.getPredicates(), column -> storedRelations.filtersScans() || graph.isInFallibleLeaf(column));
@@ -88,7 +88,7 @@ public final class Normalizer {
         for (JoinGraph.Leaf leaf : graph.getLeaves()) {
             leaf.condition().replaceAll(prune);
             sources.add(new JoinOrder.Source(
-                    leaves.get(sources.size()).relation(), leaf.kind(), getConjuncts(graph, leaf)));
+                    leaves.get(sources.size()).relation(), leaf.kind(), graph.getConjuncts(sources.size())));
         }
         BitSet summedSources = new BitSet();
         summands.forEach(summand -> summedSources.or(Scalars.getSources(graph.inline(summand))));
@@ -98,8 +98,12 @@ public final class Normalizer {
                 builder.getChain(), expression -> builder.translate(prune.apply(graph.inline(expression))));
     }
 
-    private static List<Expression> getConjuncts(JoinGraph graph, JoinGraph.Leaf leaf) {
-        return leaf.kind() == JoinKind.INNER ? graph.getPredicates() : leaf.condition();
+    private JoinGraph flatten(LogicalPlan plan, List<Expression> predicates) {
+        JoinGraph graph = new JoinGraph(plan, barriers);
+        predicates.forEach(predicate -> graph.getPredicates().addAll(Conjuncts.split(graph.inline(predicate))));
+        graph.reduceOuterJoins();
+        LogicalPlan split = disjunctiveJoins.trySplit(graph);
+        return split == null ? graph : flatten(split, List.of());
     }
 
     private List<PlannedLeaf> planLeaves(JoinGraph graph, List<Expression> outputs, long rowLimit) {
@@ -122,7 +126,7 @@ public final class Normalizer {
         JoinGraph.Leaf leaf = graph.getLeaves().get(index);
         boolean filtersOnlyScan =
                 graph.getLeaves().size() == 1 && leaf.plan().getInputs().isEmpty();
-        List<Expression> conjuncts = getConjuncts(graph, leaf);
+        List<Expression> conjuncts = graph.getConjuncts(index);
         List<Expression> pushed = conjuncts.stream()
                 .filter(conjunct ->
                         Scalars.refersOnlyTo(conjunct, index) && (filtersOnlyScan || !Expressions.isFallible(conjunct)))
@@ -162,8 +166,11 @@ public final class Normalizer {
                         Scalars.mapAll(constant.rows(), row -> Scalars.mapAll(columns, row::get)),
                         Scalars.mapAll(outputs, Expression::type)));
             case LogicalPlan.Aggregate aggregate -> planAggregate(aggregate, predicates, columns);
-            case LogicalPlan.TopK topK -> partitionedPlanner.planTopK(topK, predicates, outputs);
-            case LogicalPlan.Window window -> partitionedPlanner.planWindow(window, predicates, columns);
+            case LogicalPlan.TopK topK ->
+                partitionedPlanner.planTopK(AsOfJoins.rewriteTopK(topK, barriers), predicates, outputs);
+            case LogicalPlan.Window window ->
+                partitionedPlanner.planWindow(
+                        AsOfJoins.rewriteWindow(window, predicates, barriers), predicates, columns);
             case LogicalPlan.UnionAll union ->
                 relations.intern(new RelationNode.Union(
                         Scalars.mapAll(union.inputs(), input -> select(input, predicates, outputs, rowLimit))));
@@ -197,7 +204,8 @@ public final class Normalizer {
                 Scalars.mapAll(predicates, predicate -> Expressions.substituteColumns(predicate, keys));
         Relation grouped = calls.stream().allMatch(CompoundOperators::isAdditive)
                 ? planAdditiveAggregate(aggregate.input(), keyPredicates, keys, calls)
-                : partitionedPlanner.planOrderedAggregate(aggregate.input(), keyPredicates, keys, calls);
+                : partitionedPlanner.planOrderedAggregate(
+                        AsOfJoins.rewriteAggregateInput(aggregate, calls, barriers), keyPredicates, keys, calls);
         List<Integer> groupedColumns = Scalars.concatenate(Scalars.listIndexes(keys.size()), callColumns);
         // An error in a key leaves the number of groups unknown. Without a call to report it, a check does.
         List<Integer> checkedKeys = Scalars.listIndexes(keys.size()).stream()

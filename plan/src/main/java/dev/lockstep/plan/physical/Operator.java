@@ -50,7 +50,7 @@ public sealed interface Operator {
      * always does so for adjacent rows, which turns the retraction and insertion of an update into at most one row.
      *
      * @param hashed whether an exchange follows, so that summing all of a timestamp's rows in a hash table saves
-     *     traffic and absorbs hot keys; the runtime stops while that merges few rows
+     *     traffic and pre-aggregates hot keys; the runtime stops while that merges few rows
      */
     record Combine(List<Expression> keys, List<Measure> measures, boolean hashed) implements Operator {}
 
@@ -59,6 +59,8 @@ public sealed interface Operator {
      * the one that places a base table's rows by their primary key. Measures pass through.
      */
     record Exchange(List<Integer> columns) implements Operator {}
+
+
 
     /** dOut = the sum of the inputs' deltas. Measures pass through. */
     record Union() implements Operator {}
@@ -91,8 +93,9 @@ public sealed interface Operator {
      * whose residual is an error. Later operators raise these errors for the views that depend on the rows.
      *
      * @param residual a predicate over the left value columns followed by the right columns, usually TRUE
-     * @param outputColumns indexes into the same concatenation; only left columns for SEMI and ANTI
+     * @param outputColumns indexes into the same concatenation followed by the comparisons; only left columns for SEMI and ANTI
      * @param rightAccess how the right side is stored
+     * @param comparisons predicates like the residual, whose results can be output. A join that has any can keep its sides sorted
      */
     record Join(
             JoinKind kind,
@@ -100,8 +103,20 @@ public sealed interface Operator {
             List<Integer> rightKeys,
             Expression residual,
             List<Integer> outputColumns,
-            RightAccess rightAccess)
-            implements Operator {}
+            RightAccess rightAccess,
+            List<Expression> comparisons)
+            implements Operator {
+        /** Creates a join without comparisons. */
+        public Join(
+                JoinKind kind,
+                List<Integer> leftKeys,
+                List<Integer> rightKeys,
+                Expression residual,
+                List<Integer> outputColumns,
+                RightAccess rightAccess) {
+            this(kind, leftKeys, rightKeys, residual, outputColumns, rightAccess, List.of());
+        }
+    }
 
     /** How a {@link Join} finds the right rows of a key. */
     enum RightAccess {

@@ -29,7 +29,8 @@ final class OperatorCodec {
         WINDOW,
         TEMPORAL_FILTER,
         SINK,
-        INDEX
+        INDEX,
+        COMPARING_JOIN
     }
 
     private enum TermTag {
@@ -65,7 +66,9 @@ final class OperatorCodec {
                 writer.writeEnum(Tag.ORDERED_AGGREGATE)
                         .writeVarint(aggregate.keyCount())
                         .writeList(aggregate.calls(), AggregateCall::writeTo);
-            case Operator.Join join -> writeJoin(join, writer.writeEnum(Tag.JOIN));
+            case Operator.Join join when join.comparisons().isEmpty() -> writeJoin(join, writer.writeEnum(Tag.JOIN));
+            case Operator.Join join ->
+                writeExpressions(join.comparisons(), writeJoin(join, writer.writeEnum(Tag.COMPARING_JOIN)));
             case Operator.TopK topK ->
                 writer.writeEnum(Tag.TOP_K)
                         .writeIntList(topK.partitionColumns())
@@ -101,7 +104,8 @@ final class OperatorCodec {
             case AGGREGATE -> new Operator.Aggregate();
             case ORDERED_AGGREGATE ->
                 new Operator.OrderedAggregate(reader.readVarintAsInt(), reader.readList(AggregateCall::readFrom));
-            case JOIN -> readJoin(reader);
+            case JOIN -> readJoin(reader, false);
+            case COMPARING_JOIN -> readJoin(reader, true);
             case TOP_K ->
                 new Operator.TopK(
                         reader.readIntList(),
@@ -127,14 +131,15 @@ final class OperatorCodec {
                 .writeEnum(join.rightAccess());
     }
 
-    private static Operator readJoin(ByteReader reader) {
+    private static Operator readJoin(ByteReader reader, boolean hasComparisons) {
         return new Operator.Join(
                 reader.readEnum(JoinKind.class),
                 reader.readIntList(),
                 reader.readIntList(),
                 ExpressionCodec.read(reader),
                 reader.readIntList(),
-                reader.readEnum(Operator.RightAccess.class));
+                reader.readEnum(Operator.RightAccess.class),
+                hasComparisons ? readExpressions(reader) : List.of());
     }
 
     private static ByteWriter writeSink(Operator.Sink sink, ByteWriter writer) {

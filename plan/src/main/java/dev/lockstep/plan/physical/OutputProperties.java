@@ -6,6 +6,7 @@ import dev.lockstep.expression.Expression.ColumnReference;
 import dev.lockstep.expression.binding.Calls;
 import dev.lockstep.plan.logical.AggregateCall;
 import dev.lockstep.plan.logical.WindowCall;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -16,7 +17,7 @@ record OutputProperties(List<DataType> valueTypes, List<DataType> measureTypes, 
         PhysicalNode input = inputs.getFirst();
         Distribution distribution = input.distribution();
         return switch (operator) {
-            case Operator.Filter _, Operator.Index _, Operator.TopK _, Operator.TemporalFilter _ ->
+            case Operator.Filter _,  Operator.Index _, Operator.TopK _, Operator.TemporalFilter _ ->
                 passColumns(input, distribution);
             case Operator.Exchange exchange -> passColumns(input, Distribution.hashedOn(exchange.columns()));
             case Operator.Union _ ->
@@ -90,7 +91,11 @@ record OutputProperties(List<DataType> valueTypes, List<DataType> measureTypes, 
     }
 
     private static OutputProperties deriveForJoin(Operator.Join join, PhysicalNode left, PhysicalNode right) {
-        List<DataType> inputTypes = Stream.concat(left.valueTypes().stream(), right.valueTypes().stream())
+        List<DataType> inputTypes = Stream.of(
+                        left.valueTypes(),
+                        right.valueTypes(),
+                        Collections.nCopies(join.comparisons().size(), DataType.BOOLEAN))
+                .flatMap(List::stream)
                 .toList();
         return new OutputProperties(
                 join.outputColumns().stream().map(inputTypes::get).toList(),

@@ -6,6 +6,7 @@ import dev.lockstep.core.DataType;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.Coalesce;
 import dev.lockstep.expression.Expressions;
+import dev.lockstep.plan.logical.AggregateFunction;
 import dev.lockstep.plan.logical.JoinKind;
 import dev.lockstep.plan.logical.LogicalPlan;
 import dev.lockstep.plan.logical.LogicalPlan.Aggregate;
@@ -29,6 +30,11 @@ public final class DependentJoin {
     private final List<Expression> bindings;
     private final DomainPushdown pushdown;
 
+    /** The outer column of each variable. The bindings may be other columns with the same values. */
+    private final List<Expression> variableColumns;
+
+    private final boolean isGuarded;
+
     /**
      * Prepares a join of {@code outer} with {@code subplan}.
      *
@@ -46,10 +52,29 @@ public final class DependentJoin {
         List<Integer> indexes = correlation.getVariables().stream()
                 .map(variable -> requireNonNull(positions.get(variable)))
                 .toList();
-        this.bindings = indexes.stream().map(Plans.getColumns(outer)::get).toList();
-        boolean hasAllBindings = indexes.stream().allMatch(index -> index < domainSource.getColumnCount());
-        this.pushdown = new DomainPushdown(
-                correlation, new Aggregate(hasAllBindings ? domainSource : outer, bindings, List.of()), false);
+        this.variableColumns =
+                indexes.stream().map(Plans.getColumns(outer)::get).toList();
+        LogicalPlan source =
+                indexes.stream().allMatch(index -> index < domainSource.getColumnCount()) ? domainSource : outer;
+        Domain domain = selectsFirstRow(subplan) && !correlation.canFail()
+                ? Domain.ofJoinSide(source, variableColumns)
+                : Domain.of(source, variableColumns);
+        this.isGuarded = false;
+        this.bindings = domain.bindings();
+        this.pushdown = new DomainPushdown(correlation, domain.rows(), false);
+    }
+
+    /** Returns whether {@code plan} is a single extremum or a first row, for which a binding that is not needed costs little. */
+    private static boolean selectsFirstRow(LogicalPlan plan) {
+        return switch (plan) {
+            case Project project -> selectsFirstRow(project.input());
+            case TopK topK -> topK.limit() == 1;
+            case Aggregate aggregate ->
+                aggregate.calls().size() == 1
+                        && (aggregate.calls().getFirst().function() == AggregateFunction.MIN
+                                || aggregate.calls().getFirst().function() == AggregateFunction.MAX);
+            default -> false;
+        };
     }
 
     private DependentJoin(DependentJoin original, Expression guard, LogicalPlan guardedRows) {
@@ -58,11 +83,13 @@ public final class DependentJoin {
         this.positions = original.positions;
         this.subplan = original.subplan;
         this.correlation = original.correlation;
-        this.bindings = original.bindings.stream()
+        this.variableColumns = original.variableColumns;
+        this.isGuarded = true;
+        this.bindings = variableColumns.stream()
                 .map(binding -> Plans.restrict(guard, binding))
                 .toList();
         this.pushdown =
-                new DomainPushdown(correlation, new Aggregate(domainSource, original.bindings, List.of()), true);
+                new DomainPushdown(correlation, new Aggregate(domainSource, variableColumns, List.of()), true);
     }
 
     /**
@@ -86,12 +113,16 @@ public final class DependentJoin {
             case INNER -> joinInner(subplan);
             case SEMI, ANTI -> joinExistence(kind);
             case LEFT -> joinRows(kind, subplan);
-            case FULL -> throw new IllegalArgumentException("a dependent join cannot have kind=FULL");
+            case FULL, AS_OF -> throw new IllegalArgumentException("a dependent join cannot have kind=" + kind);
         };
     }
 
     /** Returns the outer rows with one more column that tells whether the subplan has a row. */
     public LogicalPlan markExistence() {
+        return isGuarded ? joinMarks() : new DependentJoin(outer, domainSource, positions, reduceSubplan()).joinMarks();
+    }
+
+    private LogicalPlan joinMarks() {
         LogicalPlan joined;
         if (bindings.isEmpty()) {
             LogicalPlan mark = new TopK(new Project(subplan, List.of(Expressions.TRUE)), List.of(), List.of(), 0, 1);
@@ -106,6 +137,14 @@ public final class DependentJoin {
         List<Expression> columns = Plans.getColumns(joined);
         columns.add(new Coalesce(List.of(columns.removeLast(), Expressions.FALSE), DataType.BOOLEAN));
         return new Project(joined, columns);
+    }
+
+    /** Returns a plan that has a row under the same bindings as the subplan, and possibly fewer rows. */
+    private LogicalPlan reduceSubplan() {
+        Selection selection = Selection.extract(subplan, correlation);
+        Selection reduced =
+                correlation.isCorrelated(selection.input()) ? selection : selection.reduceToExtremum(correlation);
+        return reduced.input() == selection.input() ? subplan : Plans.filter(reduced.input(), reduced.conjuncts());
     }
 
     /** Projections run after the join, so that they see the outer row and the results of an empty aggregate. */

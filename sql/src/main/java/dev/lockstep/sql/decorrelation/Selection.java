@@ -18,6 +18,7 @@ import dev.lockstep.sql.SqlLimits;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of {@code input} that satisfy {@code conjuncts}, projected to {@code outputs}. */
@@ -57,7 +58,7 @@ record Selection(LogicalPlan input, List<Expression> conjuncts, List<Expression>
 
     /**
      * Returns a selection that has a row whenever this one has. If the correlation consists of equalities and one
-     * inequality, only the extreme value of each group matters, so the input shrinks to one row per group.
+     * inequality, only the extreme values of each group matter, so the input shrinks to one row per group.
      */
     Selection reduceToExtremum(Correlation correlation) {
         List<Expression> filters = new ArrayList<>();
@@ -82,29 +83,32 @@ record Selection(LogicalPlan input, List<Expression> conjuncts, List<Expression>
 
     private static Selection compareWithExtremum(LogicalPlan rows, List<Call> equalities, Call inequality) {
         Expression value = inequality.arguments().getFirst();
-        boolean needsSmallValue =
-                inequality.function() == ScalarFunction.LESS || inequality.function() == ScalarFunction.LESS_OR_EQUAL;
-        AggregateCall extremum =
-                AggregateCall.of(needsSmallValue ? AggregateFunction.MIN : AggregateFunction.MAX, value, value.type());
+        List<AggregateFunction> extrema = switch (inequality.function()) {
+            case LESS, LESS_OR_EQUAL -> List.of(AggregateFunction.MIN);
+            case GREATER, GREATER_OR_EQUAL -> List.of(AggregateFunction.MAX);
+            default -> List.of(AggregateFunction.MIN, AggregateFunction.MAX);
+        };
         LogicalPlan groups = new Aggregate(
                 rows,
                 equalities.stream()
                         .map(equality -> equality.arguments().getFirst())
                         .toList(),
-                List.of(extremum));
+                extrema.stream()
+                        .map(function -> AggregateCall.of(function, value, value.type()))
+                        .toList());
         Iterator<Expression> columns = Plans.getColumns(groups).iterator();
-        List<Expression> comparisons = new ArrayList<>();
-        for (Call comparison : Plans.concatenate(equalities, List.of(inequality))) {
-            comparisons.add(comparison.withChildren(
-                    List.of(columns.next(), comparison.arguments().getLast())));
-        }
+        Function<Call, Expression> compareNextColumn = comparison -> comparison.withChildren(
+                List.of(columns.next(), comparison.arguments().getLast()));
+        List<Expression> comparisons =
+                new ArrayList<>(equalities.stream().map(compareNextColumn).toList());
+        comparisons.add(Expressions.or(
+                extrema.stream().map(_ -> compareNextColumn.apply(inequality)).toList()));
         return new Selection(groups, comparisons, List.of());
     }
 
     /** Returns an equality or inequality as {@code infallible value of the input, function, value of the outer row}. */
     private static @Nullable Call orientComparison(Expression conjunct, Correlation correlation) {
-        if (!(conjunct instanceof Call call)
-                || !(call.function() == ScalarFunction.EQUAL || call.function().isOrderComparison())) {
+        if (!(conjunct instanceof Call call) || !call.function().isComparison()) {
             return null;
         }
         boolean isOriented = correlation.isCorrelated(call.arguments().getLast());
