@@ -25,6 +25,14 @@ public final class ColumnCodec {
     private static final int TAG_NULL_OR_ERROR = 1;
     private static final int TAG_INLINE = 2;
 
+    private static final int PREFETCH_BLOCK_SIZE = 256;
+
+    /** Most handles follow one byte each for the gap, the tag and the length. */
+    private static final int SHORT_HEADER_BYTES = 3;
+
+    /** The bits that are 0 in such a header of a handle that directly follows another exception. */
+    private static final int ADJACENT_HANDLE_MASK = 0x80FFFF;
+
     private static final int MAX_DICTIONARY_SIZE = 64;
     private static final int DICTIONARY_SLOT_BITS = 11;
     private static final long DICTIONARY_MULTIPLIER = 0x9E3779B97F4A7C15L;
@@ -36,6 +44,7 @@ public final class ColumnCodec {
     private byte[] dictionarySlots = new byte[0];
 
     private final InternBatch pendingValues = new InternBatch();
+    private final Handles handles = new Handles();
     private byte[] codes = new byte[0];
     private long[] inlineWords = new long[0];
 
@@ -262,18 +271,34 @@ public final class ColumnCodec {
         }
         writer.writeByte(EXCEPTIONS).writeVarint(count - inlineCount);
         encode(inlineWords, 0, inlineCount, pool, writer);
-        pool.prefetchHandles(words, offset, offset + count);
         int nextIndex = offset;
-        for (int index = offset; index < offset + count; index++) {
-            if (!Words.isInline(words[index])) {
-                // The low bit marks NULL, so the commonest exception takes one byte.
-                boolean isNull = words[index] == Words.NULL;
-                writer.writeVarint((long) (index - nextIndex) << 1 | (isNull ? 1 : 0));
-                if (!isNull) {
-                    writeWord(words[index], pool, writer);
+        for (int from = offset; from < offset + count; from += PREFETCH_BLOCK_SIZE) {
+            int to = Math.min(offset + count, from + PREFETCH_BLOCK_SIZE);
+            handles.prefetchValues(words, from, to, pool);
+            for (int index = from; index < to; index++) {
+                if (!Words.isInline(words[index])) {
+                    writeException(index - nextIndex, words[index], pool, writer);
+                    nextIndex = index + 1;
                 }
-                nextIndex = index + 1;
             }
+        }
+    }
+
+    private static void writeException(int gap, long word, ValuePool pool, ByteWriter writer) {
+        int length = Words.isHandle(word) ? pool.getByteCount(word) : Integer.MAX_VALUE;
+        if (gap <= Byte.MAX_VALUE / 2 && length <= Byte.MAX_VALUE) {
+            byte[] bytes = writer.reserve(SHORT_HEADER_BYTES + Byte.MAX_VALUE);
+            int position = writer.getSize();
+            LittleEndian.setInt(bytes, position, gap << 1 | TAG_HANDLE << Byte.SIZE | length << (2 * Byte.SIZE));
+            PoolPage.copyBytes(
+                    pool.getMemory(), pool.getEntryAddress(word), bytes, position + SHORT_HEADER_BYTES, length);
+            writer.setSize(position + SHORT_HEADER_BYTES + length);
+            return;
+        }
+        // The low bit marks NULL, so the commonest exception takes one byte.
+        writer.writeVarint((long) gap << 1 | (word == Words.NULL ? 1 : 0));
+        if (word != Words.NULL) {
+            writeWord(word, pool, writer);
         }
     }
 
@@ -296,6 +321,19 @@ public final class ColumnCodec {
         int targetIndex = offset;
         pendingValues.clear();
         for (int remaining = exceptionCount; remaining > 0; remaining--) {
+            int nextBytes = reader.getRemaining() < Integer.BYTES
+                    ? -1
+                    : LittleEndian.getInt(reader.getArray(), reader.getPosition());
+            if ((nextBytes & ADJACENT_HANDLE_MASK) == 0) {
+                int length = (nextBytes >>> (2 * Byte.SIZE)) & Byte.MAX_VALUE;
+                addPendingValue(
+                        reader,
+                        reader.skip((long) SHORT_HEADER_BYTES + length) + SHORT_HEADER_BYTES,
+                        words,
+                        targetIndex++,
+                        pool);
+                continue;
+            }
             int header = reader.readVarintAsInt();
             if (header >>> 1 > end - sourceIndex) {
                 throw reader.createMalformedError("exception gap", header >>> 1);
@@ -319,8 +357,12 @@ public final class ColumnCodec {
             words[index] = readWord(tag, reader, pool);
             return;
         }
-        int length = reader.readVarintAsInt();
-        if (pendingValues.addValue(reader.skip(length), length, index)) {
+        addPendingValue(reader, reader.skip(reader.readVarintAsInt()), words, index, pool);
+    }
+
+    /** Adds the bytes from {@code valueOffset} up to the reader's position as the value of {@code words[index]}. */
+    private void addPendingValue(ByteReader reader, int valueOffset, long[] words, int index, ValuePool pool) {
+        if (pendingValues.addValue(valueOffset, reader.getPosition() - valueOffset, index)) {
             pendingValues.internValues(reader.getArray(), words, pool);
         }
     }

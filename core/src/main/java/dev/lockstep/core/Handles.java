@@ -6,6 +6,8 @@ package dev.lockstep.core;
  */
 public final class Handles {
     private int[] indexes = new int[0];
+    private long[] addresses = new long[0];
+    private long[] entryWords = new long[0];
 
     /** Returns whether all of {@code words[from..to)} are inline. */
     public static boolean areInline(long[] words, int from, int to) {
@@ -56,18 +58,34 @@ public final class Handles {
     /** Sets {@code hashes[0..to - from)} to {@link ValuePool#hash} of each of {@code words[from..to)}. */
     public void hashAll(long[] words, int from, int to, long[] hashes, ValuePool pool) {
         System.arraycopy(words, from, hashes, 0, to - from);
-        int count = listHandles(words, from, to);
+        int count = prefetchEntries(words, from, to, pool);
         for (int index = 0; index < count; index++) {
-            hashes[indexes[index] - from] = pool.hash(words[indexes[index]]);
+            hashes[indexes[index] - from] = entryWords[index];
         }
     }
 
     /** Adds a reference for each handle among {@code words[from..to)}. */
     public void retainAll(long[] words, int from, int to, ValuePool pool) {
-        int count = listHandles(words, from, to);
+        int count = prefetchEntries(words, from, to, pool);
         for (int index = 0; index < count; index++) {
             pool.retain(words[indexes[index]]);
         }
+    }
+
+    /** Loads the hashes of the handles among {@code words[from..to)}, and returns their number. */
+    int prefetchEntries(long[] words, int from, int to, ValuePool pool) {
+        int count = listHandles(words, from, to);
+        for (int index = 0; index < count; index++) {
+            addresses[index] = pool.getEntryAddress(words[indexes[index]]);
+        }
+        PoolPage.gatherHashes(pool.getMemory(), addresses, count, entryWords);
+        return count;
+    }
+
+    /** Like {@link #prefetchEntries}, and also loads the start of each long value. */
+    void prefetchValues(long[] words, int from, int to, ValuePool pool) {
+        int count = prefetchEntries(words, from, to, pool);
+        PoolPage.prefetchValues(pool.getMemory(), addresses, count, entryWords);
     }
 
     private int listHandles(long[] words, int from, int to) {
@@ -76,6 +94,8 @@ public final class Handles {
         }
         if (indexes.length < to - from) {
             indexes = new int[2 * (to - from)];
+            addresses = new long[indexes.length];
+            entryWords = new long[indexes.length];
         }
         int[] found = indexes;
         int count = 0;

@@ -38,6 +38,13 @@ public final class HeapPoolMemory implements PoolMemory {
     }
 
     @Override
+    public void gatherWords(long[] addresses, int count, int index, long[] words) {
+        for (int position = 0; position < count; position++) {
+            words[position] = getWord(addresses[position], index);
+        }
+    }
+
+    @Override
     public void putWord(long address, int index, long value) {
         LittleEndian.setLong(getArray(address), (int) address + index * Long.BYTES, value);
     }

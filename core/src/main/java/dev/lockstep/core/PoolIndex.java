@@ -35,8 +35,13 @@ final class PoolIndex {
         return -1;
     }
 
-    long loadHomeSlot(long hash) {
-        return getSlot(getHomeIndex(hash));
+    long getHomeAddress(long hash) {
+        return address + (long) getHomeIndex(hash) * Long.BYTES;
+    }
+
+    /** Returns the entry of {@code slot} if it has the top bits of {@code hash}, and otherwise -1. */
+    static int matchSlot(long slot, long hash) {
+        return ((int) slot - 1) | (int) (-((slot ^ hash) >>> Integer.SIZE) >> (Long.SIZE - 1));
     }
 
     /** Returns the first entry whose slot has the top bits of {@code hash}, or -1. */

@@ -10,6 +10,9 @@ public interface PoolMemory {
     /** Returns word number {@code index} of a table. */
     long getWord(long address, int index);
 
+    /** Copies word number {@code index} of each of the first {@code count} tables or values, in a loop whose cache misses overlap. */
+    void gatherWords(long[] addresses, int count, int index, long[] words);
+
     /** Sets word number {@code index} of a table. */
     void putWord(long address, int index, long value);
 

@@ -20,12 +20,12 @@ final class PoolPage {
 
     private static final int INITIAL_CAPACITY = 16;
     private static final int ENTRY_WORDS = 4;
-    private static final int ENTRY_BYTES = ENTRY_WORDS * Long.BYTES;
+    static final int ENTRY_BYTES = ENTRY_WORDS * Long.BYTES;
     private static final int HASH = 0;
     private static final int STATE = 1;
     private static final int FIRST_BYTES = 2;
     private static final int LAST_BYTES = 3;
-    private static final int MAX_INLINE_LENGTH = 2 * Long.BYTES;
+    static final int MAX_INLINE_LENGTH = 2 * Long.BYTES;
     private static final int MAX_CACHED_LENGTH = 64;
     private static final int SEPARATE = 0xFE;
     private static final int FREE = 0xFF;
@@ -66,19 +66,58 @@ final class PoolPage {
         return address;
     }
 
-    static long getHash(PoolMemory memory, long pageAddress, int index) {
-        return memory.getWord(pageAddress, ENTRY_WORDS * index + HASH);
+    static long getHash(PoolMemory memory, long entryAddress) {
+        return memory.getWord(entryAddress, HASH);
     }
 
-    /** Loads both ends of an entry into the cache, and returns a value that depends on them. */
-    static long loadEntry(PoolMemory memory, long pageAddress, int index) {
-        return getHash(memory, pageAddress, index) + memory.getWord(pageAddress, ENTRY_WORDS * index + LAST_BYTES);
+    /** Copies the hashes of the entries at the first {@code count} addresses. */
+    static void gatherHashes(PoolMemory memory, long[] entryAddresses, int count, long[] hashes) {
+        memory.gatherWords(entryAddresses, count, HASH, hashes);
+    }
+
+    /** Loads the first bytes of those entries' separate values. Overwrites both arrays. */
+    static void prefetchValues(PoolMemory memory, long[] entryAddresses, int count, long[] scratchWords) {
+        memory.gatherWords(entryAddresses, count, STATE, scratchWords);
+        int separateCount = 0;
+        for (int index = 0; index < count; index++) {
+            entryAddresses[separateCount] = entryAddresses[index];
+            separateCount += (scratchWords[index] & 0xFF) == SEPARATE ? 1 : 0;
+        }
+        memory.gatherWords(entryAddresses, separateCount, FIRST_BYTES, scratchWords);
+        memory.gatherWords(scratchWords, separateCount, 0, entryAddresses);
+    }
+
+    static int getByteCount(PoolMemory memory, long entryAddress) {
+        int lengthCode = (int) memory.getWord(entryAddress, STATE) & 0xFF;
+        return lengthCode == SEPARATE ? (int) memory.getWord(entryAddress, LAST_BYTES) : lengthCode;
+    }
+
+    static boolean hasBytes(PoolMemory memory, long entryAddress, byte[] bytes, int offset, int length) {
+        if (getByteCount(memory, entryAddress) != length) {
+            return false;
+        }
+        long firstWord = memory.getWord(entryAddress, FIRST_BYTES);
+        return length > MAX_INLINE_LENGTH
+                ? memory.hasValue(firstWord, bytes, offset, length)
+                : firstWord == readFirstBytes(bytes, offset, length)
+                        && memory.getWord(entryAddress, LAST_BYTES) == readLastBytes(bytes, offset, length);
+    }
+
+    /** Copies a value of {@code length} bytes. The target must have room for {@link #MAX_INLINE_LENGTH} bytes as well. */
+    static void copyBytes(PoolMemory memory, long entryAddress, byte[] target, int offset, int length) {
+        long firstWord = memory.getWord(entryAddress, FIRST_BYTES);
+        if (length <= MAX_INLINE_LENGTH) {
+            LittleEndian.setLong(target, offset, firstWord);
+            LittleEndian.setLong(target, offset + Long.BYTES, memory.getWord(entryAddress, LAST_BYTES));
+        } else {
+            memory.copyValue(firstWord, target, offset, length);
+        }
     }
 
     /** Changes an entry's reference count and returns the new one. */
-    long addReferences(int index, int count) {
-        long state = getWord(index, STATE) + ((long) count << Byte.SIZE);
-        putWord(index, STATE, state);
+    static long addReferences(PoolMemory memory, long entryAddress, int count) {
+        long state = memory.getWord(entryAddress, STATE) + ((long) count << Byte.SIZE);
+        memory.putWord(entryAddress, STATE, state);
         return state >> Byte.SIZE;
     }
 
@@ -128,22 +167,8 @@ final class PoolPage {
         return bytes;
     }
 
-    /** Appends a value without a length prefix. */
-    void writeBytes(int index, ByteWriter writer) {
-        int length = getByteCount(index);
-        byte[] target = writer.reserve(Math.max(length, MAX_INLINE_LENGTH));
-        if (length <= MAX_INLINE_LENGTH) {
-            LittleEndian.setLong(target, writer.getSize(), getWord(index, FIRST_BYTES));
-            LittleEndian.setLong(target, writer.getSize() + Long.BYTES, getWord(index, LAST_BYTES));
-        } else {
-            memory.copyValue(getWord(index, FIRST_BYTES), target, writer.getSize(), length);
-        }
-        writer.setSize(writer.getSize() + length);
-    }
-
-    int getByteCount(int index) {
-        int lengthCode = (int) getWord(index, STATE) & 0xFF;
-        return lengthCode == SEPARATE ? (int) getWord(index, LAST_BYTES) : lengthCode;
+    private int getByteCount(int index) {
+        return getByteCount(memory, address + (long) index * ENTRY_BYTES);
     }
 
     /** Returns the 8 bytes of a value from {@code 8 * wordIndex} on, little-endian; those beyond its length are arbitrary. */
@@ -151,17 +176,6 @@ final class PoolPage {
         return getByteCount(index) <= MAX_INLINE_LENGTH
                 ? getWord(index, FIRST_BYTES + wordIndex)
                 : memory.getValueWord(getWord(index, FIRST_BYTES), wordIndex);
-    }
-
-    boolean hasBytes(int index, byte[] bytes, int offset, int length) {
-        if (getByteCount(index) != length) {
-            return false;
-        }
-        if (length <= MAX_INLINE_LENGTH) {
-            return getWord(index, FIRST_BYTES) == readFirstBytes(bytes, offset, length)
-                    && getWord(index, LAST_BYTES) == readLastBytes(bytes, offset, length);
-        }
-        return memory.hasValue(getWord(index, FIRST_BYTES), bytes, offset, length);
     }
 
     /** Stores a copy of the bytes in a page that is not full, and returns the entry's index. */
@@ -196,6 +210,13 @@ final class PoolPage {
         }
     }
 
+    /** Removes all entries of a page from which none has been removed. */
+    void removeAllEntries() {
+        for (int index = indexLimit - 1; index >= 0; index--) {
+            removeEntry(index);
+        }
+    }
+
     /** Frees the memory of an empty page. */
     void free() {
         memory.freeTable(address, capacity * ENTRY_BYTES);
@@ -226,13 +247,9 @@ final class PoolPage {
     }
 
     private byte[] copyInlineBytes(int index, int length) {
-        byte[] bytes = new byte[length];
-        long word = getWord(index, FIRST_BYTES);
-        for (int position = 0; position < length; position++) {
-            word = position == Long.BYTES ? getWord(index, LAST_BYTES) : word;
-            bytes[position] = (byte) (word >>> (position * Byte.SIZE));
-        }
-        return bytes;
+        byte[] bytes = new byte[MAX_INLINE_LENGTH];
+        copyBytes(memory, address + (long) index * ENTRY_BYTES, bytes, 0, length);
+        return length == MAX_INLINE_LENGTH ? bytes : Arrays.copyOf(bytes, length);
     }
 
     private long getWord(int index, int field) {

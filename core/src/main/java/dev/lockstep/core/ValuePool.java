@@ -51,9 +51,10 @@ public final class ValuePool {
     private int entryCount;
     private long contentBytes;
 
-    /** Absorbs the results of prefetching loads, which the JIT would otherwise remove. */
-    @SuppressWarnings("UnusedVariable")
-    private long checksum;
+    /** Whether equal values get the same handle. */
+    private boolean isCanonical = true;
+
+    private final Handles handles = new Handles();
 
     /** Creates a pool on the Java heap. */
     public ValuePool() {
@@ -62,6 +63,16 @@ public final class ValuePool {
 
     public ValuePool(PoolMemory memory) {
         this.memory = memory;
+    }
+
+    /**
+     * Creates a pool for values that are only decoded, hashed and encoded again. It has no index, so equal values may have
+     * different handles, and {@link #sweep} frees all of them.
+     */
+    public static ValuePool createPassThrough() {
+        ValuePool pool = new ValuePool();
+        pool.isCanonical = false;
+        return pool;
     }
 
     public long intern(byte[] bytes) {
@@ -74,11 +85,18 @@ public final class ValuePool {
     }
 
     long intern(long hash, byte[] bytes, int offset, int length) {
+        if (!isCanonical) {
+            return Words.FIRST_HANDLE + addEntry(hash, bytes, offset, length);
+        }
         PoolIndex partition = getPartition(hash);
         int entry = partition.find(hash, bytes, offset, length, this);
         if (entry < 0) {
             entry = addEntry(hash, bytes, offset, length);
             partition.add(hash, entry);
+            addSweepCandidate(entry);
+            if (listsTemporaryEntries && length >= MIN_TEMPORARY_LENGTH) {
+                temporaryEntries.push(entry);
+            }
         }
         return Words.FIRST_HANDLE + entry;
     }
@@ -90,7 +108,10 @@ public final class ValuePool {
 
     /** Appends a handle's bytes without a length prefix and without allocating. */
     public void writeBytes(long handle, ByteWriter writer) {
-        getPage(handle).writeBytes(getIndex(handle), writer);
+        int length = getByteCount(handle);
+        byte[] target = writer.reserve(Math.max(length, PoolPage.MAX_INLINE_LENGTH));
+        PoolPage.copyBytes(memory, getEntryAddress(handle), target, writer.getSize(), length);
+        writer.setSize(writer.getSize() + length);
     }
 
     /** Compares the bytes of two handles as unsigned numbers, without copying them. */
@@ -111,16 +132,16 @@ public final class ValuePool {
 
     /** Loads the entries of the handles among {@code words[from..to)}, so that their cache misses overlap. */
     public void prefetchHandles(long[] words, int from, int to) {
-        if (entryCount < MIN_PREFETCHED_ENTRY_COUNT || !containsUncachedHandle(words, from, to)) {
-            return;
-        }
-        long sum = 0;
-        for (int index = from; index < to; index++) {
-            if (Words.isHandle(words[index])) {
-                sum += loadEntry(words[index]);
+        if (entryCount >= MIN_PREFETCHED_ENTRY_COUNT && containsUncachedHandle(words, from, to)) {
+            for (int start = from; start < to; start += PREFETCH_BLOCK_SIZE) {
+                handles.prefetchEntries(words, start, Math.min(to, start + PREFETCH_BLOCK_SIZE), this);
             }
         }
-        checksum += sum;
+    }
+
+    /** Sets {@code hashes[0..count)} to the {@link #hash} of each word. */
+    public void hashAll(long[] words, int count, long[] hashes) {
+        handles.hashAll(words, 0, count, hashes, this);
     }
 
     /** Returns whether a word is a handle beyond the first entries, which are likely to be cached. The loop vectorizes. */
@@ -132,27 +153,22 @@ public final class ValuePool {
         return signs < 0;
     }
 
-    /**
-     * Sets {@code handles[0..count)} to the likely handle of each hash, or to 0, and loads what {@link #hasBytes} and {@link
-     * #intern} will read.
-     */
-    void findCandidates(long[] hashes, int count, long[] handles) {
-        memory.recordAccesses(count);
-        long sum = 0;
-        for (int index = 0; index < count && entryCount >= MIN_PREFETCHED_ENTRY_COUNT; index++) {
-            sum += getPartition(hashes[index]).loadHomeSlot(hashes[index]);
-        }
-        checksum += sum;
-        for (int index = 0; index < count; index++) {
-            int entry = getPartition(hashes[index]).findCandidate(hashes[index]);
-            handles[index] = entry < 0 ? 0 : Words.FIRST_HANDLE + entry;
-        }
-        prefetchHandles(handles, 0, count);
+    PoolMemory getMemory() {
+        return memory;
+    }
+
+    boolean isCanonical() {
+        return isCanonical;
+    }
+
+    long getEntryAddress(long handleOrEntry) {
+        return pageAddresses[(int) handleOrEntry >>> PoolPage.INDEX_BITS]
+                + (long) getIndex(handleOrEntry) * PoolPage.ENTRY_BYTES;
     }
 
     /** Returns the length of a handle's bytes. */
     public int getByteCount(long handle) {
-        return getPage(handle).getByteCount(getIndex(handle));
+        return PoolPage.getByteCount(memory, getEntryAddress(handle));
     }
 
     /** Returns a pool-independent input for {@link Hashing#combine}: the word itself, or a handle's content hash. */
@@ -168,14 +184,14 @@ public final class ValuePool {
     /** Adds a reference if word is a handle. */
     public void retain(long word) {
         if (Words.isHandle(word)) {
-            getPage(word).addReferences(getIndex(word), 1);
+            addReferences(word, 1);
         }
     }
 
     /** Removes a reference if word is a handle. */
     public void release(long word) {
         if (Words.isHandle(word)) {
-            long referenceCount = getPage(word).addReferences(getIndex(word), -1);
+            long referenceCount = addReferences(word, -1);
             if (referenceCount == 0) {
                 addSweepCandidate((int) word);
             } else if (referenceCount < 0) {
@@ -186,6 +202,9 @@ public final class ValuePool {
 
     /** Frees every value without references, in time proportional to the candidates since the last sweep. */
     public void sweep() {
+        if (!isCanonical) {
+            removeAllEntries();
+        }
         while (!pagesToSweep.isEmpty()) {
             int firstEntry = pagesToSweep.pop() << PoolPage.INDEX_BITS;
             getPage(firstEntry).drainSweepCandidates(index -> addToSweepBlock(firstEntry + index));
@@ -220,7 +239,7 @@ public final class ValuePool {
         for (long[] words : rows.getColumns()) {
             for (int row = 0; row < rows.getRowCount(); row++) {
                 if (Words.isHandle(words[row])) {
-                    getPage(words[row]).addReferences(getIndex(words[row]), count);
+                    addReferences(words[row], count);
                 }
             }
         }
@@ -231,6 +250,20 @@ public final class ValuePool {
         pages = new PoolPage[0];
         pageAddresses = new long[0];
         Arrays.fill(partitions, null);
+    }
+
+    private void removeAllEntries() {
+        for (int index = 0; index < pages.length; index++) {
+            PoolPage page = pages[index];
+            if (page != null) {
+                page.removeAllEntries();
+                freePageIfEmpty(index);
+            }
+        }
+        fullPages.clear();
+        openPageIndex = 0;
+        entryCount = 0;
+        contentBytes = 0;
     }
 
     private void addToSweepBlock(int entry) {
@@ -258,15 +291,15 @@ public final class ValuePool {
 
     /** Loads the entries of the block's candidates, and then their slots. */
     private void prefetchSweepBlock() {
-        long sum = 0;
+        long[] addresses = new long[sweepBlockSize];
         for (int index = 0; index < sweepBlockSize; index++) {
-            sum += loadEntry(sweepBlock[index]);
+            addresses[index] = getEntryAddress(sweepBlock[index]);
         }
+        PoolPage.gatherHashes(memory, addresses, sweepBlockSize, addresses);
         for (int index = 0; index < sweepBlockSize; index++) {
-            long hash = hash(Words.FIRST_HANDLE + sweepBlock[index]);
-            sum += getPartition(hash).loadHomeSlot(hash);
+            addresses[index] = getPartition(addresses[index]).getHomeAddress(addresses[index]);
         }
-        checksum += sum;
+        memory.gatherWords(addresses, sweepBlockSize, 0, addresses);
     }
 
     public int getValueCount() {
@@ -278,10 +311,16 @@ public final class ValuePool {
     }
 
     boolean hasBytes(int entry, byte[] bytes, int offset, int length) {
-        return getPage(entry).hasBytes(getIndex(entry), bytes, offset, length);
+        return PoolPage.hasBytes(memory, getEntryAddress(entry), bytes, offset, length);
     }
 
-    private PoolIndex getPartition(long hash) {
+    /** Goes through the page, so that a handle of a freed page throws. */
+    private long addReferences(long handle, int count) {
+        return PoolPage.addReferences(
+                memory, getPage(handle).getAddress() + (long) getIndex(handle) * PoolPage.ENTRY_BYTES, count);
+    }
+
+    PoolIndex getPartition(long hash) {
         int index = (int) (hash >>> (Long.SIZE - PARTITION_BITS));
         PoolIndex partition = partitions[index];
         if (partition == null) {
@@ -302,10 +341,6 @@ public final class ValuePool {
         }
         entryCount++;
         contentBytes += length;
-        addSweepCandidate(entry);
-        if (listsTemporaryEntries && length >= MIN_TEMPORARY_LENGTH) {
-            temporaryEntries.push(entry);
-        }
         return entry;
     }
 
@@ -352,13 +387,7 @@ public final class ValuePool {
     }
 
     private long getHash(long handleOrEntry) {
-        return PoolPage.getHash(
-                memory, pageAddresses[(int) handleOrEntry >>> PoolPage.INDEX_BITS], getIndex(handleOrEntry));
-    }
-
-    private long loadEntry(long handleOrEntry) {
-        return PoolPage.loadEntry(
-                memory, pageAddresses[(int) handleOrEntry >>> PoolPage.INDEX_BITS], getIndex(handleOrEntry));
+        return PoolPage.getHash(memory, getEntryAddress(handleOrEntry));
     }
 
     private PoolPage getPage(long handleOrEntry) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -85,6 +86,25 @@ final class ValuePoolTest {
                         .mapToLong(text -> TextWords.fromString(text, largePool))
                         .toArray())
                 .isEqualTo(handles);
+    }
+
+    @Test
+    void passThroughPoolKeepsValuesUntilEachSweep() {
+        ValuePool passThrough = ValuePool.createPassThrough();
+        for (int count : new int[] {40_000, 3, 20_000}) {
+            List<String> texts = IntStream.range(0, count)
+                    .mapToObj(index -> count + "x".repeat(index % 140))
+                    .toList();
+            long[] words = texts.stream()
+                    .mapToLong(text -> TextWords.fromString(text, passThrough))
+                    .toArray();
+            assertThat(LongStream.of(words)
+                            .mapToObj(word -> TextWords.toString(word, passThrough))
+                            .toList())
+                    .isEqualTo(texts);
+            passThrough.sweep();
+            assertThat(passThrough.getSizeBytes()).isZero();
+        }
     }
 
     @Test

@@ -46,9 +46,7 @@ public final class Batches {
             return words;
         }
         long[] hashes = scratch.allocateColumn();
-        for (int index = 0; index < count; index++) {
-            hashes[index] = pool.hash(words[index]);
-        }
+        pool.hashAll(words, count, hashes);
         return hashes;
     }
 

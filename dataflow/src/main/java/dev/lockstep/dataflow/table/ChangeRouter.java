@@ -26,7 +26,7 @@ final class ChangeRouter {
     private static final int NO_SHARD = -2;
 
     /** Most values only pass through, so they stay out of the shard's large pool, where each would miss the cache. */
-    private final ValuePool pool = new ValuePool();
+    private final ValuePool pool = ValuePool.createPassThrough();
 
     private final ColumnCodec codec = new ColumnCodec();
     private final ChangeList source = new ChangeList();

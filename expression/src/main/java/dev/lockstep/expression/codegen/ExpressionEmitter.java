@@ -20,6 +20,7 @@ import dev.lockstep.expression.function.Invocation;
 import dev.lockstep.expression.function.InvocationErrors;
 import dev.lockstep.expression.function.Logic;
 import dev.lockstep.expression.function.Lowering;
+import dev.lockstep.expression.function.Representation;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -31,6 +32,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Prints Java statements that evaluate expressions, for inclusion in a generated loop. Equal subexpressions are
@@ -45,6 +47,8 @@ public final class ExpressionEmitter {
     /** A method may have 64 KB of bytecode, and these statements take over two characters for each byte. */
     private static final int MAX_SOURCE_LENGTH = 128 << 10;
 
+    private static final int MAX_CACHE_COUNT = 12;
+    private static final String CALL_CACHE = CallCache.class.getName();
     private static final String WORDS = Words.class.getName();
     private static final String LOGIC = Logic.class.getName();
 
@@ -53,6 +57,7 @@ public final class ExpressionEmitter {
     private final ConstantTable constants;
     private final Deque<Map<Expression, String>> scopes = new ArrayDeque<>();
     private int variableCount;
+    private int cacheCount;
 
     /**
      * @param source receives the statements; the caller may append its own between calls
@@ -108,6 +113,13 @@ public final class ExpressionEmitter {
         source.append("}\n");
     }
 
+    /** Returns the declarations that must precede the loop around the statements emitted so far. */
+    public String declareCaches() {
+        return IntStream.range(0, cacheCount)
+                .mapToObj(index -> "%1$s cache%2$s = new %1$s();\n".formatted(CALL_CACHE, index))
+                .collect(Collectors.joining());
+    }
+
     private String emitNode(Expression expression) {
         return switch (expression) {
             case ColumnReference column -> declareVariable(columnSources.apply(column.index()));
@@ -142,11 +154,38 @@ public final class ExpressionEmitter {
                     .orElseThrow();
             source.append("if (%s) %s = %s; else ".formatted(guard, result, propagated));
         }
+        String assignment = "%s = %s;\n".formatted(result, JavaSource.formatInvocation(invocation, operands));
         // Like the interpreter, this does not rely on Invocation.fallible, which ignores the limits of extreme values.
-        source.append("try { %1$s = %2$s; } catch (RuntimeException failure) { %1$s = %3$s.toErrorWord(failure); }\n"
-                .formatted(
-                        result, JavaSource.formatInvocation(invocation, operands), InvocationErrors.class.getName()));
+        source.append("try { %s } catch (RuntimeException failure) { %s = %s.toErrorWord(failure); }\n"
+ .formatted(addCache(invocation, operands, result, assignment), result, InvocationErrors.class.getName()));
         return result;
+    }
+
+    /** Returns {@code assignment} behind a {@link CallCache} if the call decodes or builds a text or a general numeric. */
+    private String addCache(Invocation invocation, List<String> operands, String result, String assignment) {
+        List<String> keys = new ArrayList<>();
+        boolean isCostly = isCostly(invocation.getResultRepresentation());
+        for (int index = 0; index < operands.size(); index++) {
+            isCostly |= isCostly(invocation.getOperandRepresentation(index));
+            if (!(invocation.operands().get(index) instanceof Literal)) {
+                keys.add(operands.get(index));
+            }
+        }
+        if (!isCostly || keys.isEmpty() || keys.size() > 2 || cacheCount == MAX_CACHE_COUNT) {
+            return assignment;
+        }
+        return "if ((%1$s = cache%2$s.findResult(%3$s, %4$s)) == %5$s.ABSENT) { %6$s cache%2$s.putResult(%1$s); }\n"
+                .formatted(
+                        result,
+                        cacheCount++,
+                        keys.getFirst(),
+                        keys.size() == 2 ? keys.getLast() : "0L",
+                        CALL_CACHE,
+                        assignment);
+    }
+
+    private static boolean isCostly(Representation representation) {
+        return representation == Representation.TEXT || representation == Representation.DECIMAL;
     }
 
     private String emitCase(Case conditional) {

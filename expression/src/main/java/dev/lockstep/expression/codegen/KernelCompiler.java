@@ -45,12 +45,8 @@ public final class KernelCompiler {
         List<Expression> expressions = new ArrayList<>(projections);
         expressions.add(predicate);
         ConstantTable constants = new ConstantTable();
-        String rowStatements =
-                ExpressionEmitter.fitsInMethod(expressions) ? emitRow(predicate, projections, constants) : null;
-        Loop loop = rowStatements == null
-                ? null
-                : compileLoop(
-                        formatLoop(declareColumns(expressions, projections.size()), rowStatements), failureHandler);
+        String source = ExpressionEmitter.fitsInMethod(expressions) ? emitLoop(predicate, projections, declareColumns(expressions, projections.size()), constants) : null;
+        Loop loop = source == null ? null : compileLoop(source, failureHandler);
         return loop == null
                 ? interpret(predicate, projections, pool)
                 : new GeneratedKernel(loop, constants.retainWords(pool), pool);
@@ -118,8 +114,8 @@ public final class KernelCompiler {
     }
 
     /** Returns null if the statements are too long for one method. */
-    private static @Nullable String emitRow(
-            Expression predicate, List<Expression> projections, ConstantTable constants) {
+    private static @Nullable String emitLoop(
+            Expression predicate, List<Expression> projections, String declarations, ConstantTable constants) {
         StringBuilder source = new StringBuilder();
         ExpressionEmitter emitter = new ExpressionEmitter(source, index -> "in" + index + "[row]", constants);
         source.append("""
@@ -133,7 +129,7 @@ public final class KernelCompiler {
             source.append(
                     "out%s[outputCount] = %s;\n".formatted(index, emitter.emitExpression(projections.get(index))));
         }
-        return emitter.isTooLong() ? null : source.toString();
+        return emitter.isTooLong() ? null : formatLoop(declarations + emitter.declareCaches(), source.toString());
     }
 
     private record GeneratedKernel(Loop loop, long[] constants, ValuePool pool) implements Kernel {

@@ -1,6 +1,5 @@
 package dev.lockstep.expression.value;
 
-import dev.lockstep.core.ByteReader;
 import dev.lockstep.core.ByteWriter;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.DecimalWords;
@@ -11,8 +10,6 @@ import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Words;
 import java.math.BigDecimal;
 import java.math.BigInteger;
-import java.util.Map;
-import java.util.TreeMap;
 
 /**
  * The general form of a measure: a sparse vector of big integers, indexed by component.
@@ -45,19 +42,26 @@ final class MeasureVector {
     private static final int EXPONENT_BIAS = 1075;
     private static final byte[] PREFIX = {0, 0};
 
-    private final TreeMap<Integer, BigInteger> coefficients = new TreeMap<>();
+    /** The prefix and the pairs. */
+    private final ByteWriter encoded = new ByteWriter(48).writeRaw(PREFIX);
 
-    static MeasureVector fromWord(long word, ValuePool pool) {
-        MeasureVector vector = new MeasureVector();
-        if (Words.isInline(word) || pool.getBytes(word)[0] != 0 || pool.getBytes(word)[1] != 0) {
-            return vector.addTerm(INTEGER, IntegerWords.toBigInteger(word, pool));
+    /** Returns {@code left + sign * right}, where {@code sign} is 1 or -1. */
+    static MeasureVector addWords(long left, long right, int sign, ValuePool pool) {
+        MeasureVector sum = new MeasureVector();
+        EncodedTerms.writeSum(readTerms(left, pool), readTerms(right, pool), sign, sum.encoded);
+        return sum;
+    }
+
+    /** Multiplies every coefficient of {@code word}, or with {@code isIntegerSumOnly} that of component 0. */
+    static MeasureVector multiplyWord(long word, BigInteger factor, boolean isIntegerSumOnly, ValuePool pool) {
+        MeasureVector product = new MeasureVector();
+        for (EncodedTerms terms = readTerms(word, pool); terms.getComponent() != EncodedTerms.END; ) {
+            int component = terms.getComponent();
+            BigInteger coefficient = terms.readCoefficient();
+            product.addTerm(
+                    component, isIntegerSumOnly && component != INTEGER ? coefficient : coefficient.multiply(factor));
         }
-        ByteReader reader = new ByteReader(pool.getBytes(word));
-        reader.skip(PREFIX.length);
-        while (reader.hasRemaining()) {
-            vector.addTerm(reader.readVarintAsInt(), new BigInteger(reader.readBytes()));
-        }
-        return vector;
+        return product;
     }
 
     static MeasureVector fromError(ErrorCode code) {
@@ -71,9 +75,9 @@ final class MeasureVector {
 
     static MeasureVector fromInterval(Interval value) {
         return new MeasureVector()
+                .addTerm(INTEGER, BigInteger.valueOf(value.microseconds()))
                 .addTerm(MONTHS, BigInteger.valueOf(value.months()))
-                .addTerm(DAYS, BigInteger.valueOf(value.days()))
-                .addTerm(INTEGER, BigInteger.valueOf(value.microseconds()));
+                .addTerm(DAYS, BigInteger.valueOf(value.days()));
     }
 
     static MeasureVector fromDouble(double value) {
@@ -90,80 +94,68 @@ final class MeasureVector {
                         significand.shiftLeft(biasedExponent % EXPONENTS_PER_BUCKET));
     }
 
-    void addVector(MeasureVector other) {
-        other.coefficients.forEach(this::addTerm);
-    }
-
-    MeasureVector multiplyBy(long weight) {
-        MeasureVector product = new MeasureVector();
-        BigInteger factor = BigInteger.valueOf(weight);
-        coefficients.forEach((component, coefficient) -> product.addTerm(component, coefficient.multiply(factor)));
-        return product;
-    }
-
-    MeasureVector multiplyIntegerSum(BigInteger factor) {
-        return addTerm(INTEGER, getCoefficient(INTEGER).multiply(factor.subtract(BigInteger.ONE)));
-    }
-
     long toWord(ValuePool pool) {
-        if (coefficients.higherKey(INTEGER) == null) {
-            return IntegerWords.fromBigInteger(getCoefficient(INTEGER), pool);
+        if (encoded.getSize() == PREFIX.length || encoded.getArray()[PREFIX.length] == INTEGER) {
+            EncodedTerms terms = readTerms();
+            BigInteger integer = terms.readCoefficient(INTEGER);
+            if (terms.getComponent() == EncodedTerms.END) {
+                return IntegerWords.fromBigInteger(integer, pool);
+            }
         }
-        ByteWriter writer = new ByteWriter().writeRaw(PREFIX);
-        coefficients.forEach(
-                (component, coefficient) -> writer.writeVarint(component).writeBytes(coefficient.toByteArray()));
-        return pool.intern(writer.getArray(), 0, writer.getSize());
+        return pool.intern(encoded.getArray(), 0, encoded.getSize());
     }
 
-    long finishSum(DataType sumType, ValuePool pool) {
-        Integer errorComponent = coefficients.ceilingKey(FIRST_ERROR);
-        if (errorComponent != null && errorComponent < FIRST_DECIMAL) {
-            return Words.fromError(ErrorCode.fromId(errorComponent - FIRST_ERROR));
-        }
-        if (sumType.isFixedPoint()) {
-            return FixedPoint.checkRange(IntegerWords.fromBigInteger(getCoefficient(INTEGER), pool), sumType, pool);
-        }
-        return switch (sumType.kind()) {
-            case DOUBLE -> finishDouble();
-            case INTERVAL -> finishInterval(pool);
-            default -> DecimalWords.fromBigDecimal(finishDecimal(), pool);
-        };
+    static long finishSum(long word, DataType sumType, ValuePool pool) {
+        EncodedTerms terms = readTerms(word, pool);
+        long sum = sumType.isFixedPoint()
+                ? FixedPoint.checkRange(
+                        IntegerWords.fromBigInteger(terms.readCoefficient(INTEGER), pool), sumType, pool)
+                : switch (sumType.kind()) {
+                    case DOUBLE -> finishDouble(terms);
+                    case INTERVAL -> finishInterval(terms, pool);
+                    default -> DecimalWords.fromBigDecimal(finishDecimal(terms), pool);
+                };
+        // Each of those reads the components of its type, and stops at the first error.
+        return terms.getComponent() == EncodedTerms.END
+                ? sum
+                : Words.fromError(ErrorCode.fromId(terms.getComponent() - FIRST_ERROR));
     }
 
     /** The sum has the largest scale among its terms, which is why the terms of each scale are counted. */
-    private BigDecimal finishDecimal() {
+    private static BigDecimal finishDecimal(EncodedTerms terms) {
         BigDecimal sum = BigDecimal.ZERO;
-        for (Map.Entry<Integer, BigInteger> term :
-                coefficients.tailMap(FIRST_DECIMAL).entrySet()) {
-            int offset = term.getKey() - FIRST_DECIMAL;
-            sum = sum.add(new BigDecimal(offset % 2 == 0 ? term.getValue() : BigInteger.ZERO, offset / 2));
+        while (terms.getComponent() >= FIRST_DECIMAL && terms.getComponent() != EncodedTerms.END) {
+            int offset = terms.getComponent() - FIRST_DECIMAL;
+            BigInteger coefficient = terms.readCoefficient();
+            sum = sum.add(new BigDecimal(offset % 2 == 0 ? coefficient : BigInteger.ZERO, offset / 2));
         }
         return sum;
     }
 
-    private long finishInterval(ValuePool pool) {
+    private static long finishInterval(EncodedTerms terms, ValuePool pool) {
+        BigInteger microseconds = terms.readCoefficient(INTEGER);
+        BigInteger months = terms.readCoefficient(MONTHS);
+        BigInteger days = terms.readCoefficient(DAYS);
         try {
-            return new Interval(
-                            getCoefficient(MONTHS).intValueExact(),
-                            getCoefficient(DAYS).intValueExact(),
-                            getCoefficient(INTEGER).longValueExact())
+            return new Interval(months.intValueExact(), days.intValueExact(), microseconds.longValueExact())
                     .toWord(pool);
         } catch (ArithmeticException exception) {
             return Words.fromError(ErrorCode.DATETIME_OUT_OF_RANGE);
         }
     }
 
-    private long finishDouble() {
-        double nonFiniteSum = (coefficients.containsKey(NAN_COUNT) ? Double.NaN : 0)
-                + (coefficients.containsKey(POSITIVE_INFINITY_COUNT) ? Double.POSITIVE_INFINITY : 0)
-                + (coefficients.containsKey(NEGATIVE_INFINITY_COUNT) ? Double.NEGATIVE_INFINITY : 0);
-        if (nonFiniteSum != 0 || coefficients.isEmpty()) {
-            return Words.fromDouble(nonFiniteSum);
-        }
-        int lowestComponent = coefficients.firstKey();
+    private static long finishDouble(EncodedTerms terms) {
+        double nonFiniteSum = (terms.readCoefficient(NAN_COUNT).signum() != 0 ? Double.NaN : 0)
+                + (terms.readCoefficient(POSITIVE_INFINITY_COUNT).signum() != 0 ? Double.POSITIVE_INFINITY : 0)
+                + (terms.readCoefficient(NEGATIVE_INFINITY_COUNT).signum() != 0 ? Double.NEGATIVE_INFINITY : 0);
+        int lowestComponent = terms.getComponent();
         BigInteger total = BigInteger.ZERO;
-        for (Map.Entry<Integer, BigInteger> term : coefficients.entrySet()) {
-            total = total.add(term.getValue().shiftLeft((term.getKey() - lowestComponent) * EXPONENTS_PER_BUCKET));
+        while (terms.getComponent() < FIRST_ERROR) {
+            int shift = (terms.getComponent() - lowestComponent) * EXPONENTS_PER_BUCKET;
+            total = total.add(terms.readCoefficient().shiftLeft(shift));
+        }
+        if (nonFiniteSum != 0 || total.signum() == 0) {
+            return Words.fromDouble(nonFiniteSum);
         }
         double sum =
                 roundToDouble(total, (lowestComponent - FIRST_DOUBLE_BUCKET) * EXPONENTS_PER_BUCKET - EXPONENT_BIAS);
@@ -181,17 +173,22 @@ final class MeasureVector {
         return total.signum() * Math.scalb((double) topBits, exponent + droppedBits);
     }
 
-    private BigInteger getCoefficient(int component) {
-        return coefficients.getOrDefault(component, BigInteger.ZERO);
+    private static EncodedTerms readTerms(long word, ValuePool pool) {
+        byte[] bytes = Words.isInline(word) ? PREFIX : pool.getBytes(word);
+        return word == 0 || (Words.isHandle(word) && bytes[0] == 0 && bytes[1] == 0)
+                ? new EncodedTerms(bytes, PREFIX.length, bytes.length)
+                : new MeasureVector()
+                        .addTerm(INTEGER, IntegerWords.toBigInteger(word, pool))
+                        .readTerms();
     }
 
-    private MeasureVector addTerm(int component, BigInteger term) {
-        BigInteger sum = getCoefficient(component).add(term);
-        if (sum.signum() == 0) {
-            coefficients.remove(component);
-        } else {
-            coefficients.put(component, sum);
-        }
+    private EncodedTerms readTerms() {
+        return new EncodedTerms(encoded.getArray(), PREFIX.length, encoded.getSize());
+    }
+
+    /** Adds a component above all earlier ones. */
+    private MeasureVector addTerm(int component, BigInteger coefficient) {
+        EncodedTerms.writeTerm(component, coefficient.toByteArray(), encoded);
         return this;
     }
 }

@@ -63,9 +63,7 @@ public final class Measures {
             return product;
         }
         BigInteger multiplier = Words.isNullOrError(factor) ? BigInteger.ZERO : IntegerWords.toBigInteger(factor, pool);
-        return MeasureVector.fromWord(measure, pool)
-                .multiplyIntegerSum(multiplier)
-                .toWord(pool);
+        return MeasureVector.multiplyWord(measure, multiplier, true, pool).toWord(pool);
     }
 
     public static long negate(long measure, ValuePool pool) {
@@ -80,21 +78,23 @@ public final class Measures {
         if (sumType.isFixedPoint() && Words.isInline(measure)) {
             return FixedPoint.checkRange(measure, sumType, pool);
         }
-        return MeasureVector.fromWord(measure, pool).finishSum(sumType, pool);
+        return MeasureVector.finishSum(measure, sumType, pool);
     }
 
     private static long addVectors(long left, long right, ValuePool pool) {
         if (left == ZERO || right == ZERO) {
             return left | right;
         }
-        MeasureVector sum = MeasureVector.fromWord(left, pool);
-        sum.addVector(MeasureVector.fromWord(right, pool));
-        return sum.toWord(pool);
+        return MeasureVector.addWords(left, right, 1, pool).toWord(pool);
     }
 
     private static long multiplyVector(long measure, long weight, ValuePool pool) {
+        if (weight == -1) {
+            return MeasureVector.addWords(ZERO, measure, -1, pool).toWord(pool);
+        }
         return weight == 1
                 ? measure
-                : MeasureVector.fromWord(measure, pool).multiplyBy(weight).toWord(pool);
+                : MeasureVector.multiplyWord(measure, BigInteger.valueOf(weight), false, pool)
+                        .toWord(pool);
     }
 }

@@ -42,6 +42,13 @@ public final class NativePoolMemory implements PoolMemory {
     }
 
     @Override
+    public void gatherWords(long[] addresses, int count, int index, long[] words) {
+        for (int position = 0; position < count; position++) {
+            words[position] = Memory.getWord(addresses[position], index);
+        }
+    }
+
+    @Override
     public void putWord(long address, int index, long value) {
         Memory.putWord(address, index, value);
     }
