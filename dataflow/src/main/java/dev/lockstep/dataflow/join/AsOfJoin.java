@@ -136,9 +136,9 @@ public final class AsOfJoin extends ConsolidatingJoin {
             lookup.searchGroup(
                     change,
                     boundOperand,
-                    (lows, highs) -> changedProbe.chooseMatches(lows, highs) == SortedIndex.Action.SKIP
+                    (lows, highs) -> changedProbe.chooseAction(lows, highs) == SortedIndex.Action.SKIP
                                     || (hasSuccessor
-                                            && successorProbe.chooseMatches(lows, highs) == SortedIndex.Action.VISIT)
+                                            && successorProbe.chooseAction(lows, highs) == SortedIndex.Action.VISIT)
                             ? SortedIndex.Action.SKIP
                             : SortedIndex.Action.SPLIT,
                     false,

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * Evaluates {@link JoinPredicates} for one probe and many stored rows at once, given only the lowest and the highest word of each
  * stored operand, in the order of {@link SortedIndex}. A function that it does not know may have any result.
  */
-final class BoundsEvaluator {
+final class BoundsEvaluator implements SortedIndex.Search {
     private interface Term {
         Bounds evaluate(long[] lows, long[] highs);
     }
@@ -68,7 +68,8 @@ final class BoundsEvaluator {
     }
 
     /** Returns VISIT if all the rows match, and SKIP if none does. Most ranges of a search need only the plain limits. */
-    SortedIndex.Action chooseMatches(long[] lows, long[] highs) {
+    @Override
+    public SortedIndex.Action chooseAction(long[] lows, long[] highs) {
         boolean crossesLimit = false;
         for (JoinPredicates.Limit limit : limits) {
             long low = lows[limit.storedOperand()];
@@ -86,6 +87,26 @@ final class BoundsEvaluator {
             return SortedIndex.Action.SKIP;
         }
         return result.isAlwaysTrue() ? SortedIndex.Action.VISIT : SortedIndex.Action.SPLIT;
+    }
+
+    @Override
+    public long getLowerLimit(int operand) {
+        return findLimit(operand, false, Long.MIN_VALUE);
+    }
+
+    @Override
+    public long getUpperLimit(int operand) {
+        return findLimit(operand, true, Long.MAX_VALUE);
+    }
+
+    private long findLimit(int operand, boolean isUpper, long defaultWord) {
+        for (JoinPredicates.Limit limit : limits) {
+            long word = probeWords[limit.probeOperand()];
+            if (limit.storedOperand() == operand && limit.isUpper() == isUpper && Words.isInline(word)) {
+                return word;
+            }
+        }
+        return defaultWord;
     }
 
     Bounds evaluateResidual(long[] lows, long[] highs) {

@@ -40,7 +40,7 @@ record PositionOrder(int operand, WordComparator comparator, boolean isBackward,
             if (nearest != Words.NULL && compareNearness(nearest, matchedPosition[0]) < 0) {
                 return SortedIndex.Action.SKIP;
             }
-            SortedIndex.Action action = evaluator.chooseMatches(lows, highs);
+            SortedIndex.Action action = evaluator.chooseAction(lows, highs);
             if (action != SortedIndex.Action.VISIT) {
                 return action;
             }

@@ -30,6 +30,16 @@ final class SortedIndex {
     interface Search {
         /** Decides about the rows whose operands lie within the given words. A range that is too small to split is visited. */
         Action chooseAction(long[] lows, long[] highs);
+
+        /** Returns a word such that the search skips all rows whose {@code operand} is a lower inline word. */
+        default long getLowerLimit(int operand) {
+            return Long.MIN_VALUE;
+        }
+
+        /** Returns a word such that the search skips all rows whose {@code operand} is a higher inline word. */
+        default long getUpperLimit(int operand) {
+            return Long.MAX_VALUE;
+        }
     }
 
     private final WordComparator[] comparators;
@@ -88,6 +98,35 @@ final class SortedIndex {
             count = newCount;
         }
 
+        boolean isOutside(int index, int operand, long lowerLimit, long upperLimit) {
+            long low = lows[index * comparators.length + operand];
+            long high = highs[index * comparators.length + operand];
+            return (high < lowerLimit || low > upperLimit) && Words.isInline(Math.min(low, high));
+        }
+
+        /** Updates the entry of a child that has gained a row with {@code words}. */
+        void extendEntry(int index, long[] words) {
+            rowIds[index] = children[index].rowIds[0];
+            for (int operand = 0, offset = index * words.length; operand < words.length; operand++, offset++) {
+                if (compareWords(operand, words[operand], lows[offset]) < 0) {
+                    lows[offset] = words[operand];
+                } else if (compareWords(operand, words[operand], highs[offset]) > 0) {
+                    highs[offset] = words[operand];
+                }
+            }
+        }
+
+        /** Updates the entry of a nonempty child that has lost a row with {@code words}. */
+        void reduceEntry(int index, long[] words) {
+            rowIds[index] = children[index].rowIds[0];
+            for (int operand = 0, offset = index * words.length; operand < words.length; operand++, offset++) {
+                if (words[operand] == lows[offset] || words[operand] == highs[offset]) {
+                    setChild(index, children[index]);
+                    return;
+                }
+            }
+        }
+
         void setChild(int index, Node child) {
             children[index] = child;
             rowIds[index] = child.rowIds[0];
@@ -132,7 +171,7 @@ final class SortedIndex {
 
     /** Removes a row, if the index has it. */
     void removeRow(long[] words, int rowId) {
-        removeEntry(root, words[sortOperand], rowId);
+        removeEntry(root, words, rowId);
         while (!root.isLeaf() && root.count == 1) {
             sizeListener.accept(-root.getSizeBytes());
             root = root.children[0];
@@ -141,7 +180,7 @@ final class SortedIndex {
 
     /** Passes the ids of the rows that {@code search} selects to {@code visitor}, and examines ranges in the given direction. */
     void searchRows(Search search, boolean isDescending, IntConsumer visitor) {
-        searchRange(root, 0, root.count, search, isDescending, visitor);
+        searchNode(root, search, isDescending, visitor);
     }
 
     /** Releases the words and the heap charge, after which the index must not be used. */
@@ -167,7 +206,7 @@ final class SortedIndex {
             if (child.count == CAPACITY) {
                 splitChild(node, index);
             } else {
-                node.setChild(index, child);
+ node.extendEntry(index, words);
             }
         } else if (index < 0 || node.rowIds[index] != rowId) {
             node.openEntry(++index);
@@ -190,11 +229,11 @@ final class SortedIndex {
         parent.setChild(index + 1, sibling);
     }
 
-    private void removeEntry(Node node, long sortWord, int rowId) {
-        int index = findLastEntryUpTo(node, sortWord, rowId);
+    private void removeEntry(Node node, long[] words, int rowId) {
+ int index = findLastEntryUpTo(node, words[sortOperand], rowId);
         if (index >= 0 && !node.isLeaf()) {
-            removeEntry(node.children[index], sortWord, rowId);
-            shrinkChild(node, index);
+            removeEntry(node.children[index], words, rowId);
+ shrinkChild(node, index, words);
         } else if (index >= 0 && node.rowIds[index] == rowId) {
             for (int operand = 0; operand < comparators.length; operand++) {
                 pool.release(node.lows[index * comparators.length + operand]);
@@ -204,7 +243,7 @@ final class SortedIndex {
     }
 
     /** Removes a child that is empty, or merges it into its predecessor if both are small. */
-    private void shrinkChild(Node parent, int index) {
+    private void shrinkChild(Node parent, int index, long[] removedWords) {
         Node child = parent.children[index];
         if (index > 0 && parent.children[index - 1].count + child.count <= CAPACITY / 2) {
             Node previous = parent.children[index - 1];
@@ -212,8 +251,8 @@ final class SortedIndex {
             previous.count += child.count;
             parent.setChild(index - 1, previous);
         } else if (child.count > 0) {
-            parent.setChild(index, child);
-            return;
+            parent.reduceEntry(index, removedWords);
+ return;
         }
         parent.removeEntry(index);
         sizeListener.accept(-child.getSizeBytes());
@@ -235,6 +274,27 @@ final class SortedIndex {
         return lower - 1;
     }
 
+    /** Drops a node's first and last entries that are outside the search's limits, which costs far less than asking it for actions. */
+    private void searchNode(Node node, Search search, boolean isDescending, IntConsumer visitor) {
+        int from = 0;
+        int to = node.count;
+        for (int operand = 0; operand < comparators.length; operand++) {
+            long lowerLimit = search.getLowerLimit(operand);
+            long upperLimit = search.getUpperLimit(operand);
+            while (from < to && node.isOutside(from, operand, lowerLimit, upperLimit)) {
+                from++;
+            }
+            while (from < to && node.isOutside(to - 1, operand, lowerLimit, upperLimit)) {
+                to--;
+            }
+        }
+        if (from < to) {
+            searchRange(node, from, to, search, isDescending, visitor);
+        }
+    }
+
+
+
     private void searchRange(Node node, int from, int to, Search search, boolean isDescending, IntConsumer visitor) {
         computeRange(node, from, to, rangeLows, rangeHighs, 0);
         switch (search.chooseAction(rangeLows, rangeHighs)) {
@@ -250,7 +310,7 @@ final class SortedIndex {
             visitRange(node, from, to, visitor);
         } else if (to - from == 1) {
             WorkBudget.chargeCurrent(CAPACITY * WorkBudget.UNITS_PER_ROW / MAX_UNSPLIT_ROWS);
-            splitRange(node.children[from], 0, node.children[from].count, search, isDescending, visitor);
+            searchNode(node.children[from], search, isDescending, visitor);
         } else {
             searchRange(node, isDescending ? middle : from, isDescending ? to : middle, search, isDescending, visitor);
             searchRange(node, isDescending ? from : middle, isDescending ? middle : to, search, isDescending, visitor);
@@ -271,6 +331,9 @@ final class SortedIndex {
     private void computeRange(Node node, int from, int to, long[] lows, long[] highs, int offset) {
         int width = comparators.length;
         for (int operand = 0; operand < width; operand++) {
+            if (operand != sortOperand && tryComputeInlineRange(node, from, to, operand, lows, highs, offset)) {
+                continue;
+            }
             long low = node.lows[from * width + operand];
             long high = node.highs[(to - 1) * width + operand];
             for (int index = from * width + operand; operand != sortOperand && index < to * width; index += width) {
@@ -280,6 +343,22 @@ final class SortedIndex {
             lows[offset + operand] = low;
             highs[offset + operand] = high;
         }
+    }
+
+    /** Like {@link #computeRange} for one operand. Returns false unless its words are inline and compare as numbers. */
+    private boolean tryComputeInlineRange(Node node, int from, int to, int operand, long[] lows, long[] highs, int offset) {
+        int width = comparators.length;
+        long low = Long.MAX_VALUE;
+        long high = Long.MIN_VALUE;
+        long lowestHigh = Long.MAX_VALUE;
+        for (int entry = from; entry < to; entry++) {
+            low = Math.min(low, node.lows[entry * width + operand]);
+            high = Math.max(high, node.highs[entry * width + operand]);
+            lowestHigh = Math.min(lowestHigh, node.highs[entry * width + operand]);
+        }
+        lows[offset + operand] = low;
+        highs[offset + operand] = high;
+        return Words.isInline(Math.min(low, lowestHigh)) && comparators[operand].isInlineOrdered();
     }
 
     private int compareWords(int operand, long left, long right) {

@@ -132,14 +132,12 @@ final class SortedSide implements StoredSide {
         for (int next = 0; next < probes.getRowCount(); ) {
             int from = next;
             int to = from + (isInvisibleUpdate(probes, from) ? 2 : 1);
-            IntConsumer visitor = row -> pairs.addPairs(row, from, to);
             if (!lookup.hasLargeGroup(from)) {
-                lookup.visitGroup(from, visitor);
+ lookup.visitGroup(from, row -> pairs.addPairs(row, from, to));
             } else if (to - from == 1) {
-                first.setProbe(lookup.getProbeWords(), from);
-                lookup.searchGroup(from, residualSortOperand, first::chooseMatches, false, visitor);
+                searchMatches(lookup, from, pairs);
             } else {
-                searchChanges(lookup, from, visitor);
+                searchChanges(lookup, from, pairs);
             }
             next = to;
         }
@@ -237,23 +235,36 @@ final class SortedSide implements StoredSide {
         return true;
     }
 
-    private void searchChanges(Lookup lookup, int probe, IntConsumer visitor) {
+    private void searchMatches(Lookup lookup, int probe, PairBuffer pairs) {
+        first.setProbe(lookup.getProbeWords(), probe);
+        lookup.searchGroup(probe, residualSortOperand, first, false, row -> pairs.addPairs(row, probe, probe + 1));
+    }
+
+    /** Pairs the update at {@code probe} with the rows for which it may change a predicate. */
+    private void searchChanges(Lookup lookup, int probe, PairBuffer pairs) {
+        first.setProbe(lookup.getProbeWords(), probe);
+        second.setProbe(lookup.getProbeWords(), probe + 1);
+        if (first.getUpperLimit(residualSortOperand) < second.getLowerLimit(residualSortOperand)
+                || second.getUpperLimit(residualSortOperand) < first.getLowerLimit(residualSortOperand)) {
+            // No row matches both probes, so no pairs cancel.
+            searchMatches(lookup, probe, pairs);
+            searchMatches(lookup, probe + 1, pairs);
+            return;
+        }
         int[] changed = predicates.listChangedPredicates(lookup.getProbeWords(), probe);
         if (changed.length > 0) {
-            first.setProbe(lookup.getProbeWords(), probe);
-            second.setProbe(lookup.getProbeWords(), probe + 1);
             lookup.searchGroup(
                     probe,
                     predicates.chooseSortOperand(changed),
                     (lows, highs) -> chooseChanges(changed, lows, highs),
                     false,
-                    visitor);
+                    row -> pairs.addPairs(row, probe, probe + 2));
         }
     }
 
     private SortedIndex.Action chooseChanges(int[] changedPredicates, long[] lows, long[] highs) {
-        SortedIndex.Action oldMatches = first.chooseMatches(lows, highs);
-        SortedIndex.Action newMatches = second.chooseMatches(lows, highs);
+        SortedIndex.Action oldMatches = first.chooseAction(lows, highs);
+        SortedIndex.Action newMatches = second.chooseAction(lows, highs);
         if (oldMatches == SortedIndex.Action.SKIP || newMatches == SortedIndex.Action.SKIP) {
             return oldMatches == SortedIndex.Action.SKIP ? newMatches : oldMatches;
         }

@@ -1,5 +1,6 @@
 package dev.lockstep.dataflow.join;
 
+import dev.lockstep.expression.Expressions;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ImmutableMap;
@@ -122,6 +123,41 @@ class SortedIndexTest {
             }
         }
         assertThat(sizeBytes).isEqualTo(SortedIndex.estimateSizeBytes(1, 1));
+    }
+
+    @Test
+    void findsEveryIntervalThatContainsAPoint() {
+        List<Expression> columns = IntStream.range(0, 3)
+                .<Expression>mapToObj(column -> new Expression.ColumnReference(column, DataType.BIGINT))
+                .toList();
+        Expression predicate = Expressions.and(List.of(
+                Calls.bindOperator("<=", List.of(columns.get(0), columns.get(2))),
+                Calls.bindOperator(">=", List.of(columns.get(1), columns.get(2)))));
+        BoundsEvaluator search = new BoundsEvaluator(new JoinPredicates(predicate, List.of(), 2, true), pool);
+        SortedIndex index =
+                new SortedIndex(new WordComparator[] {WordComparator.INTEGER, WordComparator.INTEGER}, 0, pool, _ -> {});
+        long[][] intervals = random.longs(ROW_COUNT, 0, ROW_COUNT)
+                .mapToObj(start -> new long[] {start, start % 97 == 0 ? Words.NULL : start + start % 7 * (start % 31)})
+                .toArray(long[][]::new);
+        BitSet presentRows = new BitSet();
+        for (int step = 0; step < 4 * ROW_COUNT; step++) {
+            int row = random.nextInt(ROW_COUNT);
+            presentRows.flip(row);
+            if (presentRows.get(row)) {
+                index.addRow(intervals[row], row);
+            } else {
+                index.removeRow(intervals[row], row);
+            }
+            if (step % 20 == 0) {
+                long point = intervals[row][0];
+                BitSet skippedRows = (BitSet) presentRows.clone();
+                search.setProbe(new long[][] {{point}}, 0);
+                index.searchRows(search, false, skippedRows::clear);
+                assertThat(skippedRows.stream().filter(other -> intervals[other][0] <= point && intervals[other][1] >= point))
+                        .isEmpty();
+                assertThat(presentRows.cardinality() - skippedRows.cardinality()).isLessThan(ROW_COUNT / 20);
+            }
+        }
     }
 
     /** Column 0 is stored, and columns 1 and 2 are those of the probe. */

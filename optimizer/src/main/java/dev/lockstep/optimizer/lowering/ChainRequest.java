@@ -213,7 +213,7 @@ record ChainRequest(
                 ImmutableSet.<Expression>builder().addAll(getRowCount().conditions());
         for (Expression argument : listOperands(call)) {
             if (call.function() == AggregateFunction.COUNT && getChain().mayBeError(argument)) {
-                conditions.add(Scalars.createIsNotNull(argument));
+                conditions.add(SumExpansion.createCheckedIsNotNull(argument, getChain()));
             } else if (!getChain().isNonNull(argument)) {
                 conditions.addAll(Expressions.splitConjuncts(SumExpansion.createIsNotNull(argument, getChain())));
             }

@@ -1,5 +1,6 @@
 package dev.lockstep.optimizer.lowering;
 
+import java.util.function.UnaryOperator;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.TypeKind;
 import dev.lockstep.expression.Expression;
@@ -43,16 +44,32 @@ final class SumExpansion {
         if (!Expressions.isFallible(value) && chain.isNonNull(value)) {
             return Expressions.TRUE;
         } else if (readsSeveralSources(value) && value instanceof Case choice) {
-            return new Case(
-                    Scalars.mapAll(
-                            choice.branches(),
-                            branch -> new When(branch.condition(), createIsNotNull(branch.result(), chain))),
-                    createIsNotNull(choice.otherwise(), chain),
-                    DataType.BOOLEAN);
-        }
-        return readsSeveralSources(value) && isExactArithmetic(value) && !Expressions.isFallible(value)
+            return mapResults(choice, result -> createIsNotNull(result, chain));
+}
+return isSplittable(value)
                 ? Expressions.and(Scalars.mapAll(value.getChildren(), operand -> createIsNotNull(operand, chain)))
                 : ConstantFolder.fold(Scalars.createIsNotNull(value));
+    }
+
+    /** Like {@link #createIsNotNull}, and the result is an error whenever {@code value} is one, even that of a stored column. */
+    static Expression createCheckedIsNotNull(Expression value, JoinChain chain) {
+        if (readsSeveralSources(value) && value instanceof Case choice) {
+            return mapResults(choice, result -> createCheckedIsNotNull(result, chain));
+        }
+        return isSplittable(value) && chain.isNonNull(value)
+                ? Expressions.and(Scalars.mapAll(value.getChildren(), operand -> createCheckedIsNotNull(operand, chain)))
+                : Scalars.createIsNotNull(value);
+    }
+
+    private static Case mapResults(Case choice, UnaryOperator<Expression> toPredicate) {
+        return new Case(
+                Scalars.mapAll(choice.branches(), branch -> new When(branch.condition(), toPredicate.apply(branch.result()))),
+                toPredicate.apply(choice.otherwise()),
+                DataType.BOOLEAN);
+    }
+
+    private static boolean isSplittable(Expression value) {
+        return readsSeveralSources(value) && isExactArithmetic(value) && !Expressions.isFallible(value);
     }
 
     private static List<SumTerm> expand(Expression value, JoinChain chain) {
