@@ -1,5 +1,6 @@
 package dev.lockstep.dataflow.join;
 
+import java.util.Arrays;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Words;
@@ -35,6 +36,11 @@ final class BoundsEvaluator implements SortedIndex.Search {
     private final Term residual;
     private final JoinPredicates.Limit[] limits;
 
+    /** By stored operand, the range of inline words that the {@link #limits} allow for the current probe. */
+    private final long[] lowerLimits;
+
+    private final long[] upperLimits;
+
     BoundsEvaluator(JoinPredicates predicates, ValuePool pool) {
         this.predicates = predicates;
         this.pool = pool;
@@ -43,6 +49,8 @@ final class BoundsEvaluator implements SortedIndex.Search {
         this.terms = createTerms(predicates.getPredicates());
         this.residual = createConjunction(terms.subList(0, predicates.getConjunctCount()), true);
         this.limits = predicates.listLimits().toArray(JoinPredicates.Limit[]::new);
+ this.lowerLimits = new long[predicates.getStoredOperands().size()];
+ this.upperLimits = new long[lowerLimits.length];
     }
 
     /** Returns whether the bounds of the operands of {@code expression} may tell anything about its result. */
@@ -65,24 +73,22 @@ final class BoundsEvaluator implements SortedIndex.Search {
             probeWords[operand] = operandColumns[operand][probe];
             probeBounds[operand] = null;
         }
+        Arrays.fill(lowerLimits, Long.MIN_VALUE);
+        Arrays.fill(upperLimits, Long.MAX_VALUE);
+        for (JoinPredicates.Limit limit : limits) {
+            if (Words.isInline(probeWords[limit.probeOperand()])) {
+                (limit.isUpper() ? upperLimits : lowerLimits)[limit.storedOperand()] = probeWords[limit.probeOperand()];
+            }
+        }
     }
 
     /** Returns VISIT if all the rows match, and SKIP if none does. Most ranges of a search need only the plain limits. */
     @Override
     public SortedIndex.Action chooseAction(long[] lows, long[] highs) {
-        boolean crossesLimit = false;
-        for (JoinPredicates.Limit limit : limits) {
-            long low = lows[limit.storedOperand()];
-            long high = highs[limit.storedOperand()];
-            long word = probeWords[limit.probeOperand()];
-            if (Words.isInline(Math.min(Math.min(low, high), word))) {
-                if (limit.isUpper() ? low > word : high < word) {
-                    return SortedIndex.Action.SKIP;
-                }
-                crossesLimit |= limit.isUpper() ? high > word : low < word;
-            }
+        if (isOutsideLimits(lows, highs, 0)) {
+            return SortedIndex.Action.SKIP;
         }
-        Bounds result = crossesLimit ? Bounds.UNKNOWN : evaluateResidual(lows, highs);
+        Bounds result = crossesLimit(lows, highs) ? Bounds.UNKNOWN : residual.evaluate(lows, highs);
         if (!result.mayMatch()) {
             return SortedIndex.Action.SKIP;
         }
@@ -90,28 +96,30 @@ final class BoundsEvaluator implements SortedIndex.Search {
     }
 
     @Override
-    public long getLowerLimit(int operand) {
-        return findLimit(operand, false, Long.MIN_VALUE);
-    }
-
-    @Override
-    public long getUpperLimit(int operand) {
-        return findLimit(operand, true, Long.MAX_VALUE);
-    }
-
-    private long findLimit(int operand, boolean isUpper, long defaultWord) {
-        for (JoinPredicates.Limit limit : limits) {
-            long word = probeWords[limit.probeOperand()];
-            if (limit.storedOperand() == operand && limit.isUpper() == isUpper && Words.isInline(word)) {
-                return word;
+    public boolean isOutsideLimits(long[] lows, long[] highs, int offset) {
+        for (int operand = 0; operand < lowerLimits.length; operand++) {
+            long low = lows[offset + operand];
+            long high = highs[offset + operand];
+            if ((high < lowerLimits[operand] || low > upperLimits[operand]) && Words.isInline(Math.min(low, high))) {
+                return true;
             }
         }
-        return defaultWord;
+        return false;
     }
 
-    Bounds evaluateResidual(long[] lows, long[] highs) {
-        return residual.evaluate(lows, highs);
+    private boolean crossesLimit(long[] lows, long[] highs) {
+        for (int operand = 0; operand < lowerLimits.length; operand++) {
+            if ((lows[operand] < lowerLimits[operand] || highs[operand] > upperLimits[operand])
+                    && Words.isInline(Math.min(lows[operand], highs[operand]))) {
+                return true;
+            }
+        }
+        return false;
     }
+
+
+
+
 
     Bounds evaluatePredicate(int index, long[] lows, long[] highs) {
         return terms.get(index).evaluate(lows, highs);

@@ -14,7 +14,7 @@ import java.util.function.LongConsumer;
  * values. The index retains its words.
  */
 final class SortedIndex {
-    private static final int CAPACITY = 64;
+    private static final int CAPACITY = 32;
     private static final int ARRAY_OVERHEAD_BYTES = 32;
 
     /** The bounds of an operand that the rows are not sorted by rarely decide so few rows, so a search takes them. */
@@ -31,15 +31,12 @@ final class SortedIndex {
         /** Decides about the rows whose operands lie within the given words. A range that is too small to split is visited. */
         Action chooseAction(long[] lows, long[] highs);
 
-        /** Returns a word such that the search skips all rows whose {@code operand} is a lower inline word. */
-        default long getLowerLimit(int operand) {
-            return Long.MIN_VALUE;
+        /** A quick test, which may be true only if the action is SKIP, for the words from index {@code offset} on. */
+        default boolean isOutsideLimits(long[] lows, long[] highs, int offset) {
+            return false;
         }
 
-        /** Returns a word such that the search skips all rows whose {@code operand} is a higher inline word. */
-        default long getUpperLimit(int operand) {
-            return Long.MAX_VALUE;
-        }
+
     }
 
     private final WordComparator[] comparators;
@@ -98,11 +95,7 @@ final class SortedIndex {
             count = newCount;
         }
 
-        boolean isOutside(int index, int operand, long lowerLimit, long upperLimit) {
-            long low = lows[index * comparators.length + operand];
-            long high = highs[index * comparators.length + operand];
-            return (high < lowerLimit || low > upperLimit) && Words.isInline(Math.min(low, high));
-        }
+
 
         /** Updates the entry of a child that has gained a row with {@code words}. */
         void extendEntry(int index, long[] words) {
@@ -278,15 +271,11 @@ final class SortedIndex {
     private void searchNode(Node node, Search search, boolean isDescending, IntConsumer visitor) {
         int from = 0;
         int to = node.count;
-        for (int operand = 0; operand < comparators.length; operand++) {
-            long lowerLimit = search.getLowerLimit(operand);
-            long upperLimit = search.getUpperLimit(operand);
-            while (from < to && node.isOutside(from, operand, lowerLimit, upperLimit)) {
-                from++;
-            }
-            while (from < to && node.isOutside(to - 1, operand, lowerLimit, upperLimit)) {
-                to--;
-            }
+        while (from < to && search.isOutsideLimits(node.lows, node.highs, from * comparators.length)) {
+            from++;
+        }
+        while (from < to && search.isOutsideLimits(node.lows, node.highs, (to - 1) * comparators.length)) {
+            to--;
         }
         if (from < to) {
             searchRange(node, from, to, search, isDescending, visitor);

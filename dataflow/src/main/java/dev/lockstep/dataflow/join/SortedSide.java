@@ -51,6 +51,8 @@ final class SortedSide implements StoredSide {
     /** For each stored operand, the indexes that are sorted by it, by group key. */
     private final List<Map<LongList, SortedIndex>> indexes;
 
+    private boolean wasProbed;
+
     /** @param visibleProbeColumns the columns in which two probes must agree for their pairs to cancel, keys included */
     SortedSide(
             OperatorContext context,
@@ -89,7 +91,7 @@ final class SortedSide implements StoredSide {
         } else {
             addIndexedRows(delta, counters);
         }
-        if (!delta.isEmpty() && canSkipRows()) {
+        if (wasProbed && !delta.isEmpty() && canSkipRows()) {
             indexIfGrowingLarge(Batches.projectColumns(delta, keyColumns).copyRow(0));
         }
         scratch.release(mark);
@@ -153,6 +155,7 @@ final class SortedSide implements StoredSide {
 
         Lookup(Batch probes, int[] probeKeys) {
             this.probes = probes;
+ wasProbed = true;
             this.keys = Batches.projectColumns(probes, probeKeys);
             rows.getTable().findGroups(keys.getColumns(), keys.getRowCount(), firstRows);
         }
@@ -242,43 +245,20 @@ final class SortedSide implements StoredSide {
 
     /** Pairs the update at {@code probe} with the rows for which it may change a predicate. */
     private void searchChanges(Lookup lookup, int probe, PairBuffer pairs) {
-        first.setProbe(lookup.getProbeWords(), probe);
-        second.setProbe(lookup.getProbeWords(), probe + 1);
-        if (first.getUpperLimit(residualSortOperand) < second.getLowerLimit(residualSortOperand)
-                || second.getUpperLimit(residualSortOperand) < first.getLowerLimit(residualSortOperand)) {
-            // No row matches both probes, so no pairs cancel.
-            searchMatches(lookup, probe, pairs);
-            searchMatches(lookup, probe + 1, pairs);
-            return;
-        }
         int[] changed = predicates.listChangedPredicates(lookup.getProbeWords(), probe);
         if (changed.length > 0) {
+            first.setProbe(lookup.getProbeWords(), probe);
+            second.setProbe(lookup.getProbeWords(), probe + 1);
             lookup.searchGroup(
                     probe,
                     predicates.chooseSortOperand(changed),
-                    (lows, highs) -> chooseChanges(changed, lows, highs),
+                    new ChangeSearch(first, second, changed),
                     false,
                     row -> pairs.addPairs(row, probe, probe + 2));
         }
     }
 
-    private SortedIndex.Action chooseChanges(int[] changedPredicates, long[] lows, long[] highs) {
-        SortedIndex.Action oldMatches = first.chooseAction(lows, highs);
-        SortedIndex.Action newMatches = second.chooseAction(lows, highs);
-        if (oldMatches == SortedIndex.Action.SKIP || newMatches == SortedIndex.Action.SKIP) {
-            return oldMatches == SortedIndex.Action.SKIP ? newMatches : oldMatches;
-        }
-        for (int predicate : changedPredicates) {
-            Bounds before = first.evaluatePredicate(predicate, lows, highs);
-            Bounds after = before.isDecided() ? second.evaluatePredicate(predicate, lows, highs) : before;
-            if (!after.isDecided()) {
-                return SortedIndex.Action.SPLIT;
-            } else if (!before.equals(after)) {
-                return oldMatches == newMatches ? newMatches : SortedIndex.Action.SPLIT;
-            }
-        }
-        return SortedIndex.Action.SKIP;
-    }
+
 
     /** Returns null if the heap has no room for the index. */
     private @Nullable SortedIndex findIndex(LongList key, int firstRow, int sortOperand) {
