@@ -85,7 +85,7 @@ final class BoundsEvaluator implements SortedIndex.Search {
     /** Returns VISIT if all the rows match, and SKIP if none does. Most ranges of a search need only the plain limits. */
     @Override
     public SortedIndex.Action chooseAction(long[] lows, long[] highs) {
-        if (isOutsideLimits(lows, highs, 0)) {
+        if (findEntriesInLimits(lows, highs, 1) == 0) {
             return SortedIndex.Action.SKIP;
         }
         Bounds result = crossesLimit(lows, highs) ? Bounds.UNKNOWN : residual.evaluate(lows, highs);
@@ -96,15 +96,22 @@ final class BoundsEvaluator implements SortedIndex.Search {
     }
 
     @Override
-    public boolean isOutsideLimits(long[] lows, long[] highs, int offset) {
-        for (int operand = 0; operand < lowerLimits.length; operand++) {
-            long low = lows[offset + operand];
-            long high = highs[offset + operand];
-            if ((high < lowerLimits[operand] || low > upperLimits[operand]) && Words.isInline(Math.min(low, high))) {
-                return true;
+    public int findEntriesInLimits(long[] lows, long[] highs, int count) {
+        int width = lowerLimits.length;
+        int entries = (1 << count) - 1;
+        for (int operand = 0; operand < width && limits.length > 0; operand++) {
+            long lowerLimit = lowerLimits[operand];
+            long upperLimit = upperLimits[operand];
+            for (int remaining = entries; remaining != 0; remaining &= remaining - 1) {
+                int entry = Integer.numberOfTrailingZeros(remaining);
+                long low = lows[entry * width + operand];
+                long high = highs[entry * width + operand];
+                if ((high < lowerLimit || low > upperLimit) && Words.isInline(Math.min(low, high))) {
+                    entries &= ~(1 << entry);
+                }
             }
         }
-        return false;
+        return entries;
     }
 
     private boolean crossesLimit(long[] lows, long[] highs) {

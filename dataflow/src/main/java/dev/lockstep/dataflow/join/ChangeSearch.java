@@ -5,8 +5,8 @@ package dev.lockstep.dataflow.join;
 record ChangeSearch(BoundsEvaluator oldProbe, BoundsEvaluator newProbe, int[] changedPredicates)
         implements SortedIndex.Search {
     @Override
-    public boolean isOutsideLimits(long[] lows, long[] highs, int offset) {
-        return oldProbe.isOutsideLimits(lows, highs, offset) && newProbe.isOutsideLimits(lows, highs, offset);
+    public int findEntriesInLimits(long[] lows, long[] highs, int count) {
+ return oldProbe.findEntriesInLimits(lows, highs, count) | newProbe.findEntriesInLimits(lows, highs, count);
     }
 
     @Override

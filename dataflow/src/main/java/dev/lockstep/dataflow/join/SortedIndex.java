@@ -14,7 +14,9 @@ import java.util.function.LongConsumer;
  * values. The index retains its words.
  */
 final class SortedIndex {
-    private static final int CAPACITY = 32;
+    /** A full node splits at once, so an int has a bit for each entry. */
+ private static final int CAPACITY = Integer.SIZE;
+
     private static final int ARRAY_OVERHEAD_BYTES = 32;
 
     /** The bounds of an operand that the rows are not sorted by rarely decide so few rows, so a search takes them. */
@@ -31,9 +33,9 @@ final class SortedIndex {
         /** Decides about the rows whose operands lie within the given words. A range that is too small to split is visited. */
         Action chooseAction(long[] lows, long[] highs);
 
-        /** A quick test, which may be true only if the action is SKIP, for the words from index {@code offset} on. */
-        default boolean isOutsideLimits(long[] lows, long[] highs, int offset) {
-            return false;
+        /** A quick test of the first {@code count} entries of a node. Returns a bit for each, which may be 0 only if its action is SKIP. */
+        default int findEntriesInLimits(long[] lows, long[] highs, int count) {
+            return -1;
         }
 
 
@@ -267,18 +269,16 @@ final class SortedIndex {
         return lower - 1;
     }
 
-    /** Drops a node's first and last entries that are outside the search's limits, which costs far less than asking it for actions. */
+    /** Searches each run of entries within the search's limits. Finding those costs far less than asking for actions. */
     private void searchNode(Node node, Search search, boolean isDescending, IntConsumer visitor) {
-        int from = 0;
-        int to = node.count;
-        while (from < to && search.isOutsideLimits(node.lows, node.highs, from * comparators.length)) {
-            from++;
-        }
-        while (from < to && search.isOutsideLimits(node.lows, node.highs, (to - 1) * comparators.length)) {
-            to--;
-        }
-        if (from < to) {
+        int entries = search.findEntriesInLimits(node.lows, node.highs, node.count) & ((1 << node.count) - 1);
+        while (entries != 0) {
+            int from = Integer.numberOfTrailingZeros(entries);
+            int to = isDescending
+                    ? Integer.SIZE - Integer.numberOfLeadingZeros(entries)
+                    : from + Integer.numberOfTrailingZeros(~entries >>> from);
             searchRange(node, from, to, search, isDescending, visitor);
+            entries &= -1 << to;
         }
     }
 
