@@ -96,6 +96,11 @@ abstract class JoinOperator extends StreamOperator {
         return residual != null;
     }
 
+    /** Returns whether the output has the results of comparisons. */
+    final boolean emitsComparisons() {
+        return comparisons != null;
+    }
+
     /** Returns whether the output contains the matching pairs. */
     final boolean emitsPairs() {
         return kind.hasRightColumns();
@@ -209,7 +214,7 @@ abstract class JoinOperator extends StreamOperator {
         }
     }
 
-    /** Like {@link #emitPairs}, for updates of pairs. */
+    /** Like {@link #emitPairs}, for updates of pairs, unless the join {@link #emitsComparisons}. */
     final void emitPairUpdates(UpdateBatch pairs, int[] selection, int count) {
         emitUpdates(pairs.projectColumns(outputColumns).selectUpdates(selection, count, scratch));
     }

@@ -259,7 +259,7 @@ public final class LookupJoin extends JoinOperator {
     private void joinRightDelta(Batch rows) {
         if (kind != JoinKind.INNER
                 || hasResidual()
-                || measureCount > 0
+                || emitsComparisons() || measureCount > 0
                 || context.getInputShape(0).uniqueKey() == null) {
             joinRightChunk(rows);
             return;

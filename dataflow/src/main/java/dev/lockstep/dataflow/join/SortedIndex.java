@@ -269,7 +269,10 @@ final class SortedIndex {
         return lower - 1;
     }
 
-    /** Searches each run of entries within the search's limits. Finding those costs far less than asking for actions. */
+    /**
+     * Searches the entries within the search's limits. Finding those costs far less than asking for actions, so a short run of them
+     * is not examined further. An ascending search takes each run by itself.
+     */
     private void searchNode(Node node, Search search, boolean isDescending, IntConsumer visitor) {
         int entries = search.findEntriesInLimits(node.lows, node.highs, node.count) & ((1 << node.count) - 1);
         while (entries != 0) {
@@ -277,7 +280,13 @@ final class SortedIndex {
             int to = isDescending
                     ? Integer.SIZE - Integer.numberOfLeadingZeros(entries)
                     : from + Integer.numberOfTrailingZeros(~entries >>> from);
-            searchRange(node, from, to, search, isDescending, visitor);
+            if (to - from == node.count || to - from > (node.isLeaf() ? MAX_UNSPLIT_ROWS : 1)) {
+                searchRange(node, from, to, search, isDescending, visitor);
+            } else if (node.isLeaf()) {
+                visitRange(node, from, to, visitor);
+            } else {
+                splitRange(node, from, to, search, isDescending, visitor);
+            }
             entries &= -1 << to;
         }
     }
