@@ -16,9 +16,9 @@ public final class OperatorExpressions {
             case Operator.Filter filter -> expressions.add(filter.predicate());
             case Operator.Project project -> expressions.addAll(project.expressions());
             case Operator.Join join -> {
-expressions.add(join.residual());
-expressions.addAll(join.comparisons());
-}
+                expressions.add(join.residual());
+                expressions.addAll(join.comparisons());
+            }
             case Operator.TemporalFilter filter -> expressions.add(filter.bound());
             case Operator.Sink sink -> {
                 expressions.add(sink.predicate());

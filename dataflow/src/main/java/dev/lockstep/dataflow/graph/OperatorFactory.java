@@ -1,11 +1,10 @@
 package dev.lockstep.dataflow.graph;
 
-import dev.lockstep.dataflow.join.AsOfJoin;
-import dev.lockstep.plan.logical.JoinKind;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.dataflow.exchange.ExchangeOperator;
 import dev.lockstep.dataflow.exchange.Outboxes;
+import dev.lockstep.dataflow.join.AsOfJoin;
 import dev.lockstep.dataflow.join.IndexOperator;
 import dev.lockstep.dataflow.join.LookupJoin;
 import dev.lockstep.dataflow.join.MultimapJoin;
@@ -29,6 +28,7 @@ import dev.lockstep.dataflow.sink.SinkOperator;
 import dev.lockstep.dataflow.table.BaseTables;
 import dev.lockstep.dataflow.table.KeyedTable;
 import dev.lockstep.dataflow.table.KeylessTable;
+import dev.lockstep.plan.logical.JoinKind;
 import dev.lockstep.plan.physical.Operator;
 import dev.lockstep.plan.physical.PhysicalNode;
 import dev.lockstep.plan.physical.PhysicalPlan;
@@ -105,7 +105,8 @@ public final class OperatorFactory {
 
     private StreamOperator createJoin(PhysicalPlan plan, OperatorContext context, Operator.Join join) {
         return switch (join.rightAccess()) {
-            case MULTIMAP -> join.kind() == JoinKind.AS_OF ? new AsOfJoin(context, join) : new MultimapJoin(context, join);
+            case MULTIMAP ->
+                join.kind() == JoinKind.AS_OF ? new AsOfJoin(context, join) : new MultimapJoin(context, join);
             case UNIQUE -> new LookupJoin(plan, context, join, null, null);
             case TABLE -> new LookupJoin(plan, context, join, null, findScannedRows(plan, context.getInput(1)));
             case EXTENSION -> new LookupJoin(plan, context, join, findScannedRows(plan, context.getInput(0)), null);

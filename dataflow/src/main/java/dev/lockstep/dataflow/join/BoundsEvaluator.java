@@ -1,12 +1,12 @@
 package dev.lockstep.dataflow.join;
 
-import java.util.Arrays;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Words;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.ScalarFunction;
 import dev.lockstep.expression.value.WordComparator;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.BinaryOperator;
 import java.util.function.DoubleBinaryOperator;
@@ -49,8 +49,8 @@ final class BoundsEvaluator implements SortedIndex.Search {
         this.terms = createTerms(predicates.getPredicates());
         this.residual = createConjunction(terms.subList(0, predicates.getConjunctCount()), true);
         this.limits = predicates.listLimits().toArray(JoinPredicates.Limit[]::new);
- this.lowerLimits = new long[predicates.getStoredOperands().size()];
- this.upperLimits = new long[lowerLimits.length];
+        this.lowerLimits = new long[predicates.getStoredOperands().size()];
+        this.upperLimits = new long[lowerLimits.length];
     }
 
     /** Returns whether the bounds of the operands of {@code expression} may tell anything about its result. */
@@ -123,10 +123,6 @@ final class BoundsEvaluator implements SortedIndex.Search {
         }
         return false;
     }
-
-
-
-
 
     Bounds evaluatePredicate(int index, long[] lows, long[] highs) {
         return terms.get(index).evaluate(lows, highs);

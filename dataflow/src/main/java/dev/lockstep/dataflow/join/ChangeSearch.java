@@ -6,7 +6,7 @@ record ChangeSearch(BoundsEvaluator oldProbe, BoundsEvaluator newProbe, int[] ch
         implements SortedIndex.Search {
     @Override
     public int findEntriesInLimits(long[] lows, long[] highs, int count) {
- return oldProbe.findEntriesInLimits(lows, highs, count) | newProbe.findEntriesInLimits(lows, highs, count);
+        return oldProbe.findEntriesInLimits(lows, highs, count) | newProbe.findEntriesInLimits(lows, highs, count);
     }
 
     @Override

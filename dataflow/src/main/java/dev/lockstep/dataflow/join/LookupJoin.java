@@ -1,6 +1,5 @@
 package dev.lockstep.dataflow.join;
 
-import dev.lockstep.expression.Expression;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Ints;
@@ -16,9 +15,9 @@ import dev.lockstep.dataflow.runtime.RowAccumulator;
 import dev.lockstep.dataflow.runtime.Scratch;
 import dev.lockstep.dataflow.runtime.StreamOperator;
 import dev.lockstep.dataflow.runtime.StreamShape;
-import dev.lockstep.dataflow.runtime.Sums;
 import dev.lockstep.dataflow.runtime.UpdateBatch;
 import dev.lockstep.dataflow.runtime.Updates;
+import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.plan.logical.JoinKind;
 import dev.lockstep.plan.physical.Operator;
@@ -259,7 +258,8 @@ public final class LookupJoin extends JoinOperator {
     private void joinRightDelta(Batch rows) {
         if (kind != JoinKind.INNER
                 || hasResidual()
-                || emitsComparisons() || measureCount > 0
+                || emitsComparisons()
+                || measureCount > 0
                 || context.getInputShape(0).uniqueKey() == null) {
             joinRightChunk(rows);
             return;

@@ -15,7 +15,7 @@ import java.util.function.LongConsumer;
  */
 final class SortedIndex {
     /** A full node splits at once, so an int has a bit for each entry. */
- private static final int CAPACITY = Integer.SIZE;
+    private static final int CAPACITY = Integer.SIZE;
 
     private static final int ARRAY_OVERHEAD_BYTES = 32;
 
@@ -37,8 +37,6 @@ final class SortedIndex {
         default int findEntriesInLimits(long[] lows, long[] highs, int count) {
             return -1;
         }
-
-
     }
 
     private final WordComparator[] comparators;
@@ -96,8 +94,6 @@ final class SortedIndex {
             }
             count = newCount;
         }
-
-
 
         /** Updates the entry of a child that has gained a row with {@code words}. */
         void extendEntry(int index, long[] words) {
@@ -201,7 +197,7 @@ final class SortedIndex {
             if (child.count == CAPACITY) {
                 splitChild(node, index);
             } else {
- node.extendEntry(index, words);
+                node.extendEntry(index, words);
             }
         } else if (index < 0 || node.rowIds[index] != rowId) {
             node.openEntry(++index);
@@ -225,10 +221,10 @@ final class SortedIndex {
     }
 
     private void removeEntry(Node node, long[] words, int rowId) {
- int index = findLastEntryUpTo(node, words[sortOperand], rowId);
+        int index = findLastEntryUpTo(node, words[sortOperand], rowId);
         if (index >= 0 && !node.isLeaf()) {
             removeEntry(node.children[index], words, rowId);
- shrinkChild(node, index, words);
+            shrinkChild(node, index, words);
         } else if (index >= 0 && node.rowIds[index] == rowId) {
             for (int operand = 0; operand < comparators.length; operand++) {
                 pool.release(node.lows[index * comparators.length + operand]);
@@ -247,7 +243,7 @@ final class SortedIndex {
             parent.setChild(index - 1, previous);
         } else if (child.count > 0) {
             parent.reduceEntry(index, removedWords);
- return;
+            return;
         }
         parent.removeEntry(index);
         sizeListener.accept(-child.getSizeBytes());
@@ -290,8 +286,6 @@ final class SortedIndex {
             entries &= -1 << to;
         }
     }
-
-
 
     private void searchRange(Node node, int from, int to, Search search, boolean isDescending, IntConsumer visitor) {
         computeRange(node, from, to, rangeLows, rangeHighs, 0);
@@ -344,7 +338,8 @@ final class SortedIndex {
     }
 
     /** Like {@link #computeRange} for one operand. Returns false unless its words are inline and compare as numbers. */
-    private boolean tryComputeInlineRange(Node node, int from, int to, int operand, long[] lows, long[] highs, int offset) {
+    private boolean tryComputeInlineRange(
+            Node node, int from, int to, int operand, long[] lows, long[] highs, int offset) {
         int width = comparators.length;
         long low = Long.MAX_VALUE;
         long high = Long.MIN_VALUE;

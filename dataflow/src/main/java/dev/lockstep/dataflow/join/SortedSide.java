@@ -135,7 +135,7 @@ final class SortedSide implements StoredSide {
             int from = next;
             int to = from + (isInvisibleUpdate(probes, from) ? 2 : 1);
             if (!lookup.hasLargeGroup(from)) {
- lookup.visitGroup(from, row -> pairs.addPairs(row, from, to));
+                lookup.visitGroup(from, row -> pairs.addPairs(row, from, to));
             } else if (to - from == 1) {
                 searchMatches(lookup, from, pairs);
             } else {
@@ -155,7 +155,7 @@ final class SortedSide implements StoredSide {
 
         Lookup(Batch probes, int[] probeKeys) {
             this.probes = probes;
- wasProbed = true;
+            wasProbed = true;
             this.keys = Batches.projectColumns(probes, probeKeys);
             rows.getTable().findGroups(keys.getColumns(), keys.getRowCount(), firstRows);
         }
@@ -257,8 +257,6 @@ final class SortedSide implements StoredSide {
                     row -> pairs.addPairs(row, probe, probe + 2));
         }
     }
-
-
 
     /** Returns null if the heap has no room for the index. */
     private @Nullable SortedIndex findIndex(LongList key, int firstRow, int sortOperand) {

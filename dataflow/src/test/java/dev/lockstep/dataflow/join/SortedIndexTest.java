@@ -1,6 +1,5 @@
 package dev.lockstep.dataflow.join;
 
-import dev.lockstep.expression.Expressions;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ImmutableMap;
@@ -9,6 +8,7 @@ import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Words;
 import dev.lockstep.expression.Expression;
+import dev.lockstep.expression.Expressions;
 import dev.lockstep.expression.binding.Calls;
 import dev.lockstep.expression.evaluation.Evaluator;
 import dev.lockstep.expression.value.WordComparator;
@@ -134,8 +134,8 @@ class SortedIndexTest {
                 Calls.bindOperator("<=", List.of(columns.get(0), columns.get(2))),
                 Calls.bindOperator(">=", List.of(columns.get(1), columns.get(2)))));
         BoundsEvaluator search = new BoundsEvaluator(new JoinPredicates(predicate, List.of(), 2, true), pool);
-        SortedIndex index =
-                new SortedIndex(new WordComparator[] {WordComparator.INTEGER, WordComparator.INTEGER}, 0, pool, _ -> {});
+        SortedIndex index = new SortedIndex(
+                new WordComparator[] {WordComparator.INTEGER, WordComparator.INTEGER}, 0, pool, _ -> {});
         long[][] intervals = random.longs(ROW_COUNT, 0, ROW_COUNT)
                 .mapToObj(start -> new long[] {start, start % 97 == 0 ? Words.NULL : start + start % 7 * (start % 31)})
                 .toArray(long[][]::new);
@@ -153,9 +153,11 @@ class SortedIndexTest {
                 BitSet skippedRows = (BitSet) presentRows.clone();
                 search.setProbe(new long[][] {{point}}, 0);
                 index.searchRows(search, false, skippedRows::clear);
-                assertThat(skippedRows.stream().filter(other -> intervals[other][0] <= point && intervals[other][1] >= point))
+                assertThat(skippedRows.stream()
+                                .filter(other -> intervals[other][0] <= point && intervals[other][1] >= point))
                         .isEmpty();
-                assertThat(presentRows.cardinality() - skippedRows.cardinality()).isLessThan(ROW_COUNT / 20);
+                assertThat(presentRows.cardinality() - skippedRows.cardinality())
+                        .isLessThan(ROW_COUNT / 20);
             }
         }
     }

@@ -157,7 +157,8 @@ public final class ExpressionEmitter {
         String assignment = "%s = %s;\n".formatted(result, JavaSource.formatInvocation(invocation, operands));
         // Like the interpreter, this does not rely on Invocation.fallible, which ignores the limits of extreme values.
         source.append("try { %s } catch (RuntimeException failure) { %s = %s.toErrorWord(failure); }\n"
- .formatted(addCache(invocation, operands, result, assignment), result, InvocationErrors.class.getName()));
+                .formatted(
+                        addCache(invocation, operands, result, assignment), result, InvocationErrors.class.getName()));
         return result;
     }
 

@@ -45,7 +45,9 @@ public final class KernelCompiler {
         List<Expression> expressions = new ArrayList<>(projections);
         expressions.add(predicate);
         ConstantTable constants = new ConstantTable();
-        String source = ExpressionEmitter.fitsInMethod(expressions) ? emitLoop(predicate, projections, declareColumns(expressions, projections.size()), constants) : null;
+        String source = ExpressionEmitter.fitsInMethod(expressions)
+                ? emitLoop(predicate, projections, declareColumns(expressions, projections.size()), constants)
+                : null;
         Loop loop = source == null ? null : compileLoop(source, failureHandler);
         return loop == null
                 ? interpret(predicate, projections, pool)

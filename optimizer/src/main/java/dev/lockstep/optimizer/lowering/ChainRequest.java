@@ -1,11 +1,11 @@
 package dev.lockstep.optimizer.lowering;
 
-import dev.lockstep.expression.Expressions;
 import static com.google.common.collect.ImmutableSet.toImmutableSet;
 
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
 import dev.lockstep.expression.Expression;
+import dev.lockstep.expression.Expressions;
 import dev.lockstep.optimizer.relation.ErrorChecks;
 import dev.lockstep.optimizer.relation.JoinChain;
 import dev.lockstep.optimizer.relation.RelationNode;

@@ -3,8 +3,8 @@ package dev.lockstep.optimizer.lowering;
 import static com.google.common.collect.ImmutableSet.toImmutableSet;
 
 import com.google.common.collect.Sets;
+import dev.lockstep.expression.Cardinality;
 import dev.lockstep.expression.Expression;
-import dev.lockstep.optimizer.relation.Cardinality;
 import dev.lockstep.optimizer.relation.JoinStep;
 import dev.lockstep.optimizer.relation.Scalars;
 import dev.lockstep.plan.physical.Operator;

@@ -1,9 +1,9 @@
 package dev.lockstep.optimizer.lowering;
 
+import dev.lockstep.expression.Cardinality;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.Call;
 import dev.lockstep.expression.Expressions;
-import dev.lockstep.optimizer.relation.Cardinality;
 import dev.lockstep.optimizer.relation.JoinChain;
 import dev.lockstep.optimizer.relation.JoinStep;
 import dev.lockstep.optimizer.relation.Relation;
@@ -120,11 +120,15 @@ final class JoinComparisons {
                 || !prefix.findUniqueKeys(step.getLeftKeys()).isEmpty()) {
             return false;
         }
-        if (!isDimension(step.relation()) || step.getLeftKeys().stream().allMatch(key -> Scalars.getSources(key).isEmpty())) {
+        if (!isDimension(step.relation())
+                || step.getLeftKeys().stream()
+                        .allMatch(key -> Scalars.getSources(key).isEmpty())) {
             return true;
         }
-        // Rows without a key are usually a growing history. Appended, they move to runs; sorted, they would stay in memory.
-        return step.getLeftKeys().stream().noneMatch(Cardinality::isHigh) && !chain.root().getUniqueKeys().isEmpty();
+        // Rows without a key are usually a growing history. Appended, they move to runs; sorted, they would stay in
+        // memory.
+        return step.getLeftKeys().stream().noneMatch(Cardinality::isHigh)
+                && !chain.root().getUniqueKeys().isEmpty();
     }
 
     /** Returns whether the rows of {@code relation} are those of a table, which unlike an aggregate's do not change with the facts. */

@@ -3,7 +3,6 @@ package dev.lockstep.optimizer.lowering;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.ColumnReference;
 import dev.lockstep.expression.Expressions;
-import dev.lockstep.optimizer.relation.Cardinality;
 import dev.lockstep.optimizer.relation.JoinChain;
 import dev.lockstep.optimizer.relation.JoinStep;
 import dev.lockstep.optimizer.relation.RelationNode;
@@ -19,14 +18,11 @@ import java.util.stream.Stream;
 
 /** Adds the join operator of one {@link JoinStep}, with the exchanges and NULL filters that it needs. */
 final class JoinLowering {
-    
 
     private final SourceOpener opener;
-    
 
     JoinLowering(SourceOpener opener) {
         this.opener = opener;
-        
     }
 
     /** Joins the next source to {@code branch}, whose stream has a column for each left key. */
@@ -60,8 +56,6 @@ final class JoinLowering {
         }
         return comparisons.isEmpty() ? joined : JoinComparisons.addComparisons(joined, comparisons);
     }
-
-
 
     private static boolean hasFilteredCopy(JoinStep step) {
         return step.access() != Operator.RightAccess.TABLE && !isIndexShared(step);

@@ -1,11 +1,11 @@
 package dev.lockstep.optimizer.lowering;
 
 import dev.lockstep.core.DataType;
+import dev.lockstep.expression.Cardinality;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.Call;
 import dev.lockstep.expression.Expression.ColumnReference;
 import dev.lockstep.expression.ScalarFunction;
-import dev.lockstep.optimizer.relation.Cardinality;
 import dev.lockstep.optimizer.relation.ErrorChecks;
 import dev.lockstep.optimizer.relation.Relation;
 import dev.lockstep.optimizer.relation.RelationNode;

@@ -1,6 +1,5 @@
 package dev.lockstep.optimizer.lowering;
 
-import java.util.function.UnaryOperator;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.TypeKind;
 import dev.lockstep.expression.Expression;
@@ -17,6 +16,7 @@ import dev.lockstep.optimizer.relation.Scalars;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /**
  * Expands exact arithmetic over several sources, such as {@code quantity * (cost - price)}, into a sum of products whose factors
@@ -45,8 +45,8 @@ final class SumExpansion {
             return Expressions.TRUE;
         } else if (readsSeveralSources(value) && value instanceof Case choice) {
             return mapResults(choice, result -> createIsNotNull(result, chain));
-}
-return isSplittable(value)
+        }
+        return isSplittable(value)
                 ? Expressions.and(Scalars.mapAll(value.getChildren(), operand -> createIsNotNull(operand, chain)))
                 : ConstantFolder.fold(Scalars.createIsNotNull(value));
     }
@@ -57,13 +57,15 @@ return isSplittable(value)
             return mapResults(choice, result -> createCheckedIsNotNull(result, chain));
         }
         return isSplittable(value) && chain.isNonNull(value)
-                ? Expressions.and(Scalars.mapAll(value.getChildren(), operand -> createCheckedIsNotNull(operand, chain)))
+                ? Expressions.and(
+                        Scalars.mapAll(value.getChildren(), operand -> createCheckedIsNotNull(operand, chain)))
                 : Scalars.createIsNotNull(value);
     }
 
     private static Case mapResults(Case choice, UnaryOperator<Expression> toPredicate) {
         return new Case(
-                Scalars.mapAll(choice.branches(), branch -> new When(branch.condition(), toPredicate.apply(branch.result()))),
+                Scalars.mapAll(
+                        choice.branches(), branch -> new When(branch.condition(), toPredicate.apply(branch.result()))),
                 toPredicate.apply(choice.otherwise()),
                 DataType.BOOLEAN);
     }

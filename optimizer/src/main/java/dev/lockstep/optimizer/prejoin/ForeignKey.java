@@ -1,7 +1,7 @@
 package dev.lockstep.optimizer.prejoin;
 
+import dev.lockstep.expression.Cardinality;
 import dev.lockstep.expression.Expression.ColumnReference;
-import dev.lockstep.optimizer.relation.Cardinality;
 import dev.lockstep.optimizer.relation.JoinChain;
 import dev.lockstep.optimizer.relation.JoinStep;
 import dev.lockstep.optimizer.relation.Relation;

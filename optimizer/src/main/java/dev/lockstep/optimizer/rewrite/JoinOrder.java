@@ -2,13 +2,13 @@ package dev.lockstep.optimizer.rewrite;
 
 import com.google.common.collect.ComparisonChain;
 import dev.lockstep.core.WorkBudget;
+import dev.lockstep.expression.Cardinality;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.Call;
 import dev.lockstep.expression.Expression.ColumnReference;
 import dev.lockstep.expression.ExpressionCosts;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.expression.ScalarFunction;
-import dev.lockstep.optimizer.relation.Cardinality;
 import dev.lockstep.optimizer.relation.ConstantEquality;
 import dev.lockstep.optimizer.relation.Relation;
 import dev.lockstep.optimizer.relation.RelationNode;

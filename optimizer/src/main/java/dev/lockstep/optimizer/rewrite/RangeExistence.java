@@ -1,12 +1,12 @@
 package dev.lockstep.optimizer.rewrite;
 
+import dev.lockstep.expression.Cardinality;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.Call;
 import dev.lockstep.expression.Expression.ColumnReference;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.expression.ScalarFunction;
 import dev.lockstep.expression.value.WordComparator;
-import dev.lockstep.optimizer.relation.Cardinality;
 import dev.lockstep.optimizer.relation.Scalars;
 import dev.lockstep.plan.logical.JoinKind;
 import dev.lockstep.plan.logical.LogicalPlan;

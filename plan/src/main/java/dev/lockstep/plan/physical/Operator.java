@@ -60,8 +60,6 @@ public sealed interface Operator {
      */
     record Exchange(List<Integer> columns) implements Operator {}
 
-
-
     /** dOut = the sum of the inputs' deltas. Measures pass through. */
     record Union() implements Operator {}
 

@@ -17,7 +17,7 @@ record OutputProperties(List<DataType> valueTypes, List<DataType> measureTypes, 
         PhysicalNode input = inputs.getFirst();
         Distribution distribution = input.distribution();
         return switch (operator) {
-            case Operator.Filter _,  Operator.Index _, Operator.TopK _, Operator.TemporalFilter _ ->
+            case Operator.Filter _, Operator.Index _, Operator.TopK _, Operator.TemporalFilter _ ->
                 passColumns(input, distribution);
             case Operator.Exchange exchange -> passColumns(input, Distribution.hashedOn(exchange.columns()));
             case Operator.Union _ ->

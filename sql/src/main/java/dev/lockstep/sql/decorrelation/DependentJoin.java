@@ -88,8 +88,7 @@ public final class DependentJoin {
         this.bindings = variableColumns.stream()
                 .map(binding -> Plans.restrict(guard, binding))
                 .toList();
-        this.pushdown =
-                new DomainPushdown(correlation, new Aggregate(domainSource, variableColumns, List.of()), true);
+        this.pushdown = new DomainPushdown(correlation, new Aggregate(domainSource, variableColumns, List.of()), true);
     }
 
     /**

@@ -1,6 +1,7 @@
 package dev.lockstep.sql.decorrelation;
 
 import dev.lockstep.core.DataType;
+import dev.lockstep.expression.Cardinality;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.Call;
 import dev.lockstep.expression.Expression.Literal;
@@ -76,7 +77,13 @@ record Selection(LogicalPlan input, List<Expression> conjuncts, List<Expression>
         }
         boolean hasOneRow =
                 input instanceof Aggregate aggregate && aggregate.groupKeys().isEmpty();
-        return inequalities.size() != 1 || hasOneRow
+        // Two extrema cost more than the pairs of a small group.
+        boolean isJoinCheaper = inequalities.stream().anyMatch(call -> call.function() == ScalarFunction.NOT_EQUAL)
+                && equalities.stream()
+                        .map(call -> call.arguments().getFirst())
+                        .anyMatch(
+                                key -> Cardinality.isHigh(key instanceof Expression.Cast cast ? cast.operand() : key));
+        return inequalities.size() != 1 || hasOneRow || isJoinCheaper
                 ? this
                 : compareWithExtremum(Plans.filter(input, filters), equalities, inequalities.getFirst());
     }

@@ -1,11 +1,9 @@
-package dev.lockstep.optimizer.relation;
+package dev.lockstep.expression;
 
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
 import dev.lockstep.core.TypeKind;
-import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.Call;
-import dev.lockstep.expression.ScalarFunction;
 
 /** Guesses from its type whether an expression has many distinct values. A wrong guess costs speed, never correctness. */
 public final class Cardinality {
