@@ -33,10 +33,17 @@ export interface NodeStatus {
   is_leader?: boolean;
   replica_group?: number;
   lag_ms?: number;
+  pool?: string;
+  is_slowest?: boolean;
 }
 
 export interface ViewStatus {
   name: string;
+  pool?: string;
+  state?: string;
+  reason?: string;
+  cpu_ms?: number;
+  own_state_bytes?: number;
   state_bytes?: number;
   source_lag_ms?: number;
   is_source_lag_unknown?: boolean;
@@ -49,6 +56,12 @@ export interface ConnectorStatus {
   last_error?: string | null;
 }
 
+export interface PoolStatus {
+  name: string;
+  is_serving: boolean;
+  lag_ms: number | null;
+}
+
 export interface ClusterStatus {
   timestamp: number;
   clock_ms: number;
@@ -56,6 +69,7 @@ export interface ClusterStatus {
   publication_p99_ms: number;
   transactions_per_second: number;
   nodes: NodeStatus[];
+  pools: PoolStatus[];
   connectors: ConnectorStatus[];
   views: ViewStatus[];
 }

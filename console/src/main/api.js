@@ -77,14 +77,23 @@ export async function fetchStatus(token) {
 }
 
 /**
- * A browser sends a request again by itself if a reused connection closes without a reply. The ticket runs it at most once.
+ * A browser sends a request again by itself if a reused connection closes without a reply. A ticket runs it at most once.
  * @param {string} token
+ * @param {AbortSignal} signal
+ */
+export async function createTicket(token, signal) {
+  const ticketResponse = await sendRequest("/v1/tickets", `Bearer ${token}`, { method: "POST", signal });
+  const { ticket } = /** @type {{ ticket: string }} */ (await ticketResponse.json());
+  return ticket;
+}
+
+/**
+ * @param {string} token
+ * @param {string} ticket
  * @param {string} sql
  * @param {AbortSignal} signal
  */
-export async function executeSql(token, sql, signal) {
-  const ticketResponse = await sendRequest("/v1/tickets", `Bearer ${token}`, { method: "POST", signal });
-  const { ticket } = /** @type {{ ticket: string }} */ (await ticketResponse.json());
+export async function executeSql(token, ticket, sql, signal) {
   const path = `/v1/sql?${new URLSearchParams({ ticket }).toString()}`;
   const body = JSON.stringify({ sql });
   const response = await sendRequest(path, `Bearer ${token}`, { method: "POST", body, signal });

@@ -1,23 +1,20 @@
 /** Renders the cluster's status: health, charts, nodes, connectors and views. */
 
-/** @import { ClusterStatus, ConnectorStatus, NodeStatus, ViewStatus } from "../types.js" */
+/** @import { ClusterStatus, ConnectorStatus, NodeStatus, PoolStatus } from "../types.js" */
 import { TimeSeriesChart } from "./chart.js";
 import { createElement, getElement, setText } from "./dom.js";
 import { MAX_AGE_MILLIS, renderFreshness, trackFreshness } from "./freshness.js";
-import { ResultTable } from "./table.js";
+import { measureCpuRates, renderViews } from "./view-status.js";
 
 const LAG_WARNING_MILLIS = 1000;
+const LATENCY_WARNING_MILLIS = 250;
+const DEFAULT_POOL = "default";
 const ROLE_TITLES = { gateway: "Gateways", sequencer: "Sequencers", log: "Log nodes", worker: "Spare workers" };
 
 const throughputChart = new TimeSeriesChart(getElement("throughput-chart", SVGSVGElement));
 const latencyChart = new TimeSeriesChart(getElement("latency-chart", SVGSVGElement));
-const viewTable = new ResultTable({
-  pageRowCount: Infinity,
-  formatCell: (cell) => (typeof cell === "number" ? formatBytes(cell) : String(cell ?? "")),
-});
 let renderedMillis = Date.now();
 
-getElement("view-sizes", HTMLElement).append(viewTable.element);
 for (const panel of document.querySelectorAll(".status-panel"))
   trackFreshness(panel, () => Date.now() - renderedMillis);
 
@@ -44,8 +41,11 @@ export function renderStatus(status) {
   }
   renderCharts(status);
   renderNodes(status.nodes);
+  renderPools(status.pools);
   renderConnectors(status.connectors);
-  renderViewSizes(status.views);
+  const cpuRatesByName = measureCpuRates(status);
+  renderViews(status.views, cpuRatesByName);
+  renderLatencyCauses(status, cpuRatesByName);
   renderedMillis = Date.now();
   renderFreshness();
 }
@@ -53,18 +53,44 @@ export function renderStatus(status) {
 /** Removes the names that only the last user may see. */
 export function clearStatus() {
   renderNodes([]);
+  renderPools([]);
   renderConnectors([]);
-  renderViewSizes([]);
+  renderViews([], new Map());
+  setText("latency-causes", "");
 }
 
 /** @param {ClusterStatus} status */
-function listWarnings({ nodes, connectors }) {
-  const downCount = nodes.filter((node) => node.state !== "up").length;
+function listWarnings({ nodes, connectors, views, publication_p99_ms: latencyMillis }) {
+  const suspendedCount = views.filter((view) => view.state === "suspended").length;
+  const downCount = nodes.filter((node) => node.state !== "up" && node.state !== "unknown").length;
   const laggingCount = connectors.filter((connector) => getConnectorLevel(connector) !== "healthy").length;
   return [
     ...(downCount > 0 ? [`${downCount} of ${nodes.length} nodes not up`] : []),
     ...(laggingCount > 0 ? [`${laggingCount} of ${connectors.length} connectors not current`] : []),
+    ...(suspendedCount > 0 ? [`${suspendedCount} of ${views.length} views suspended`] : []),
+    ...(latencyMillis > LATENCY_WARNING_MILLIS ? [`p99 ${latencyMillis} ms`] : []),
   ];
+}
+
+/**
+ * Only the default pool decides the publication latency.
+ * @param {ClusterStatus} status
+ * @param {Map<string, number>} cpuRatesByName
+ */
+function renderLatencyCauses({ nodes, views }, cpuRatesByName) {
+  const rates = views
+    .filter((view) => (view.pool ?? DEFAULT_POOL) === DEFAULT_POOL)
+    .map((view) => ({ name: view.name, rate: cpuRatesByName.get(view.name) ?? 0 }));
+  const totalRate = rates.reduce((sum, { rate }) => sum + rate, 0);
+  const busiestView = rates.toSorted((left, right) => right.rate - left.rate)[0];
+  const slowestWorker = nodes.find((node) => node.is_slowest && node.pool === DEFAULT_POOL);
+  const causes = [];
+  if (busiestView && totalRate > 0)
+    causes.push(
+      `Busiest view: ${busiestView.name}, ${Math.round((100 * busiestView.rate) / totalRate)}% of the views' CPU time.`,
+    );
+  if (slowestWorker) causes.push(`Steps wait for ${slowestWorker.id}.`);
+  setText("latency-causes", causes.join(" "));
 }
 
 /** @param {ConnectorStatus} connector */
@@ -86,6 +112,20 @@ function renderConnectors(connectors) {
   getElement("connector-panel", HTMLElement).hidden = tiles.length === 0;
 }
 
+/** @param {PoolStatus[]} pools */
+function renderPools(pools) {
+  const tiles = pools
+    .filter((pool) => pool.name !== DEFAULT_POOL)
+    .map(({ name, is_serving: isServing, lag_ms: lagMillis }) => {
+      const level = !isServing ? "failed" : (lagMillis ?? Infinity) > MAX_AGE_MILLIS ? "warning" : "healthy";
+      const details = [isServing ? "serving" : "not serving"];
+      if (lagMillis !== null) details.push(`lag ${(lagMillis / 1000).toFixed(1)} s`);
+      return createElement("div", `node ${level}`, createElement("strong", "", name), details.join(", "));
+    });
+  getElement("pools", HTMLElement).replaceChildren(...tiles);
+  getElement("pool-panel", HTMLElement).hidden = tiles.length === 0;
+}
+
 /** @param {ClusterStatus} status */
 function renderCharts(status) {
   throughputChart.addSample(status.transactions_per_second);
@@ -98,7 +138,9 @@ function renderCharts(status) {
 function renderNodes(nodes) {
   const titles = new Map(Object.entries(ROLE_TITLES));
   const groups = Map.groupBy(nodes, (node) =>
-    node.replica_group === undefined ? (titles.get(node.role) ?? node.role) : `Replica group ${node.replica_group}`,
+    node.replica_group === undefined
+      ? (titles.get(node.role) ?? node.role)
+      : `${node.pool === DEFAULT_POOL ? "Replica" : `Pool ${node.pool ?? ""}, replica`} group ${node.replica_group}`,
   );
   const sections = [...groups]
     .sort(([left], [right]) => left.localeCompare(right, "en", { numeric: true }))
@@ -120,22 +162,4 @@ function createNodeTile(node) {
   const details = [node.is_leader ? "leader" : node.state];
   if (node.lag_ms !== undefined && node.state !== "down") details.push(`lag ${node.lag_ms} ms`);
   return createElement("div", `node ${level}`, createElement("strong", "", node.id), details.join(", "));
-}
-
-/** @param {number} sizeBytes */
-function formatBytes(sizeBytes) {
-  const exponent = Math.min(4, Math.floor(Math.log2(Math.max(1, sizeBytes)) / 10));
-  return `${(sizeBytes / 1024 ** exponent).toFixed(exponent === 0 ? 0 : 1)} ${["B", "KiB", "MiB", "GiB", "TiB"][exponent] ?? ""}`;
-}
-
-/** @param {ViewStatus[]} views */
-function renderViewSizes(views) {
-  const rows = views
-    .toSorted((left, right) => (right.state_bytes ?? 0) - (left.state_bytes ?? 0))
-    .map((view) => [view.name, view.state_bytes ?? null]);
-  const schema = { columns: ["View", "State, including shared operators"], types: ["text", "bigint"] };
-  viewTable.renderRows(schema, rows);
-  const names = getElement("view-names", HTMLDataListElement);
-  if ([...names.options].map((option) => option.value).join() !== views.map((view) => view.name).join())
-    names.replaceChildren(...views.map((view) => new Option(view.name)));
 }

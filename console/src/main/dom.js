@@ -34,5 +34,7 @@ export function createElement(tag, className, ...children) {
 
 /** @param {unknown} error */
 export function getErrorMessage(error) {
+  if (error instanceof DOMException && error.name === "TimeoutError")
+    return "the gateway has not answered in time; it is unresponsive, or cannot reach a majority of the sequencers";
   return error instanceof Error ? error.message : String(error);
 }

@@ -51,6 +51,8 @@ let settings = { token: "", views: [] };
 const contentsByName = new Map();
 /** @type {Set<string>} */
 const failedNames = new Set();
+/** The views that have had a snapshot. @type {Set<string>} */
+const shownNames = new Set();
 let connection = new AbortController();
 let intervalMillis = MIN_INTERVAL_MILLIS;
 
@@ -82,6 +84,7 @@ function resetContents(snapshot, views) {
 /** @param {FeedEvent} event */
 function applyEvent(event) {
   const views = [...contentsByName].map(([name, contents]) => {
+    shownNames.add(name);
     contents.applyEvent(event);
     const order = settings.views.find((view) => view.name === name)?.order ?? { columnIndex: 0, isDescending: false };
     const page = contents.hasChanged ? selectPage(contents.schema, contents.entries.values(), order) : undefined;
@@ -121,7 +124,8 @@ async function probeView(view) {
   } catch (error) {
     if (!(error instanceof GatewayError)) return;
     failedNames.add(view.name);
-    postUpdate({ views: [{ name: view.name, error: error.message }] });
+    const isDropped = error.code === "undefined_table" && shownNames.has(view.name);
+    postUpdate({ views: [{ name: view.name, error: (isDropped ? "Dropped: " : "") + error.message }] });
   } finally {
     await events.return();
   }

@@ -21,6 +21,20 @@ export function writeViews(filtersByName) {
   history.replaceState(null, "", `#${parameters.toString()}`);
 }
 
+/**
+ * A feed has one filter for each view, so a second filter adds its rows to the first one's.
+ * @param {Map<string, string>} filtersByName
+ * @param {string} name
+ * @param {string} filter
+ */
+export function addView(filtersByName, name, filter) {
+  const earlierFilter = filtersByName.get(name);
+  filtersByName.set(
+    name,
+    earlierFilter && filter && earlierFilter !== filter ? `(${earlierFilter}) OR (${filter})` : filter,
+  );
+}
+
 /** @param {string} text */
 export function splitNames(text) {
   return text

@@ -3,9 +3,10 @@
 import { createToken, fetchStatus, isAuthenticationError, revokeToken } from "./api.js";
 import { clearStatus, renderHealth, renderStatus } from "./cluster.js";
 import { getElement, getErrorMessage, setText } from "./dom.js";
-import { splitNames, takeCredentials } from "./fragment.js";
+import { addView, splitNames, takeCredentials } from "./fragment.js";
 import { changeViews, showViews, updateViewAges } from "./live-views.js";
 import { initializeSqlEditor, resetSqlEditor } from "./sql-editor.js";
+import { resolveViewName } from "./view-status.js";
 
 const POLL_INTERVAL_MILLIS = 1000;
 const TOKEN_KEY = "lockstep.token";
@@ -98,7 +99,8 @@ getElement("sign-in", HTMLFormElement).addEventListener("submit", (event) => {
 getElement("add-view", HTMLFormElement).addEventListener("submit", (event) => {
   event.preventDefault();
   changeViews((views) => {
-    for (const name of splitNames(getInputValue("view-name"))) views.set(name, getInputValue("view-filter").trim());
+    for (const name of splitNames(getInputValue("view-name")))
+      addView(views, resolveViewName(name), getInputValue("view-filter").trim());
   });
   getElement("add-view", HTMLFormElement).reset();
 });

@@ -1,7 +1,7 @@
 /** Runs the statements in the editor, one request at a time, and shows their outcome. */
 
 /** @import { ScriptResult } from "../types.js" */
-import { executeSql, GatewayError } from "./api.js";
+import { createTicket, executeSql, GatewayError } from "./api.js";
 import { createElement, getElement, getErrorMessage, setText } from "./dom.js";
 import { ResultTable } from "./table.js";
 
@@ -60,17 +60,30 @@ async function runStatements(token, sql) {
   setRunningRequest(request);
   clearOutcome();
   setText("sql-summary", "Running");
+  let ticket;
   try {
-    renderResults(await executeSql(token, sql, request.signal), sql);
+    ticket = await createTicket(token, request.signal);
+    renderResults(await executeSql(token, ticket, sql, request.signal), sql);
   } catch (error) {
     // The editor has been reset, and may be another user's.
     if (runningRequest !== request) return;
     const isRefusal = error instanceof GatewayError && error.code !== "outcome_unknown";
-    const warning = "The outcome is unknown: a write may have been applied, so check before you run it again.";
-    setText("sql-error", isRefusal ? error.message : `${warning}\n${getErrorMessage(error)}`);
+    const isInDoubt = ticket !== undefined && !isRefusal && !isSingleSelect(sql);
+    const warning = "The outcome is unknown: a write may have been applied, so check before you run it again.\n";
+    setText("sql-error", (isInDoubt ? warning : "") + (request.signal.aborted ? "Canceled." : getErrorMessage(error)));
   }
   setRunningRequest(undefined);
   setText("sql-summary", `${Math.round(performance.now() - startMillis)} ms`);
+}
+
+/** @param {string} sql */
+function isSingleStatement(sql) {
+  return !/;\s*[^\s;]/.test(sql);
+}
+
+/** @param {string} sql */
+function isSingleSelect(sql) {
+  return isSingleStatement(sql) && /^\s*(select|table|values|show)\b/i.test(sql) && !/\binto\b/i.test(sql);
 }
 
 /**
@@ -86,7 +99,7 @@ function renderResults({ results, timestamp, row_counts: rowCounts }, sql) {
   const time = new Date(timestamp).toISOString();
   const notes = [];
   // The timestamp is that of the script's last read or commit, so earlier rows may not hold at it.
-  const isSingleQuery = tables.length === 1 && !/;\s*[^\s;]/.test(sql);
+  const isSingleQuery = tables.length === 1 && isSingleStatement(sql);
   if (timestamp !== 0) notes.push(`${isSingleQuery ? "As of" : "Completed at"} ${time}.`);
   else if (tables.length === 0) notes.push("Completed.");
   const mayRollBack = /\b(rollback|abort)\b/i.test(sql);

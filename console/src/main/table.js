@@ -27,7 +27,7 @@ export class PageTable {
 
   /**
    * @param {() => void} onOrderChange
-   * @param {(cell: Cell) => string} formatCell
+   * @param {(cell: Cell, columnIndex: number) => string} formatCell
    */
   constructor(onOrderChange, formatCell = (cell) => String(cell ?? "NULL")) {
     this.#onOrderChange = onOrderChange;
@@ -40,15 +40,25 @@ export class PageTable {
     const schemaKey = JSON.stringify([schema.columns, schema.types]);
     if (schemaKey !== this.#schemaKey) {
       this.#schemaKey = schemaKey;
+      this.#body.replaceChildren();
       this.#header.replaceChildren(
         ...schema.columns.map((name, index) => this.#createHeader(name, index, classNames[index] ?? "")),
       );
     }
-    const createCells = (/** @type {Row} */ row) =>
-      row.map((cell, index) =>
-        createElement("td", `${classNames[index] ?? ""} ${cell === null ? "null" : ""}`, this.#formatCell(cell)),
-      );
-    this.#body.replaceChildren(...rows.map((row) => createElement("tr", "", ...createCells(row))));
+    while (this.#body.children.length > rows.length) this.#body.lastElementChild?.remove();
+    const newRows = rows
+      .slice(this.#body.children.length)
+      .map((row) => createElement("tr", "", ...row.map(() => createElement("td", ""))));
+    if (newRows.length > 0) this.#body.append(...newRows);
+    // A cell whose text is unchanged keeps its text node, and with it the user's selection.
+    rows.forEach((row, rowIndex) => {
+      [...(this.#body.children[rowIndex]?.children ?? [])].forEach((element, columnIndex) => {
+        const cell = row[columnIndex] ?? null;
+        const text = this.#formatCell(cell, columnIndex);
+        element.className = `${classNames[columnIndex] ?? ""} ${cell === null ? "null" : ""}`;
+        if (element.textContent !== text) element.textContent = text;
+      });
+    });
     this.#note.textContent =
       rowCount === 0 ? "No rows" : rowCount > rows.length ? `First ${rows.length} of ${rowCount} rows` : "";
   }
@@ -79,7 +89,7 @@ export class ResultTable {
   #table;
   #pageRowCount;
 
-  /** @param {{ pageRowCount?: number, formatCell?: (cell: Cell) => string }} options */
+  /** @param {{ pageRowCount?: number, formatCell?: (cell: Cell, columnIndex: number) => string }} options */
   constructor({ pageRowCount, formatCell } = {}) {
     this.#table = new PageTable(() => this.renderRows(this.#schema, this.#rows), formatCell);
     this.#pageRowCount = pageRowCount;

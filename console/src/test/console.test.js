@@ -118,6 +118,47 @@ await test("the console", async (context) => {
     await page.locator("#view-sizes").getByRole("cell", { name: "shares" }).waitFor();
   });
 
+  await context.test("resolves names as SQL does, and adds a second filter to the first", async () => {
+    await runSql("CREATE MATERIALIZED VIEW balances AS SELECT id, balance FROM accounts");
+    await watchView("Public.Balances", "id = 1");
+    await watchView('"balances"', "id = 2");
+    await getCard("balances").getByRole("cell", { name: "20.00" }).waitFor();
+    assert.deepEqual(await getCard("balances").locator("td").allTextContents(), ["1", "50.00", "2", "20.00"]);
+  });
+
+  await context.test("keeps a selection while other cells change, and reports a drop", async () => {
+    await getCard("balances").getByRole("cell", { name: "50.00" }).selectText();
+    await callGateway("/v1/sql", { sql: "UPDATE accounts SET balance = 21 WHERE id = 2" });
+    await waitForLiveCell("21.00");
+    assert.equal(await page.evaluate(() => getSelection()?.toString()), "50.00");
+    await runSql("UPDATE accounts SET balance = 20 WHERE id = 2");
+    await runSql("DROP MATERIALIZED VIEW balances");
+    await getCard("balances").getByText("Dropped").waitFor();
+    await getCard("balances").getByRole("button", { name: "Remove" }).click();
+  });
+
+  await context.test("names the view that takes the most CPU time, and fits its name on a phone", async () => {
+    const name = "n".repeat(62);
+    await runSql(`CREATE TABLE documents (id int);
+      CREATE MATERIALIZED VIEW ${name} AS SELECT sum(length(upper(repeat(id::text, 1000)))) FROM documents`);
+    const notice = page.locator("#latency-causes", { hasText: `Busiest view: ${name}` });
+    for (let attempt = 0; attempt < 600 && (await notice.count()) === 0; attempt++) {
+      await callGateway("/v1/sql", { sql: "INSERT INTO documents SELECT generate_series(1, 500)" });
+    }
+    assert.match(await notice.innerText(), /Steps wait for worker-/);
+    await watchView(name);
+    await page.setViewportSize({ width: 380, height: 800 });
+    await saveScreenshot("phone");
+    for (const selector of ["html", "#view-sizes .table-container", ".live-view:last-child h3"]) {
+      assert.ok(
+        await page.locator(selector).evaluate((element) => element.scrollWidth <= element.clientWidth),
+        selector,
+      );
+    }
+    await page.setViewportSize({ width: 1360, height: 900 });
+    await getCard(name).getByRole("button", { name: "Remove" }).click();
+  });
+
   await context.test("marks a killed worker as down while the views stay live", async () => {
     process.kill(cluster.findNode((node) => node.id === "worker-0").pid, "SIGKILL");
     await page.locator(".node.failed", { hasText: "worker-0" }).waitFor();
@@ -131,6 +172,7 @@ await test("the console", async (context) => {
     const metrics = await response.text();
     assert.match(metrics, /^lockstep_worker_/m);
     assert.doesNotMatch(metrics, /^lockstep_gateway_/m);
+    assert.equal((await callGateway("/metrics?node=worker-0")).status, 503);
   });
 
   await context.test("keeps dead nodes listed after the leader dies, until they are drained", async () => {
@@ -215,6 +257,16 @@ await test("the console", async (context) => {
     await getCard("large").getByRole("button", { name: "amount" }).click();
     await waitForLiveCell("0.50");
     assert.deepEqual((await getCard("large").locator("td").allTextContents()).slice(0, 4), ["1", "0.50", "2", "0.25"]);
+  });
+
+  await context.test("shows a pool's lag and its failure", async () => {
+    cluster.runCommand("start", "--pool", "risk=1");
+    await runSql("CREATE MATERIALIZED VIEW pooled WITH (pool = 'risk') AS SELECT count(*) FROM accounts");
+    await page.locator("#pools .node.healthy", { hasText: /risk.*lag/ }).waitFor();
+    const workerId = await page.locator("#nodes > div", { hasText: "Pool risk" }).locator("strong").innerText();
+    await saveScreenshot("pools");
+    process.kill(cluster.findNode((node) => node.id === workerId).pid, "SIGKILL");
+    await page.locator("#pools .node.failed", { hasText: "not serving" }).waitFor();
   });
 
   await context.test("shows a source that does not run", async () => {

@@ -187,6 +187,23 @@ await test("the console behind a relay", async (context) => {
     );
   });
 
+  await context.test("warns of a suspended view, with its reason", async () => {
+    const views = [{ name: "one", state: "suspended", reason: "its operators took too long" }];
+    await page.route("**/v1/status", async (route) => {
+      await route.fulfill({ json: { .../** @type {object} */ (await (await route.fetch()).json()), views } });
+    });
+    await page.locator("#cluster-state.warning", { hasText: "1 of 1 views suspended" }).waitFor();
+    assert.match(await page.locator("#suspended-views").innerText(), /one\s+its operators took too long/);
+    await page.unrouteAll({ behavior: "wait" });
+  });
+
+  await context.test("reports no unknown outcome for a query, or for a write that it has not sent", async () => {
+    await page.route("**/v1/sql?*", (route) => route.abort(), { times: 1 });
+    assert.equal(await runSql("SELECT 1"), "Failed to fetch");
+    await page.route("**/v1/tickets", (route) => route.abort(), { times: 1 });
+    assert.equal(await runSql("DELETE FROM accounts"), "Failed to fetch");
+  });
+
   await context.test("leaves nothing of a user on the page while its token is being revoked", async () => {
     await runSql("SELECT 'a secret'");
     await page.locator("#view-sizes").getByText("two").waitFor();

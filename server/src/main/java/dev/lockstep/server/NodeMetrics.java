@@ -10,6 +10,7 @@ import dev.lockstep.transport.Address;
 import dev.lockstep.transport.Environment;
 import dev.lockstep.transport.Lane;
 import dev.lockstep.transport.rpc.Messenger;
+import dev.lockstep.transport.rpc.RpcTimeoutException;
 import dev.lockstep.transport.rpc.RpcType;
 import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.config.MeterFilter;
@@ -68,7 +69,11 @@ record NodeMetrics(Messenger messenger, SequencerClient sequencer, PrometheusMet
                 .thenComposeAsync(
                         status -> messenger.call(findAddress(status, nodeId), SCRAPE, new RpcType.Empty(), TIMEOUT),
                         messenger.getEnvironment().getScheduler())
-                .thenApply(Scrape::text);
+                .thenApply(Scrape::text)
+                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
+                        failure.getCause() instanceof RpcTimeoutException
+                                ? LockstepException.format(ErrorCode.UNAVAILABLE, "node=%s does not answer", nodeId)
+                                : failure));
     }
 
     private static Address findAddress(ClusterStatus status, String nodeId) {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import dev.lockstep.core.Pools;
 import dev.lockstep.dataflow.ShardStatistics;
 import dev.lockstep.dataflow.ViewUsage;
 import dev.lockstep.dataflow.control.FailureCause;
@@ -19,11 +20,13 @@ import dev.lockstep.plan.catalog.CatalogView;
 import dev.lockstep.plan.catalog.ConnectorTable;
 import dev.lockstep.plan.catalog.Grant;
 import dev.lockstep.plan.catalog.Privilege;
+import dev.lockstep.worker.coordinator.WorkerClusterStatus;
 import dev.lockstep.worker.status.ViewStatus;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /** {@code GET /v1/status}: the nodes, the load, and the state size of the views that the caller may read. */
 record StatusEndpoint(Gateway gateway) {
@@ -51,9 +54,19 @@ record StatusEndpoint(Gateway gateway) {
                     .put("is_leader", node.isLeader())
                     .put("replica_group", node.replicaGroup())
                     .put("lag_ms", node.lagMillis())
+                    .put("pool", node.pool())
+                    .put("is_slowest", node.isSlowest() ? Boolean.TRUE : null)
                     .removeNulls();
         }
-        addViews(status.putArray("views"), principal, statistics.join());
+        ArrayNode pools = status.putArray("pools");
+        report.pools().forEach((name, pool) -> {
+            long timestamp = pool.getCompletedTimestamp();
+            pools.addObject()
+                    .put("name", name)
+                    .put("is_serving", pool.isServing())
+                    .put("lag_ms", timestamp == 0 ? null : Long.valueOf(Math.max(0, report.timestamp() - timestamp)));
+        });
+        addViews(status.putArray("views"), principal, statistics.join(), report.pools());
         status.set(
                 "connectors",
                 gateway.getStatusReporter().getConnectors().describeConnectors(canReadConnectors(principal)));
@@ -67,7 +80,11 @@ record StatusEndpoint(Gateway gateway) {
                 && principal.checkCredentials(catalog, gateway).hasGrant(new Grant(Privilege.READ, table.id()));
     }
 
-    private void addViews(ArrayNode views, Principal principal, List<ShardStatistics> shards) {
+    private void addViews(
+            ArrayNode views,
+            Principal principal,
+            List<ShardStatistics> shards,
+            Map<String, WorkerClusterStatus> pools) {
         Catalog catalog = gateway.getCachedCatalog();
         CatalogUser user = principal.checkCredentials(catalog, gateway);
         Map<Integer, Long> sourceLags =
@@ -77,12 +94,20 @@ record StatusEndpoint(Gateway gateway) {
         Map<Integer, String> reasonsByView = Maps.transformValues(gateway.getFailedViews(), FailureCause::message);
         for (CatalogView view : catalog.getMaterializedViews()) {
             if (user.hasGrant(new Grant(Privilege.READ, view.id()))) {
-                ObjectNode fields = views.addObject().put("name", view.name());
+                String pool = catalog.getPlacement(view.id()).pool();
+                ObjectNode fields = views.addObject().put("name", view.name()).put("pool", pool);
                 Long lagMillis = sourceLags.get(view.id());
                 if (lagMillis != null && lagMillis == ConnectorMonitor.UNKNOWN_LAG) {
                     fields.put("is_source_lag_unknown", true);
                 } else if (lagMillis != null) {
                     fields.put("source_lag_ms", lagMillis);
+                }
+                if (!pool.equals(Pools.DEFAULT)) {
+                    Stream.ofNullable(pools.get(pool))
+                            .flatMap(poolStatus -> poolStatus.views().stream())
+                            .filter(reported -> reported.name().equals(view.name()))
+                            .forEach(reported -> reported.describeFields().forEach(fields::putPOJO));
+                    continue;
                 }
                 new ViewStatus(
                                 view.name(),

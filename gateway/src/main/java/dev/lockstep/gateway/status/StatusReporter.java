@@ -34,6 +34,9 @@ public final class StatusReporter {
     private static final String RATE_ATTRIBUTE = "transactions_per_second";
     private static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(1);
 
+    /** For this long, a node from which a new leader has not heard is reported as unknown instead of down. */
+    private static final long FIRST_HEARTBEAT_TIMEOUT_MILLIS = 2_000;
+
     /**
      * The cluster as one gateway sees it.
      *
@@ -45,8 +48,10 @@ public final class StatusReporter {
             long publicationP99Millis,
             long transactionsPerSecond,
             double backfillProgress,
-            List<Node> nodes) {}
+            List<Node> nodes,
+            Map<String, WorkerClusterStatus> pools) {}
 
+    /** One node. {@code isSlowest} marks the worker for which the steps of its pool wait. */
     public record Node(
             String id,
             String role,
@@ -54,7 +59,8 @@ public final class StatusReporter {
             @Nullable Boolean isLeader,
             @Nullable Integer replicaGroup,
             @Nullable Long lagMillis,
-            @Nullable String pool) {}
+            @Nullable String pool,
+            boolean isSlowest) {}
 
     private final Environment environment;
     private final SequencerClient sequencer;
@@ -124,7 +130,8 @@ public final class StatusReporter {
                 publicationP99Millis,
                 clusterRate,
                 timeline.getBackfillProgress(),
-                nodes);
+                nodes,
+                pools);
     }
 
     private static Node describeNode(NodeStatus node, ClusterStatus cluster, Map<String, WorkerClusterStatus> pools) {
@@ -142,14 +149,19 @@ public final class StatusReporter {
                     case UNRESPONSIVE -> "down";
                     default -> getName(worker.state());
                 };
+        boolean isUnknown = state.equals("down")
+                && node.incarnation() == 0
+                && node.silenceMillis() < FIRST_HEARTBEAT_TIMEOUT_MILLIS;
         return new Node(
                 node.descriptor().name(),
                 getName(role),
-                state,
+                isUnknown ? "unknown" : state,
                 role == NodeRole.SEQUENCER ? Boolean.valueOf(node.address().equals(cluster.leader())) : null,
                 worker == null ? null : worker.replicaGroup(),
                 worker == null || worker.replicaGroup() == null ? null : Long.valueOf(worker.lagMillis()),
-                pool);
+                pool,
+                pool != null
+                        && node.address().equals(requireNonNull(pools.get(pool)).frontierHolder()));
     }
 
     private static String getName(Enum<?> value) {
