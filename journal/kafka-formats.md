@@ -35,3 +35,8 @@ Both formats become a Jackson tree, and share the conversions of the HTTP interf
 - Apicurio's in-memory database timed out on a lock when three connectors registered schemas at once, which ended their tasks. The benchmark now registers them in turn.
 - The fault test once saw a sum of -2,709, three times an amount of 903. That looked like half a transaction, but the amount was a writer's 37th, next to the test's own copy and `TRUNCATE`, and far from any restart.
   The copy took no lock, and had lost an update upstream. It now locks the table, and the test checks the upstream's sum too.
+
+## Speed
+
+The [manual](../docs/kafka-formats.md#speed) has the times of one run. An earlier one on loopback, under more foreign load, took 2.5 and 2.2 s for plain JSON and Avro, 6.0 and 7.1 s for transactions of 2 rows, and 5.3 and 7.1 s for one transaction.
+Each transaction writes about eight position rows, which was expected to dominate. Small transactions took under 20% longer than a single one, so they are not merged.

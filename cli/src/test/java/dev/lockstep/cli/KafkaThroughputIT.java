@@ -117,7 +117,7 @@ final class KafkaThroughputIT extends KafkaFixture {
     private static void measureSink(String servers) throws Exception {
         String topic = "sink" + System.nanoTime();
         broker.createTopic(topic, 3);
-        lockstep.execute("CREATE MATERIALIZED VIEW copied AS SELECT * FROM target WHERE id <= " + ROW_COUNT);
+        lockstep.execute("CREATE MATERIALIZED VIEW copied AS SELECT * FROM target WHERE id BETWEEN 1 AND " + ROW_COUNT);
         try (SinkConsumer consumer = new SinkConsumer(broker, topic, 3, _ -> {})) {
             long startNanos = System.nanoTime();
             lockstep.execute(
