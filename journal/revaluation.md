@@ -35,3 +35,10 @@ Several ticks of one currency in a timestamp canceled only if they were adjacent
 | Judge the share of time | Chosen. Slow timestamps run up a debt, which 75% of the elapsed time repays. It needs no knowledge of the operator. |
 
 A view that takes all the time in steps of half a second is now suspended after about 6 s instead of 3.
+
+## On a cluster
+
+Single runs on 8 busy cores. With two ticks a second for 10 s and two shards, the view of each account survived at 5,000,000 accounts, where other views waited up to 0.56 s. At 10,000,000 it was suspended, as was
+`sum(round(...))` by branch; the threshold filter survived.
+
+`bench --fx-ticks` with 500 subscribers had a p99 from tick to alert of 45 ms at scale 0.05, and 72 ms at scale 0.1 on 2.9 server cores. All checks passed. Scale 1 was not run.

@@ -15,3 +15,17 @@
 Storage order differs between replicas, and a vote that exceeds a limit depends on its batches. So the matches are sorted into the batches of the old scan, which keeps logged outcomes.
 
 An assignment to a `numeric` makes the gateway evaluate the statement first. That read is now most of the statement's CPU time, but it runs in short pages between steps.
+
+## Measurements
+
+The longest write and strict read of an unrelated view, with 10,000,000 rows on two shards of a busy machine. Single runs:
+
+| Statement | Before | After |
+|---|---|---|
+| That `UPDATE`, on a cold JVM | 1.09 s | 0.54 s |
+| The same again | 0.65 s | 0.15 s |
+| `DELETE ... WHERE branch_id = 8` | 0.57 s | 0.12 s |
+| `DELETE ... WHERE balance * 2 > 199970` | 1.31 s | 0.24 s |
+
+The last did not gain at first: any numeric arithmetic counted as unbounded, so the vote metered every row. Sums and products of declared precisions no longer do. The gateway logs that choice, so
+replays are unaffected. Predicates with `LIKE` or other functions of text are still metered, and as slow as before.
