@@ -25,7 +25,8 @@ import java.util.concurrent.CompletableFuture;
  */
 final class BlobWriter {
 
-    private static final int LARGE_SEGMENT_BYTES = 48 << 10;
+    private static final int LARGE_SEGMENT_BYTES = 128 << 10;
+ private static final int LARGE_CHUNK_BYTES = 48 << 10;
     private static final int SHARED_BLOB_BYTES = 512 << 10;
     private static final int MAX_SHARED_WRITE_COUNT = 8;
     private static final int MAX_LARGE_WRITE_COUNT = 6;
@@ -64,12 +65,12 @@ final class BlobWriter {
         return scheduler;
     }
 
-    /** Completes once a majority of the segment's copies is durable. */
-    CompletableFuture<BlobSlice> writeSegment(IngestStream stream, byte[] bytes, boolean isSynchronous) {
+    /** Completes once a majority of the segment's copies is durable. A chunk is a part of a large transaction. */
+    CompletableFuture<BlobSlice> writeSegment(IngestStream stream, byte[] bytes, boolean isChunk, boolean isSynchronous) {
 
         Item item = new Item(stream, bytes, environment.getClock().getNanos(), new CompletableFuture<>());
 
-        if (bytes.length < LARGE_SEGMENT_BYTES) {
+        if (bytes.length < (isChunk ? LARGE_CHUNK_BYTES : LARGE_SEGMENT_BYTES)) {
             smallItems.add(item);
             smallItemBytes += bytes.length;
             openBatchSlices.add(item.slice());

@@ -248,10 +248,11 @@ public final class IngestStream {
 
     /** Writes a chunk to the log. If its entry is refused, a producer's chunk is hashed instead. */
     private void storeChunk(PendingEntry entry, byte[] bytes, long releasedWindowBytes) {
-        boolean isSynchronous = producerId == null && entries.size() <= 1 && entry.transactionCount <= 1;
+        boolean isChunk = !entry.hasContent() || !entry.chunks.isEmpty();
+boolean isSynchronous = producerId == null && entries.size() <= 1 && entry.transactionCount <= 1;
         CompletableFuture<PendingEntry.Chunk> saved = entry.refusal != null
                 ? failedFuture(entry.refusal)
-                : service.blobWriter.writeSegment(this, bytes, isSynchronous).thenApply(PendingEntry.SavedChunk::new);
+                : service.blobWriter.writeSegment(this, bytes, isChunk, isSynchronous).thenApply(PendingEntry.SavedChunk::new);
         CompletableFuture<PendingEntry.Chunk> stored = saved.exceptionallyCompose(failure -> {
             entry.refuse(LockstepException.from(failure));
             return resolver == null || state == State.CLOSED
@@ -260,7 +261,7 @@ public final class IngestStream {
         });
         entry.chunks.add(stored);
         entry.unstoredChunkCount++;
-        if (!entry.hasContent() || entry.chunks.size() > 1) {
+        if (isChunk) {
             stageLastChunk(entry);
         }
         Consumer<Object> completion = _ -> {
