@@ -1,5 +1,6 @@
 package dev.lockstep.gateway;
 
+import com.google.common.primitives.Longs;
 import com.google.common.base.Suppliers;
 import dev.lockstep.core.Cursor;
 import dev.lockstep.core.ErrorCode;
@@ -73,6 +74,7 @@ public final class Gateway implements Backend {
     private static final Logger LOGGER = LoggerFactory.getLogger(Gateway.class);
     private static final Duration BOOTSTRAP_RETRY_DELAY = Duration.ofMillis(100);
     private static final long MAX_HEALTHY_STALL_MILLIS = 2000;
+ private static final long CLUSTER_STALL_GRACE_MILLIS = 25_000;
 
     private final Environment environment;
     private final SequencerClient sequencer;
@@ -187,14 +189,17 @@ public final class Gateway implements Backend {
         return timeline.getStallMillis();
     }
 
-    /** Returns how long the gateway has been without new timestamps or without the sequencers, whichever is longer. */
+    /**
+     * Returns for how long this gateway's clients would have been better served by another: it has been cut off from the sequencers, or
+     * has stalled while others publish. A stall of the whole cluster counts only after a grace period.
+     */
     public long getOutageMillis() {
-        return Math.max(getStallMillis(), getSequencerOutageMillis());
+        return Longs.max(timeline.getLocalStallMillis(), getSequencerOutageMillis(), getStallMillis() - CLUSTER_STALL_GRACE_MILLIS);
     }
 
-    /** Returns the time since the leader last answered a quorum read or a probe. It does not bound the catalog's age; see {@link #awaitRecentCatalog}. */
+    /** Returns the time since the sequencers last answered a quorum read or a probe. It does not bound the catalog's age; see {@link #awaitRecentCatalog}. */
     public long getSequencerOutageMillis() {
-        return Math.min(catalogs.getMillisSinceResponse(), sequencer.getMillisSinceLeaderProbe());
+        return Math.min(catalogs.getMillisSinceResponse(), sequencer.getMillisSinceProbeResponse());
     }
 
     /** Returns whether users can log in, the views are upgraded and current timestamps are being published. */

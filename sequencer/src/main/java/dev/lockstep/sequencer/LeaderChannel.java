@@ -95,13 +95,13 @@ final class LeaderChannel {
     private int leaderTerm;
     private long lastProbeMillis = Long.MIN_VALUE;
     private boolean isPollScheduled;
-    private volatile long leaderStatusMillis;
+    private volatile long probeResponseMillis;
 
     LeaderChannel(Messenger messenger, List<Address> seeds, Supplier<SequencerProtocol.LeaderProbe> probeFactory) {
         this.probeFactory = probeFactory;
         this.messenger = messenger;
         this.environment = messenger.getEnvironment();
-        this.leaderStatusMillis = environment.getClock().getMonotonicMillis();
+        this.probeResponseMillis = environment.getClock().getMonotonicMillis();
         this.members = seeds;
         this.aliases = new HashSet<>(seeds);
         environment.getNetwork().setAliases(aliases);
@@ -115,8 +115,8 @@ final class LeaderChannel {
         members = newMembers;
     }
 
-    long getMillisSinceLeaderProbe() {
-        return getNowMillis() - leaderStatusMillis;
+    long getMillisSinceProbeResponse() {
+        return getNowMillis() - probeResponseMillis;
     }
 
     /** Calls the leader. {@code request} is evaluated for each attempt. */
@@ -178,10 +178,11 @@ final class LeaderChannel {
             return;
         }
         lastProbeMillis = getNowMillis();
-        for (Address member : members) {
+        Set<Address> respondents = new HashSet<>();
+for (Address member : members) {
             environment.whenComplete(
                     messenger.call(member, SequencerProtocol.FIND_LEADER, probeFactory.get(), PROBE_TIMEOUT),
-                    status -> handleStatus(member, status),
+                    status -> handleStatus(member, status, respondents),
                     this::handleProbeFailure);
         }
     }
@@ -192,15 +193,18 @@ final class LeaderChannel {
         }
     }
 
-    private void handleStatus(Address member, LeaderStatus status) {
+    /** {@code respondents} collects the members that have answered one round of probes. */
+ private void handleStatus(Address member, LeaderStatus status, Set<Address> respondents) {
         if (aliases.removeAll(status.members())) {
             environment.getNetwork().setAliases(aliases);
         }
         members = Stream.concat(members.stream(), status.members().stream())
                 .distinct()
                 .toList();
-        if (status.isLeader() && status.term() >= leaderTerm) {
-            leaderStatusMillis = getNowMillis();
+        respondents.add(member);
+        boolean hasMajority = status.members().stream().filter(respondents::contains).count() > status.members().size() / 2;
+        if (hasMajority || (status.isLeader() && status.term() >= leaderTerm)) {
+            probeResponseMillis = getNowMillis();
         }
         if (status.isLeader() && status.term() > leaderTerm) {
             leader = member;

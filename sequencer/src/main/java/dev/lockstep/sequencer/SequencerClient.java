@@ -63,6 +63,7 @@ public final class SequencerClient {
     private Duration batchInterval = Duration.ZERO;
     private Supplier<@Nullable Long> blobUptimeSource = () -> null;
     private long storedFirstTimestamp;
+ private long sealedTimestamp;
     private volatile long seenTimestamp;
     private volatile long catchUpMillis;
     private volatile @Nullable Long wallOffsetMillis;
@@ -104,10 +105,11 @@ public final class SequencerClient {
         return channel.getMembers();
     }
 
-    /** Returns the time since the leader answered a probe. Probes are sent only while a call is overdue. Thread-safe. */
-    public long getMillisSinceLeaderProbe() {
-        return channel.getMillisSinceLeaderProbe();
-    }
+    /** Returns the time since the leader or a majority answered a probe. Probes are sent only while a call is overdue. Thread-safe. */
+    public long getMillisSinceProbeResponse() { return channel.getMillisSinceProbeResponse(); }
+
+    /** Returns the newest timestamp that some gateway was allowed to publish, as of the last strict read. */
+    public long getSealedTimestamp() { return sealedTimestamp; }
 
     /** Returns the cluster's history as of the last strict read or heartbeat. It has the epoch of each reported commit. Thread-safe. */
     public ClusterHistory getHistory() {
@@ -411,7 +413,8 @@ public final class SequencerClient {
                         SequencerProtocol.GET_STRICT_TIMESTAMP, new SequencerProtocol.HistoryVersion(history.version()))
                 .thenApply(response -> {
                     applyLogEnd(response.logEnd());
-                    if (response.wallMillis() != 0) {
+                    sealedTimestamp = response.sealedTimestamp();
+if (response.wallMillis() != 0) {
                         wallOffsetMillis = response.wallMillis() - sentMillis;
                     }
                     boolean isCatchingUp =

@@ -359,7 +359,7 @@ public final class SequencerNode {
                                 state.getLatestTimestamp(),
                                 state.getCatalogs().getNewest().version()),
                         leader.describeLogEnd(known.version()),
-                        requireNonNull(replica).getMedianWallMillis())));
+                        requireNonNull(replica).getMedianWallMillis(), state.getSealedTimestamp())));
         serveUnlessRestoring(
                 SequencerProtocol.GET_CATALOG,
                 (leader, request) ->

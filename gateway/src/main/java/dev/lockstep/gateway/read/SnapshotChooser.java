@@ -248,7 +248,8 @@ public final class SnapshotChooser {
                 catalogs.acquireStrictSnapshot(),
                 strict -> {
                     isProbing = false;
-                    ages.addProbe(sentMillis, strict.timestamp());
+                    timeline.recordSealedTimestamp(sequencer.getSealedTimestamp());
+ages.addProbe(sentMillis, strict.timestamp());
                     timeline.awaitTimestamp(strict.timestamp()).thenRun(() -> recordFreshness(sentMillis));
                 },
                 _ -> isProbing = false);

@@ -73,6 +73,7 @@ public final class Timeline {
     private volatile @Nullable PendingActivation pendingActivation;
     private volatile long publishedTimestamp;
     private volatile long publishedMillis;
+ private volatile @Nullable Long lagStartMillis;
 
     public Timeline(Environment environment) {
         this(environment, Pools.DEFAULT);
@@ -95,7 +96,18 @@ public final class Timeline {
         return Math.max(0, environment.getClock().getMonotonicMillis() - publishedMillis);
     }
 
-    /** Returns the causes of the views that have failed at the newest published timestamp, by view id. Thread-safe. */
+    /** Notes the newest timestamp that any gateway has been allowed to publish. */
+    void recordSealedTimestamp(long sealedTimestamp) {
+        if (sealedTimestamp > publishedTimestamp && lagStartMillis == null) { lagStartMillis = environment.getClock().getMonotonicMillis(); }
+    }
+
+    /** Returns the part of the current stall during which a later timestamp was known to be sealed. Thread-safe. */
+    public long getLocalStallMillis() {
+        Long startMillis = lagStartMillis;
+        return startMillis == null ? 0 : environment.getClock().getMonotonicMillis() - startMillis;
+    }
+
+/** Returns the causes of the views that have failed at the newest published timestamp, by view id. Thread-safe. */
     public Map<Integer, FailureCause> getFailedViews() {
         return failedViews;
     }
@@ -141,7 +153,7 @@ public final class Timeline {
         recordPendingActivation(completed);
         appliedVersion = completed.latestCatalogVersion();
         backfillProgress = completed.backfillProgress();
-        publishedTimestamp = completed.timestamp();
+        publishedTimestamp = completed.timestamp(); lagStartMillis = null;
         publishedMillis = environment.getClock().getMonotonicMillis();
         completeWaiters(timestampWaiters, completed.timestamp());
         completeWaiters(versionWaiters, completed.activeCatalogVersion());

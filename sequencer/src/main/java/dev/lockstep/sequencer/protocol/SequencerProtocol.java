@@ -49,8 +49,13 @@ public final class SequencerProtocol {
     public record LogEnd(
             long timestamp, long uptimeMillis, @Nullable ClusterHistory history) {}
 
-    /** @param wallMillis the median of the sequencers' clocks, or 0 if the leader has not heard from a majority recently */
-    public record StrictResponse(StrictTimestamp strict, LogEnd logEnd, long wallMillis) {}
+    /**
+     * A strict timestamp, and what the leader knows at it.
+     *
+     * @param wallMillis the median of the sequencers' clocks, or 0 if the leader has not heard from a majority recently
+     * @param sealedTimestamp the newest timestamp of the default pool that some gateway has been allowed to publish
+     */
+    public record StrictResponse(StrictTimestamp strict, LogEnd logEnd, long wallMillis, long sealedTimestamp) {}
 
     /** Whether the answering member leads in {@code term}, and the current addresses of the group. */
     public record LeaderStatus(boolean isLeader, int term, List<Address> members) {}

@@ -94,6 +94,9 @@ public final class SequencerState implements ReplicatedStateMachine {
         return logSummary.latestTimestamp();
     }
 
+ /** Returns the timestamp of the default pool's seal. */
+ public long getSealedTimestamp() { return pools.getRegister(Pools.DEFAULT).sealTimestamp(); }
+
     public long getUptimeMillis() {
         return logSummary.uptimeMillis();
     }
