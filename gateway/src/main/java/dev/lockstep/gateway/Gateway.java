@@ -1,7 +1,7 @@
 package dev.lockstep.gateway;
 
-import com.google.common.primitives.Longs;
 import com.google.common.base.Suppliers;
+import com.google.common.primitives.Longs;
 import dev.lockstep.core.Cursor;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.HeapBudget;
@@ -74,7 +74,7 @@ public final class Gateway implements Backend {
     private static final Logger LOGGER = LoggerFactory.getLogger(Gateway.class);
     private static final Duration BOOTSTRAP_RETRY_DELAY = Duration.ofMillis(100);
     private static final long MAX_HEALTHY_STALL_MILLIS = 2000;
- private static final long CLUSTER_STALL_GRACE_MILLIS = 25_000;
+    private static final long CLUSTER_STALL_GRACE_MILLIS = 25_000;
 
     private final Environment environment;
     private final SequencerClient sequencer;
@@ -194,7 +194,10 @@ public final class Gateway implements Backend {
      * has stalled while others publish. A stall of the whole cluster counts only after a grace period.
      */
     public long getOutageMillis() {
-        return Longs.max(timeline.getLocalStallMillis(), getSequencerOutageMillis(), getStallMillis() - CLUSTER_STALL_GRACE_MILLIS);
+        return Longs.max(
+                timeline.getLocalStallMillis(),
+                getSequencerOutageMillis(),
+                getStallMillis() - CLUSTER_STALL_GRACE_MILLIS);
     }
 
     /** Returns the time since the sequencers last answered a quorum read or a probe. It does not bound the catalog's age; see {@link #awaitRecentCatalog}. */

@@ -179,7 +179,7 @@ final class LeaderChannel {
         }
         lastProbeMillis = getNowMillis();
         Set<Address> respondents = new HashSet<>();
-for (Address member : members) {
+        for (Address member : members) {
             environment.whenComplete(
                     messenger.call(member, SequencerProtocol.FIND_LEADER, probeFactory.get(), PROBE_TIMEOUT),
                     status -> handleStatus(member, status, respondents),
@@ -194,7 +194,7 @@ for (Address member : members) {
     }
 
     /** {@code respondents} collects the members that have answered one round of probes. */
- private void handleStatus(Address member, LeaderStatus status, Set<Address> respondents) {
+    private void handleStatus(Address member, LeaderStatus status, Set<Address> respondents) {
         if (aliases.removeAll(status.members())) {
             environment.getNetwork().setAliases(aliases);
         }
@@ -202,7 +202,9 @@ for (Address member : members) {
                 .distinct()
                 .toList();
         respondents.add(member);
-        boolean hasMajority = status.members().stream().filter(respondents::contains).count() > status.members().size() / 2;
+        boolean hasMajority =
+                status.members().stream().filter(respondents::contains).count()
+                        > status.members().size() / 2;
         if (hasMajority || (status.isLeader() && status.term() >= leaderTerm)) {
             probeResponseMillis = getNowMillis();
         }

@@ -63,7 +63,7 @@ public final class SequencerClient {
     private Duration batchInterval = Duration.ZERO;
     private Supplier<@Nullable Long> blobUptimeSource = () -> null;
     private long storedFirstTimestamp;
- private long sealedTimestamp;
+    private long sealedTimestamp;
     private volatile long seenTimestamp;
     private volatile long catchUpMillis;
     private volatile @Nullable Long wallOffsetMillis;
@@ -106,10 +106,14 @@ public final class SequencerClient {
     }
 
     /** Returns the time since the leader or a majority answered a probe. Probes are sent only while a call is overdue. Thread-safe. */
-    public long getMillisSinceProbeResponse() { return channel.getMillisSinceProbeResponse(); }
+    public long getMillisSinceProbeResponse() {
+        return channel.getMillisSinceProbeResponse();
+    }
 
     /** Returns the newest timestamp that some gateway was allowed to publish, as of the last strict read. */
-    public long getSealedTimestamp() { return sealedTimestamp; }
+    public long getSealedTimestamp() {
+        return sealedTimestamp;
+    }
 
     /** Returns the cluster's history as of the last strict read or heartbeat. It has the epoch of each reported commit. Thread-safe. */
     public ClusterHistory getHistory() {
@@ -414,7 +418,7 @@ public final class SequencerClient {
                 .thenApply(response -> {
                     applyLogEnd(response.logEnd());
                     sealedTimestamp = response.sealedTimestamp();
-if (response.wallMillis() != 0) {
+                    if (response.wallMillis() != 0) {
                         wallOffsetMillis = response.wallMillis() - sentMillis;
                     }
                     boolean isCatchingUp =

@@ -359,7 +359,8 @@ public final class SequencerNode {
                                 state.getLatestTimestamp(),
                                 state.getCatalogs().getNewest().version()),
                         leader.describeLogEnd(known.version()),
-                        requireNonNull(replica).getMedianWallMillis(), state.getSealedTimestamp())));
+                        requireNonNull(replica).getMedianWallMillis(),
+                        state.getSealedTimestamp())));
         serveUnlessRestoring(
                 SequencerProtocol.GET_CATALOG,
                 (leader, request) ->

@@ -1,7 +1,5 @@
 package dev.lockstep.simulation;
 
-import java.util.function.LongSupplier;
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.gateway.Gateway;
@@ -12,13 +10,14 @@ import dev.lockstep.simulation.cluster.EnvironmentDecorator;
 import dev.lockstep.simulation.cluster.SimulatedCluster;
 import dev.lockstep.simulation.engine.EngineCluster;
 import dev.lockstep.simulation.engine.EngineShape;
-import dev.lockstep.testing.KnownBug;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.simulation.SimulatedNode;
 import dev.lockstep.transport.simulation.Simulation;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** A gateway that is cut off from the sequencers stops authorizing reads, and says so to its clients. */
@@ -99,7 +98,8 @@ class GatewayPartitionTest {
     void reportsNoOutageWhileSlowQuorumReadsSucceed() {
         try (SimulatedCluster _ = engine.getCluster()) {
             Gateway gateway = startDelayedGateway(Duration.ofMillis(1500), Duration.ofSeconds(20));
-            assertThat(sampleMaximum(() -> Math.max(gateway.getStallMillis(), gateway.getOutageMillis()), 10)).isLessThan(5000);
+            assertThat(sampleMaximum(() -> Math.max(gateway.getStallMillis(), gateway.getOutageMillis()), 10))
+                    .isLessThan(5000);
         }
     }
 
@@ -135,9 +135,13 @@ class GatewayPartitionTest {
     void reportsAnOutageWhileOnlyOtherGatewaysPublish() {
         try (SimulatedCluster _ = engine.getCluster()) {
             startDelayedGateway(Duration.ZERO, Duration.ofSeconds(1));
-            simulation.getNetwork().partition(listAddresses(NodeRole.GATEWAY).subList(0, 1), listAddresses(NodeRole.WORKER));
+            simulation
+                    .getNetwork()
+                    .partition(listAddresses(NodeRole.GATEWAY).subList(0, 1), listAddresses(NodeRole.WORKER));
             simulation.runFor(Duration.ofMillis(1300));
-            assertThat(Stream.generate(engine::pickGateway).distinct().limit(2)).map(gateway -> gateway.getOutageMillis() > 1000).containsExactlyInAnyOrder(true, false);
+            assertThat(Stream.generate(engine::pickGateway).distinct().limit(2))
+                    .map(gateway -> gateway.getOutageMillis() > 1000)
+                    .containsExactlyInAnyOrder(true, false);
         }
     }
 

@@ -26,7 +26,7 @@ import java.util.concurrent.CompletableFuture;
 final class BlobWriter {
 
     private static final int LARGE_SEGMENT_BYTES = 128 << 10;
- private static final int LARGE_CHUNK_BYTES = 48 << 10;
+    private static final int LARGE_CHUNK_BYTES = 48 << 10;
     private static final int SHARED_BLOB_BYTES = 512 << 10;
     private static final int MAX_SHARED_WRITE_COUNT = 8;
     private static final int MAX_LARGE_WRITE_COUNT = 6;
@@ -66,7 +66,8 @@ final class BlobWriter {
     }
 
     /** Completes once a majority of the segment's copies is durable. A chunk is a part of a large transaction. */
-    CompletableFuture<BlobSlice> writeSegment(IngestStream stream, byte[] bytes, boolean isChunk, boolean isSynchronous) {
+    CompletableFuture<BlobSlice> writeSegment(
+            IngestStream stream, byte[] bytes, boolean isChunk, boolean isSynchronous) {
 
         Item item = new Item(stream, bytes, environment.getClock().getNanos(), new CompletableFuture<>());
 

@@ -249,10 +249,12 @@ public final class IngestStream {
     /** Writes a chunk to the log. If its entry is refused, a producer's chunk is hashed instead. */
     private void storeChunk(PendingEntry entry, byte[] bytes, long releasedWindowBytes) {
         boolean isChunk = !entry.hasContent() || !entry.chunks.isEmpty();
-boolean isSynchronous = producerId == null && entries.size() <= 1 && entry.transactionCount <= 1;
+        boolean isSynchronous = producerId == null && entries.size() <= 1 && entry.transactionCount <= 1;
         CompletableFuture<PendingEntry.Chunk> saved = entry.refusal != null
                 ? failedFuture(entry.refusal)
-                : service.blobWriter.writeSegment(this, bytes, isChunk, isSynchronous).thenApply(PendingEntry.SavedChunk::new);
+                : service.blobWriter
+                        .writeSegment(this, bytes, isChunk, isSynchronous)
+                        .thenApply(PendingEntry.SavedChunk::new);
         CompletableFuture<PendingEntry.Chunk> stored = saved.exceptionallyCompose(failure -> {
             entry.refuse(LockstepException.from(failure));
             return resolver == null || state == State.CLOSED

@@ -249,7 +249,7 @@ public final class SnapshotChooser {
                 strict -> {
                     isProbing = false;
                     timeline.recordSealedTimestamp(sequencer.getSealedTimestamp());
-ages.addProbe(sentMillis, strict.timestamp());
+                    ages.addProbe(sentMillis, strict.timestamp());
                     timeline.awaitTimestamp(strict.timestamp()).thenRun(() -> recordFreshness(sentMillis));
                 },
                 _ -> isProbing = false);

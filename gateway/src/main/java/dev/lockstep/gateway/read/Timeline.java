@@ -73,7 +73,7 @@ public final class Timeline {
     private volatile @Nullable PendingActivation pendingActivation;
     private volatile long publishedTimestamp;
     private volatile long publishedMillis;
- private volatile @Nullable Long lagStartMillis;
+    private volatile @Nullable Long lagStartMillis;
 
     public Timeline(Environment environment) {
         this(environment, Pools.DEFAULT);
@@ -98,7 +98,9 @@ public final class Timeline {
 
     /** Notes the newest timestamp that any gateway has been allowed to publish. */
     void recordSealedTimestamp(long sealedTimestamp) {
-        if (sealedTimestamp > publishedTimestamp && lagStartMillis == null) { lagStartMillis = environment.getClock().getMonotonicMillis(); }
+        if (sealedTimestamp > publishedTimestamp && lagStartMillis == null) {
+            lagStartMillis = environment.getClock().getMonotonicMillis();
+        }
     }
 
     /** Returns the part of the current stall during which a later timestamp was known to be sealed. Thread-safe. */
@@ -107,7 +109,7 @@ public final class Timeline {
         return startMillis == null ? 0 : environment.getClock().getMonotonicMillis() - startMillis;
     }
 
-/** Returns the causes of the views that have failed at the newest published timestamp, by view id. Thread-safe. */
+    /** Returns the causes of the views that have failed at the newest published timestamp, by view id. Thread-safe. */
     public Map<Integer, FailureCause> getFailedViews() {
         return failedViews;
     }
@@ -153,7 +155,8 @@ public final class Timeline {
         recordPendingActivation(completed);
         appliedVersion = completed.latestCatalogVersion();
         backfillProgress = completed.backfillProgress();
-        publishedTimestamp = completed.timestamp(); lagStartMillis = null;
+        publishedTimestamp = completed.timestamp();
+        lagStartMillis = null;
         publishedMillis = environment.getClock().getMonotonicMillis();
         completeWaiters(timestampWaiters, completed.timestamp());
         completeWaiters(versionWaiters, completed.activeCatalogVersion());

@@ -50,6 +50,7 @@ public final class LogNode {
     private final Environment environment;
     private final LogClient client;
     private final BlobStore store;
+    private final RepairThrottle repairThrottle;
     private final RecentBlobs recentBlobs = new RecentBlobs();
     private final Set<BlobId> damagedBlobs = new LinkedHashSet<>();
     private final CompletableFuture<Void> loaded;
@@ -61,6 +62,7 @@ public final class LogNode {
     /** Starts the node. {@code client} supplies the membership view. */
     public LogNode(Messenger messenger, LogClient client) {
         this.messenger = messenger;
+        this.repairThrottle = new RepairThrottle(messenger.getEnvironment());
         this.environment = messenger.getEnvironment();
         this.client = client;
         this.store = new BlobStore(environment, damagedBlobs::add);
@@ -145,6 +147,7 @@ public final class LogNode {
         }
         if (request.kind() == BlobKind.INPUT) {
             recentBlobs.addBlob(request.blob(), request.data());
+            repairThrottle.recordInput();
         }
         return store.writeBlob(request.blob(), request.kind(), request.data()).thenApply(_ -> {
             newBlobs.add(request.blob());
@@ -190,7 +193,7 @@ public final class LogNode {
     /** A new blob waits for one interval, in which its writer normally completes the other copies. */
     private void repairCopies() {
         if (repairer == null || repairer.isOutdated()) {
-            repairer = new Repairer(messenger, store, client::getPlacement);
+            repairer = new Repairer(messenger, store, repairThrottle, client::getPlacement);
         }
         settlingBlobs.forEach(repairer::addBlob);
         settlingBlobs = newBlobs;

@@ -55,15 +55,17 @@ final class Repairer {
 
     private final Messenger messenger;
     private final BlobStore store;
+    private final RepairThrottle throttle;
     private final Placement placement;
     private final Map<Address, OwnerQueue> queues = new TreeMap<>();
     private final Map<BlobId, Set<Address>> surplusConfirmations = new HashMap<>();
     private final Supplier<Placement> currentPlacement;
     private final Deque<BlobId> unqueuedBlobs;
 
-    Repairer(Messenger messenger, BlobStore store, Supplier<Placement> currentPlacement) {
+    Repairer(Messenger messenger, BlobStore store, RepairThrottle throttle, Supplier<Placement> currentPlacement) {
         this.messenger = messenger;
         this.store = store;
+        this.throttle = throttle;
         this.currentPlacement = currentPlacement;
         this.placement = currentPlacement.get();
         List<BlobId> blobs = store.getBlobs();
@@ -146,8 +148,8 @@ final class Repairer {
             return completedFuture(null);
         }
         List<CompletableFuture<?>> copies = new ArrayList<>();
-        for (long sizeBytes = 0;
-                blobs.hasNext() && sizeBytes < COPY_WINDOW_BYTES && copies.size() < COPY_WINDOW_COUNT; ) {
+        long sizeBytes = 0;
+        while (blobs.hasNext() && sizeBytes < COPY_WINDOW_BYTES && copies.size() < COPY_WINDOW_COUNT) {
             BlobId blob = blobs.next();
             sizeBytes += store.getSliceBytes(new BlobSlice(blob, 0, LogClient.MAX_BLOB_BYTES));
             copies.add(store.readBlob(blob)
@@ -159,6 +161,7 @@ final class Repairer {
                                     new WriteRequest(blob, BlobKind.COPY, data.get()),
                                     TIMEOUT)));
         }
+        copies.add(throttle.chargeBytes(sizeBytes));
         return CompletableFuture.allOf(copies.toArray(CompletableFuture[]::new))
                 .thenCompose(_ -> copyBlobs(owner, blobs));
     }

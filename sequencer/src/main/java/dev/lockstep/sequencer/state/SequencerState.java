@@ -94,8 +94,10 @@ public final class SequencerState implements ReplicatedStateMachine {
         return logSummary.latestTimestamp();
     }
 
- /** Returns the timestamp of the default pool's seal. */
- public long getSealedTimestamp() { return pools.getRegister(Pools.DEFAULT).sealTimestamp(); }
+    /** Returns the timestamp of the default pool's seal. */
+    public long getSealedTimestamp() {
+        return pools.getRegister(Pools.DEFAULT).sealTimestamp();
+    }
 
     public long getUptimeMillis() {
         return logSummary.uptimeMillis();
