@@ -52,6 +52,7 @@ public final class ChangeDraft {
     private @Nullable Template lastUpdate;
     private @Nullable Template insert;
     private @Nullable Template delete;
+    private int minInsertWidth;
 
     private record Template(
             ChangeShape shape, int[] wordColumns, @Nullable Role[] roles) {}
@@ -73,6 +74,12 @@ public final class ChangeDraft {
         defaultEvaluators = new Evaluator[columnCount];
         columnWords = new long[columnCount];
         changeWords = new long[columnCount];
+        minInsertWidth = columnCount;
+    }
+
+    /** Leaves omitted last columns from {@code width} on to the workers, so that a retry has the same content after such a column was added. */
+    public void setMinInsertWidth(int width) {
+        minInsertWidth = width;
     }
 
     public TableDefinition getTable() {
@@ -117,16 +124,21 @@ public final class ChangeDraft {
     /** Adds an insert. Omitted columns get their defaults. */
     public void appendInsert() {
         deferredColumns.clear();
-        for (int column = 0; column < roles.length; column++) {
+        int width = roles.length;
+        while (width > minInsertWidth && roles[width - 1] == null) {
+            width--;
+        }
+        for (int column = 0; column < width; column++) {
             if (roles[column] == null) {
                 putDefault(column);
             } else if (roles[column] != Role.VALUE) {
                 throw createError(ErrorCode.INVALID_REQUEST, column, "must be a value of the row in an insert");
             }
         }
-        if (insert == null || !deferredColumns.equals(insertDeferredColumns)) {
+        if (insert == null || insert.wordColumns().length != width || !deferredColumns.equals(insertDeferredColumns)) {
             insert = createTemplate(ChangeShape.forInsertWithDefaults(
-                    table, deferredColumns.stream().boxed().toList()));
+                    table.withLeadingColumns(width),
+                    deferredColumns.stream().boxed().toList()));
             insertDeferredColumns = (BitSet) deferredColumns.clone();
         }
         append(insert);

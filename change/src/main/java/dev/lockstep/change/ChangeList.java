@@ -1,5 +1,6 @@
 package dev.lockstep.change;
 
+import com.google.common.collect.Iterables;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.ByteReader;
 import dev.lockstep.core.ByteWriter;
@@ -8,11 +9,16 @@ import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Words;
+import dev.lockstep.expression.Expression;
+import dev.lockstep.expression.Expressions;
+import dev.lockstep.expression.evaluation.Evaluator;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.function.Predicate;
 
 /**
  * An ordered list of changes in memory, as one group of columns per shape and the group index of each change. The rows
@@ -112,6 +118,59 @@ public final class ChangeList {
             rows[index] = nextRows[getGroupIndex(index)]++;
         }
         return rows;
+    }
+
+    /**
+     * Returns these changes with a word for every column in each insert: this list if none lacks any, and otherwise a new one.
+     *
+     * @param valuesByTable returns for a table's id the constant that each of its columns gets if an insert lacks it
+     */
+    public ChangeList padInserts(IntFunction<List<Expression>> valuesByTable, long nowTimestamp, ValuePool pool) {
+        Predicate<Group> isNarrow = group -> !group.words().isEmpty()
+                && group.shape().getKind().isInsert()
+                && group.shape().getWordCount()
+                        < valuesByTable.apply(group.shape().getTableId()).size();
+        if (!Iterables.any(groups, isNarrow::test)) {
+            return this;
+        }
+        ChangeList padded = new ChangeList();
+        Group[] targets = new Group[groups.size()];
+        Batch[] sources = new Batch[groups.size()];
+        for (Group group : groups) {
+            ChangeShape shape = group.shape();
+            sources[group.index()] = group.words();
+            if (isNarrow.test(group)) {
+                List<Expression> values = valuesByTable.apply(shape.getTableId());
+                sources[group.index()] = padRows(group.words(), values, nowTimestamp, pool);
+                shape = shape.withColumnCount(values.size());
+            }
+            targets[group.index()] = padded.openGroup(shape);
+        }
+        // Two groups may now have one shape, whose rows must stay in change order.
+        int[] nextRows = new int[groups.size()];
+        padded.ensureCapacity(changeCount);
+        for (int index = 0; index < changeCount; index++) {
+            int groupIndex = getGroupIndex(index);
+            targets[groupIndex].words().appendRow(sources[groupIndex], nextRows[groupIndex]++, 1);
+            padded.groupIndexes[padded.changeCount++] = targets[groupIndex].index();
+        }
+        return padded;
+    }
+
+    private static Batch padRows(Batch rows, List<Expression> values, long nowTimestamp, ValuePool pool) {
+        // Expressions need equal values to have equal handles, which the pool of a router does not ensure.
+        ValuePool constants = new ValuePool();
+        long[][] columns = Arrays.copyOf(rows.getColumns(), values.size());
+        for (int column = rows.getColumnCount(); column < columns.length; column++) {
+            columns[column] = new long[rows.getRowCount()];
+            Arrays.fill(
+                    columns[column],
+                    pool.importWord(
+                            Evaluator.evaluateConstant(
+                                    Expressions.bindNow(values.get(column), nowTimestamp), constants),
+                            constants));
+        }
+        return new Batch(columns, rows.getWeights(), rows.getRowCount());
     }
 
     public void appendAll(ChangeList source) {

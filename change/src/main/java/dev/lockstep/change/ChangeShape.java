@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -171,6 +172,20 @@ public final class ChangeShape {
 
     long getContentHash() {
         return contentHash;
+    }
+
+    /** Returns this insert's shape for a table that has since grown to {@code columnCount} columns. */
+    ChangeShape withColumnCount(int columnCount) {
+        byte[] rule = NO_RULE;
+        if (kind.hasRule()) {
+            IntUnaryOperator mapping = column -> column < wordCount ? column : column - wordCount + columnCount;
+            List<RowRule.Assignment> assignments = getRule().assignments().stream()
+                    .map(assignment -> new RowRule.Assignment(
+                            assignment.columnIndex(), Expressions.remapColumns(assignment.value(), mapping)))
+                    .toList();
+            rule = new RowRule(assignments, Expressions.remapColumns(getRule().predicate(), mapping)).encode();
+        }
+        return new ChangeShape(kind, tableId, columnCount, setColumns, addColumns, rule);
     }
 
     /** Throws unless a factory could have returned this shape for {@code table}. */

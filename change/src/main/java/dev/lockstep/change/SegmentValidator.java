@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntFunction;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +50,12 @@ public final class SegmentValidator {
      *     bytes are not a segment
      */
     public SegmentSummary validate(ChangeSegment segment, IntFunction<TableDefinition> tables) {
+        return validate(segment, tables, id -> tables.apply(id).columns().size());
+    }
+
+    /** Like {@link #validate(ChangeSegment, IntFunction)}; an insert needs only as many leading columns as {@code minInsertWidths} gives for its table's id. */
+    public SegmentSummary validate(
+            ChangeSegment segment, IntFunction<TableDefinition> tables, IntUnaryOperator minInsertWidths) {
         boolean isValid = false;
         try {
             int[] transactionStarts = decode(segment);
@@ -58,7 +65,7 @@ public final class SegmentValidator {
             for (ChangeList.Group group : changes.getGroups()) {
                 if (!group.words().isEmpty()) {
                     tableIds.add(group.shape().getTableId());
-                    violations[group.index()] = findViolation(group, tables);
+                    violations[group.index()] = findViolation(group, tables, minInsertWidths);
                     hasViolation |= violations[group.index()] != null;
                 }
             }
@@ -100,7 +107,8 @@ public final class SegmentValidator {
         }
     }
 
-    private @Nullable Violation findViolation(ChangeList.Group group, IntFunction<TableDefinition> tables) {
+    private @Nullable Violation findViolation(
+            ChangeList.Group group, IntFunction<TableDefinition> tables, IntUnaryOperator minInsertWidths) {
         ChangeShape shape = group.shape();
         TableDefinition table;
         try {
@@ -109,6 +117,12 @@ public final class SegmentValidator {
                         ErrorCode.FEATURE_NOT_SUPPORTED, "%s is available only through SQL", shape.getKind());
             }
             table = tables.apply(shape.getTableId());
+            int width = shape.getWordCount();
+            if (shape.getKind().isInsert()
+                    && width < table.columns().size()
+                    && width >= minInsertWidths.applyAsInt(table.id())) {
+                table = table.withLeadingColumns(width);
+            }
             shape.checkAgainst(table);
         } catch (LockstepException error) {
             return new Violation(0, error);

@@ -132,7 +132,7 @@ public final class LockstepClient implements AutoCloseable {
         connector.checkMayBlock("opening a producer's epoch");
         ProducerChannel channel = openChannel(producerId, null);
         channel.awaitEpoch(requestTimeout);
-        return new Producer(channel, this::getDefaults, requestTimeout);
+        return new Producer(channel, this::getDefaults, defaultsByTable::containsKey, requestTimeout);
     }
 
     /**
@@ -140,7 +140,11 @@ public final class LockstepClient implements AutoCloseable {
      * once, and fences the other producers with that id before it sends a transaction.
      */
     public Producer createProducer(String producerId, long firstSequence) {
-        return new Producer(openChannel(producerId, firstSequence), this::getDefaults, requestTimeout);
+        return new Producer(
+                openChannel(producerId, firstSequence),
+                this::getDefaults,
+                defaultsByTable::containsKey,
+                requestTimeout);
     }
 
     /** Starts a feed on a connection of its own, and returns at once. */

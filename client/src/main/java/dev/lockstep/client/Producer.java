@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -45,8 +46,12 @@ public final class Producer implements AutoCloseable {
     private final ProducerChannel channel;
     private final Duration callbackTimeout;
     private final Function<TableDefinition, List<Expression>> defaultsByTable;
+    private final Predicate<TableDefinition> isFetched;
     private final ReentrantLock lock = new ReentrantLock();
     private final ChangeSegmentBuilder builder = new ChangeSegmentBuilder();
+    private final Map<TableDefinition, ChangeDraft> drafts = new HashMap<>();
+
+    /** The last of {@link #drafts} that was used for each table, which has several definitions if it has been altered. */
     private final Map<Integer, ChangeDraft> draftsByTableId = new HashMap<>();
 
     /** Guarded by its own monitor, so that the end of the producer need not wait for an open transaction. */
@@ -59,11 +64,16 @@ public final class Producer implements AutoCloseable {
 
     private volatile @Nullable CompletableFuture<Commit> firstUnsentCommit;
 
-    /** @param callbackTimeout how long an event loop waits for another thread's transaction */
+    /**
+     * @param isFetched whether this client has got a definition from its cluster
+     * @param callbackTimeout how long an event loop waits for another thread's transaction
+     */
     Producer(
             ProducerChannel channel,
             Function<TableDefinition, List<Expression>> defaultsByTable,
+            Predicate<TableDefinition> isFetched,
             Duration callbackTimeout) {
+        this.isFetched = isFetched;
         this.callbackTimeout = callbackTimeout;
         this.defaultsByTable = defaultsByTable;
         this.channel = channel;
@@ -130,11 +140,10 @@ public final class Producer implements AutoCloseable {
 
     ChangeDraft getDraft(TableDefinition table) {
         ChangeDraft draft = draftsByTableId.get(table.id());
-        if (draft == null) {
-            draft = new ChangeDraft(table, () -> defaultsByTable.apply(table), builder);
-            draftsByTableId.put(table.id(), draft);
-            channel.declareTable(table);
-        } else if (draft.getTable() != table && !draft.getTable().equals(table)) {
+        if (draft != null && (draft.getTable() == table || draft.getTable().equals(table))) {
+            return draft;
+        }
+        if (draft != null && !(isFetched.test(table) && isFetched.test(draft.getTable()))) {
             throw LockstepException.format(
                     ErrorCode.HISTORY_MISMATCH,
                     "tables \"%s\" and \"%s\" both have id=%d, so one is from another cluster or a discarded history",
@@ -142,6 +151,11 @@ public final class Producer implements AutoCloseable {
                     table.name(),
                     table.id());
         }
+        draft = drafts.computeIfAbsent(table, _ -> {
+            channel.declareTable(table);
+            return new ChangeDraft(table, () -> defaultsByTable.apply(table), builder);
+        });
+        draftsByTableId.put(table.id(), draft);
         return draft;
     }
 

@@ -1,11 +1,13 @@
 package dev.lockstep.core;
 
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * The shape of a base table.
  *
  * @param id unique among tables and views, and never reused
+ * @param columns a column keeps its index for as long as the table exists, so some may be {@linkplain Column#isDropped dropped}
  * @param primaryKey column indexes; empty for a multiset table
  */
 public record TableDefinition(int id, String name, List<Column> columns, List<Integer> primaryKey) {
@@ -29,10 +31,28 @@ public record TableDefinition(int id, String name, List<Column> columns, List<In
         return !primaryKey.isEmpty();
     }
 
+    /** Returns the indexes of the columns that are not dropped. */
+    public List<Integer> listVisibleColumns() {
+        return IntStream.range(0, columns.size())
+                .filter(index -> !columns.get(index).isDropped())
+                .boxed()
+                .toList();
+    }
+
+    /** Returns the table as it was with its first {@code columnCount} columns, which include the primary key. */
+    public TableDefinition withLeadingColumns(int columnCount) {
+        return new TableDefinition(id, name, columns.subList(0, columnCount), primaryKey);
+    }
+
+    public TableDefinition withName(String newName) {
+        return new TableDefinition(id, newName, columns, primaryKey);
+    }
+
     /** Returns the index of the column, or throws UNDEFINED_COLUMN. */
     public int getColumnIndex(String columnName) {
         for (int index = 0; index < columns.size(); index++) {
-            if (columns.get(index).name().equals(columnName)) {
+            if (columns.get(index).name().equals(columnName)
+                    && !columns.get(index).isDropped()) {
                 return index;
             }
         }

@@ -188,6 +188,13 @@ public final class ValuePool {
         }
     }
 
+    /** Adds {@code referenceCount} references if word is a handle. */
+    public void retain(long word, int referenceCount) {
+        if (Words.isHandle(word)) {
+            addReferences(word, referenceCount);
+        }
+    }
+
     /** Removes a reference if word is a handle. */
     public void release(long word) {
         if (Words.isHandle(word)) {

@@ -71,7 +71,7 @@ public final class LocalEngine implements AutoCloseable {
 
     /** Returns whether further steps are needed before the last catalog is active. */
     public boolean isBackfilling() {
-        return shards.getFirst().isBackfilling();
+        return shards.stream().anyMatch(Shard::isBackfilling);
     }
 
     @Override

@@ -2,6 +2,7 @@ package dev.lockstep.dataflow;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.change.StatementHeader;
 import dev.lockstep.dataflow.control.ViewFailure;
@@ -16,6 +17,7 @@ import dev.lockstep.dataflow.graph.DeferredInput;
 import dev.lockstep.dataflow.graph.Graph;
 import dev.lockstep.dataflow.graph.PlanManager;
 import dev.lockstep.dataflow.graph.PlanState;
+import dev.lockstep.dataflow.graph.Replacement;
 import dev.lockstep.dataflow.graph.ViewErrors;
 import dev.lockstep.dataflow.output.MovingViews;
 import dev.lockstep.dataflow.output.OutputChecksum;
@@ -266,6 +268,10 @@ public final class Shard implements AutoCloseable {
         }
         List<ViewDelta> deltas = new ArrayList<>();
         plans.getActiveGraph().takeFlushedSinks().forEach(sink -> sink.takeDeltas(deltas));
+        Replacement replacement = plans.findReplacement();
+        if (replacement != null) {
+            replacement.replaceDeltas(deltas);
+        }
         Set<Integer> failedViewIds = control.getFailures().listFailedViews().keySet();
         deltas.removeIf(delta -> failedViewIds.contains(delta.viewId()));
         if (vote != null && configuration.shardIndex() == COORDINATOR_INDEX) {
@@ -313,8 +319,9 @@ public final class Shard implements AutoCloseable {
         return plans.getLatestCatalog();
     }
 
+    /** Returns false also for a prepared plan that only waits for its catalog. */
     public boolean isBackfilling() {
-        return plans.isBackfilling();
+        return plans.isBackfilling() && !plans.getPreparationStatus().isReady();
     }
 
     /** Returns one page of this shard's rows of a table or view. */
@@ -438,6 +445,8 @@ public final class Shard implements AutoCloseable {
             case Section.BACKFILL_DONE -> control.getBackfills().receiveReport(section.body());
             case Section.SWITCH_PLAN -> control.getBackfills().receiveActivation(section.body());
             case Section.REPLANNED_VIEW_ERRORS -> control.getActivationCheck().receiveErrors(section.body());
+            case Section.VIEW_DIFFERENCE ->
+                requireNonNull(plans.findReplacement()).receiveRows(section.body());
             case Section.OPERATOR_FAILED -> control.getFailures().addFailure(ViewFailure.readFrom(section.body()));
             default -> throw new IllegalArgumentException("a section has the unknown channel=" + section.channel());
         }

@@ -229,8 +229,9 @@ public final class ShardControl {
         semantics = Objects.requireNonNullElse(control.semantics(), semantics);
         if (input.catalog() != null) {
             plans.beginChange(input.catalog());
-            failures.stopOperators();
         }
+        plans.beginPreparation();
+        failures.stopOperators();
         if (input.catalog() != null) {
             changeTimestamps.keySet().removeIf(tableId -> input.catalog().findRelation(tableId) == null);
         }

@@ -1,5 +1,6 @@
 package dev.lockstep.dataflow;
 
+import dev.lockstep.dataflow.control.PreparationStatus;
 import dev.lockstep.dataflow.graph.Graph;
 import dev.lockstep.dataflow.graph.PlanManager;
 import dev.lockstep.dataflow.graph.ViewErrors;
@@ -28,12 +29,14 @@ public record ShardStatistics(
         List<OperatorStatistics> operators,
         Map<Integer, ViewUsage> usageByView,
         long timestamp,
-        Map<Integer, TableStatistics> tables) {
+        Map<Integer, TableStatistics> tables,
+        PreparationStatus preparation) {
     /**
      * @param changeTimestamp a timestamp after which the rows have not changed
      * @param lockTimestamp a timestamp after which no transaction has locked any
+     * @param nullTimestamps by column, a timestamp after which no row with NULL in it has changed
      */
-    public record TableStatistics(long rowCount, long changeTimestamp, long lockTimestamp) {}
+    public record TableStatistics(long rowCount, long changeTimestamp, long lockTimestamp, List<Long> nullTimestamps) {}
 
     /**
      * The state of one operator.
@@ -64,7 +67,8 @@ public record ShardStatistics(
                     new TableStatistics(
                             tables.getTable(table.id()).getRowCount(),
                             control.getChangeTimestamp(table.id()),
-                            control.getLockHistory().getLockTimestamp(table.id())));
+                            control.getLockHistory().getLockTimestamp(table.id()),
+                            tables.getTable(table.id()).listNullTimestamps()));
         }
         List<OperatorStatistics> operators = new ArrayList<>();
         for (Graph graph : plans.getGraphs()) {
@@ -81,6 +85,7 @@ public record ShardStatistics(
                 operators,
                 control.collectViewUsage(),
                 store.getTimestamp(),
-                tableStatistics);
+                tableStatistics,
+                plans.getPreparationStatus());
     }
 }

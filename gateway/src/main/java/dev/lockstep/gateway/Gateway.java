@@ -252,17 +252,13 @@ public final class Gateway implements Backend {
     }
 
     @Override
-    public CompletableFuture<Void> changeCatalog(Catalog catalog) {
-        Catalog previous = catalogs.getCatalog();
-        return EventLoopCalls.callOnEventLoop(
-                environment,
-                () -> catalogs.commitCatalog(new CatalogCommit(catalog), null)
-                        .thenCompose(_ -> timeline.awaitCatalogChange(previous, catalog)));
+    public CompletableFuture<Void> awaitCatalogChange(Catalog previous, Catalog next) {
+        return EventLoopCalls.callOnEventLoop(environment, () -> timeline.awaitCatalogChange(previous, next));
     }
 
     @Override
-    public CompletableFuture<Void> awaitCatalogChange(Catalog previous, Catalog next) {
-        return EventLoopCalls.callOnEventLoop(environment, () -> timeline.awaitCatalogChange(previous, next));
+    public CompletableFuture<Long> commitCatalog(CatalogCommit commit) {
+        return EventLoopCalls.callOnEventLoop(environment, () -> catalogs.commitCatalog(commit, null));
     }
 
     @Override

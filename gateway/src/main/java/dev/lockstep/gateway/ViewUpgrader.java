@@ -3,6 +3,7 @@ package dev.lockstep.gateway;
 import dev.lockstep.gateway.read.CatalogCache;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.query.Backend;
+import dev.lockstep.query.PlanPreparation;
 import dev.lockstep.query.ViewRebuilds;
 import dev.lockstep.transport.Environment;
 import dev.lockstep.worker.coordinator.CoordinatorClient;
@@ -15,7 +16,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Rebuilds the views whose meaning a new release or JDK has changed, once all workers run it. Every gateway tries, and the first
+ * Rebuilds the views whose meaning a new release or JDK has changed, once all workers run it, and discards an expired prepared plan. Every gateway tries, and the first
  * commit wins.
  */
 final class ViewUpgrader {
@@ -50,6 +51,11 @@ final class ViewUpgrader {
         Catalog catalog = backend.getCachedCatalog();
         if (catalog.getVersion() == 0 || !attempt.isDone()) {
             return;
+        }
+        if (catalog.findPreparedPlan() != null) {
+            attempt = catalogs.acquireStrictSnapshot()
+                    .thenCompose(strict ->
+                            PlanPreparation.discardExpiredPlan(backend, strict.catalog(), strict.timestamp()));
         }
         mayHaveOldBindings = mayHaveOldBindings && ViewRebuilds.hasOldBindings(catalog);
         Set<Integer> viewIds = new TreeSet<>();

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.ImmutableListMultimap;
-import com.google.common.collect.ImmutableMap;
 import dev.lockstep.client.LockstepClient;
 import dev.lockstep.client.QueryOptions;
 import dev.lockstep.core.DataType;
@@ -479,7 +478,8 @@ class DroppedRelationReadTest {
         DroppedTables dropped = new DroppedTables(
                 2,
                 2,
-                ImmutableMap.of(),
+                List.of(),
+                ImmutableListMultimap.of(),
                 ImmutableListMultimap.of(),
                 List.of(new DroppedTables.ViewEntry(() -> new Catalog.RelationEntry(stored, 1), 2)));
         return dropped.restoreRelations(Catalog.EMPTY, 1).findRelation(view.id()) != null;

@@ -3,6 +3,8 @@ package dev.lockstep.optimizer;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.ImmutableList;
+import com.google.common.graph.Traverser;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.optimizer.relation.Relation;
@@ -59,19 +61,21 @@ final class ViewDefinitions implements StoredRelations {
 
     /** Returns {@code viewIds} and the ids of the tables and materialized views that they read, directly or not. */
     static NavigableSet<Integer> listDependencies(Catalog catalog, Collection<Integer> viewIds) {
-        NavigableSet<Integer> relationIds = new TreeSet<>(viewIds);
-        for (Integer id = relationIds.floor(Integer.MAX_VALUE); id != null; id = relationIds.lower(id)) {
-            if (catalog.getRelation(id) instanceof CatalogView view) {
-                relationIds.addAll(LogicalPlans.getScannedRelationIds(view.plan()));
-            }
-        }
-        return relationIds;
+        return new TreeSet<>(sortDependencies(catalog, viewIds));
+    }
+
+    /** Like {@link #listDependencies}, with each view after the relations that it reads. */
+    private static List<Integer> sortDependencies(Catalog catalog, Collection<Integer> viewIds) {
+        Traverser<Integer> traverser = Traverser.forGraph(id -> catalog.getRelation(id) instanceof CatalogView view
+                ? LogicalPlans.getScannedRelationIds(view.plan())
+                : Set.of());
+        return ImmutableList.copyOf(traverser.depthFirstPostOrder(viewIds));
     }
 
     /** Returns the definitions of {@code group}, which belong to the caller until {@link #returnToCache}. */
     static ViewDefinitions normalizeGroup(Catalog catalog, ViewGroup group, Set<Rule> rules) {
         CacheKey key = new CacheKey(group.id(), Set.copyOf(rules));
-        List<CatalogRelation> dependencies = listDependencies(catalog, group.viewIds()).stream()
+        List<CatalogRelation> dependencies = sortDependencies(catalog, group.viewIds()).stream()
                 .map(catalog::getRelation)
                 .toList();
         ViewDefinitions cached = CACHE.remove(key);

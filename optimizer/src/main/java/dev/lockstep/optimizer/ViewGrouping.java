@@ -73,7 +73,7 @@ final class ViewGrouping {
         Set<Integer> tableIds = new TreeSet<>(selectTableIds(dependencyIds));
         int groupId = groups.getNextId();
         Set<Integer> mergedIds = new TreeSet<>();
-        // A view has a higher id than what it reads, so the groups of the nearest views come first.
+        // A view usually has a higher id than what it reads, so the groups of the nearest views come first.
         for (int dependencyId : dependencyIds.reversed()) {
             List<ViewGroup> candidates = groups.findGroups(dependencyId);
             int maxViewCount = candidates.size() > 1 ? MAX_OVERFLOW_VIEW_COUNT : MAX_VIEW_COUNT;

@@ -47,7 +47,13 @@ public interface Backend {
      * Commits catalog if the current version is the one before it, and fails with CATALOG_CONFLICT otherwise.
      * Completes when the catalog is active, that is, once its new views have backfilled.
      */
-    CompletableFuture<Void> changeCatalog(Catalog catalog);
+    default CompletableFuture<Void> changeCatalog(Catalog catalog) {
+        Catalog previous = getCachedCatalog();
+        return commitCatalog(new CatalogCommit(catalog)).thenCompose(_ -> awaitCatalogChange(previous, catalog));
+    }
+
+    /** Commits DDL without writes and returns its timestamp, or fails with CATALOG_CONFLICT. */
+    CompletableFuture<Long> commitCatalog(CatalogCommit commit);
 
     /** Completes once a committed catalog version is active, however long its backfill takes. */
     CompletableFuture<Void> awaitCatalogVersion(long version);

@@ -94,9 +94,8 @@ public final class EmbeddedBackend implements Backend, AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<Void> changeCatalog(Catalog catalog) {
-        return callLocked(() -> commitCatalog(new CatalogCommit(catalog), List.of()))
-                .thenAccept(_ -> {});
+    public CompletableFuture<Long> commitCatalog(CatalogCommit commit) {
+        return callLocked(() -> commitCatalog(commit, List.of()));
     }
 
     @Override
@@ -217,8 +216,10 @@ public final class EmbeddedBackend implements Backend, AutoCloseable {
     }
 
     private void validateChunks(List<ChangeSegment> chunks, Catalog catalog) {
-        chunks.forEach(
-                chunk -> validator.validate(chunk, id -> catalog.getTable(id).definition()));
+        chunks.forEach(chunk -> validator.validate(
+                chunk,
+                id -> catalog.getTable(id).definition(),
+                id -> catalog.getTable(id).getOriginalColumnCount()));
     }
 
     private List<ReadPage> readAllPages(ReadRequest request) {

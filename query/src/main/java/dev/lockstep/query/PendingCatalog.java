@@ -2,6 +2,9 @@ package dev.lockstep.query;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Lists;
+import dev.lockstep.core.DataType;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TableDefinition;
@@ -14,6 +17,8 @@ import dev.lockstep.plan.catalog.CatalogRelation;
 import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.plan.catalog.CatalogView;
 import dev.lockstep.plan.catalog.DefinitionLimits;
+import dev.lockstep.plan.logical.LogicalPlan;
+import dev.lockstep.plan.logical.LogicalPlans;
 import dev.lockstep.query.write.PendingWrites;
 import dev.lockstep.sql.statement.Statement.ChangeCatalog;
 import java.util.ArrayList;
@@ -23,8 +28,10 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +50,8 @@ final class PendingCatalog {
     private final Waiter waiter;
 
     private final List<Function<Catalog, ChangeCatalog>> statements = new ArrayList<>();
+    private final PlanPreparation preparation;
+    private final NotNullChecks notNullChecks;
     private Catalog base;
     private Catalog catalog;
 
@@ -52,6 +61,8 @@ final class PendingCatalog {
     PendingCatalog(Backend backend, Waiter waiter) {
         this.backend = backend;
         this.waiter = waiter;
+        preparation = new PlanPreparation(backend, waiter);
+        notNullChecks = new NotNullChecks(backend, waiter);
         base = waiter.await(backend.fetchCatalog());
         catalog = base;
     }
@@ -63,14 +74,63 @@ final class PendingCatalog {
 
     /** Applies a statement, given as a function that binds and authorizes it against any catalog. */
     ChangeCatalog apply(Function<Catalog, ChangeCatalog> statement) {
+        ChangeCatalog change = bind(statement);
+        statements.add(statement);
+        return change;
+    }
+
+    /**
+     * Throws unless the rows satisfy the NOT NULL constraints that the last statement, which followed {@code previous}, has added.
+     *
+     * @param writes returns the transaction's writes for a further statement
+     */
+    void checkNewConstraints(Catalog previous, Set<Integer> writtenTableIds, Supplier<PendingWrites> writes) {
+        for (NotNullChecks.TableColumn column : notNullChecks.listColumns(previous, catalog)) {
+            if (writtenTableIds.contains(column.tableId())) {
+                notNullChecks.delegateColumn(column, catalog.getTable(column.tableId()), writes.get());
+            } else if (!isUncommitted(column.tableId())) {
+                Snapshot snapshot = waiter.await(backend.acquireSnapshot(ReadOptions.STRICT));
+                // After concurrent DDL, the commit binds the statement again and checks it then.
+                if (base.getTable(column.tableId()).equals(snapshot.catalog().findRelation(column.tableId()))) {
+                    notNullChecks.checkColumns(snapshot, List.of(column), catalog, () -> fetchStatistics(snapshot));
+                }
+            }
+        }
+    }
+
+    /** Must follow the rollback of the transaction's writes. */
+    void forgetWrites() {
+        notNullChecks.clearDelegations();
+    }
+
+    /** Returns the catalog that the next statement follows. */
+    Catalog refreshCatalog() {
         // Without changes, the other statements of the transaction have been bound against the cached catalog.
         Catalog cached = backend.getCachedCatalog();
         if (!hasChanges() && cached.getVersion() > base.getVersion()) {
             rebindStatements(cached);
         }
-        ChangeCatalog change = bind(statement);
-        statements.add(statement);
-        return change;
+        return catalog;
+    }
+
+    /** Returns whether the statements have replaced a materialized view or one of its inputs. */
+    boolean isReplaced(int viewId) {
+        return PlanPreparation.listReplacedViewIds(base, catalog).contains(viewId);
+    }
+
+    /** Returns {@code plan} with the initial values in place of the columns that only the statements have added. */
+    LogicalPlan replaceUncommittedColumns(LogicalPlan plan) {
+        return LogicalPlans.transform(plan, node -> {
+            if (node instanceof LogicalPlan.TableScan(int id, List<DataType> types)
+                    && base.findRelation(id) instanceof CatalogTable stored
+                    && stored.columns().size() < types.size()) {
+                int storedCount = stored.columns().size();
+                return new LogicalPlan.Project(
+                        new LogicalPlan.TableScan(id, types.subList(0, storedCount)),
+                        catalog.getTable(id).listColumnValues(storedCount).subList(0, types.size()));
+            }
+            return node;
+        });
     }
 
     int getStatementCount() {
@@ -120,7 +180,7 @@ final class PendingCatalog {
         Catalog committed = commitWithRetries(next -> {
             awaitLongBackfill(next);
             CompletableFuture<Void> activation =
-                    backend.changeCatalog(next).thenCompose(_ -> PoolChanges.awaitViews(backend, base, next));
+                    commitDefinitions(next).thenCompose(_ -> PoolChanges.awaitViews(backend, base, next));
             if (statements.size() == 1) {
                 ViewRebuilds.watchBackfill(backend, waiter, base, next, activation);
             }
@@ -157,6 +217,43 @@ final class PendingCatalog {
         return timestamp;
     }
 
+    /** Returns the activation of {@code next}. */
+    private CompletableFuture<Void> commitDefinitions(Catalog next) {
+        if (notNullChecks.listColumns(base, next).isEmpty()) {
+            return backend.changeCatalog(next);
+        }
+        commitDuringPause(next, false, (_, commit) -> backend.commitCatalog(commit));
+        return backend.awaitCatalogChange(base, next);
+    }
+
+    /** Returns the next version with its plan, once the workers have prepared that if they must. */
+    private Catalog planNextVersion() {
+        while (true) {
+            List<Integer> suspendedIds = PlanPreparation.listReplacedViewIds(base, catalog).stream()
+                    .filter(backend.getFailedViews()::containsKey)
+                    .toList();
+            Catalog bound = catalog.withRebuiltViews(suspendedIds).withVersion(base.getVersion() + 1);
+            // A prepared plan runs before the commit, and so cannot rely on a new constraint.
+            Catalog relaxed = bound;
+            for (NotNullChecks.TableColumn column : notNullChecks.listColumns(base, bound)) {
+                CatalogTable table = relaxed.getTable(column.tableId());
+                relaxed = relaxed.withTables(List.of(table.withColumn(
+                        column.columnIndex(),
+                        table.columns().get(column.columnIndex()).withNullable(true))));
+            }
+            Catalog planned = Optimizer.attachPlan(relaxed);
+            Catalog next = planned.withTables(Lists.transform(relaxed.listChangedTableIds(bound), bound::getTable))
+                    .withPhysicalPlan(planned.getPhysicalPlan(), planned.getViewGroups());
+            DefinitionLimits.checkShardHeap(base, next, backend.getShardHeapBytes());
+            PoolChanges.checkPools(backend, waiter, base, next);
+            waiter.checkCanceled();
+            if (preparation.tryComplete(base, next)) {
+                return preparation.adoptPlan(base, next);
+            }
+            rebindStatements(waiter.await(backend.fetchCatalog()));
+        }
+    }
+
     /**
      * A new view restarts the running backfill, so a stream of them would keep that from ending. The commit would wait for its end
      * anyway. A change that drops or replaces a view of that backfill does not wait, because the view may be what makes it slow.
@@ -177,12 +274,18 @@ final class PendingCatalog {
 
     /** Plans the dataflow and passes the catalog to {@code committer}. After a concurrent change, it binds the statements again. */
     private <T> T commitWithRetries(Function<Catalog, T> committer) {
+        try {
+            return attemptCommits(committer);
+        } catch (RuntimeException failure) {
+            preparation.discardPlan();
+            throw failure;
+        }
+    }
+
+    private <T> T attemptCommits(Function<Catalog, T> committer) {
         int expiredPauseCount = 0;
         for (int attempt = 1; ; attempt++) {
-            Catalog next = Optimizer.attachPlan(catalog.withVersion(base.getVersion() + 1));
-            DefinitionLimits.checkShardHeap(base, next, backend.getShardHeapBytes());
-            PoolChanges.checkPools(backend, waiter, base, next);
-            waiter.checkCanceled();
+            Catalog next = planNextVersion();
             try {
                 T result = committer.apply(next);
                 waiter.awaitCommit(backend.awaitWriteCatalogs());
@@ -202,7 +305,7 @@ final class PendingCatalog {
 
     private void rebindStatements(Catalog newBase) {
         base = newBase;
-        catalog = newBase;
+        catalog = preparation.offerReservedIds(newBase);
         statements.forEach(this::bind);
     }
 
@@ -212,7 +315,7 @@ final class PendingCatalog {
             throw WriteFailure.forCatalogConflict(table.name()).toException();
         }
         if (base.findRelation(table.id()) != null) {
-            base.getWritableTable(table.name());
+            base.getWritableTable(base.getRelation(table.id()).name());
         }
     }
 
@@ -226,18 +329,12 @@ final class PendingCatalog {
             Catalog next,
             boolean readsExpiringRows,
             @Nullable Snapshot readSnapshot) {
-        if (!writes.hasPreconditions(base)) {
+        if (!writes.hasPreconditions(base)
+                && notNullChecks.listColumns(base, next).isEmpty()) {
             writes.checkPreconditions(new Snapshot(0, base));
             return waiter.awaitCommit(prepared.commit(new CatalogCommit(next)));
         }
-        CompletableFuture<Runnable> pause = backend.pauseInput();
-        try {
-            waiter.await(pause);
-            Snapshot snapshot = waiter.await(backend.acquireSnapshot(ReadOptions.STRICT));
-            CatalogCommit commit = new CatalogCommit(next, snapshot.timestamp(), readsExpiringRows);
-            if (snapshot.catalog().getVersion() != base.getVersion()) {
-                throw commit.createConflictError();
-            }
+        return commitDuringPause(next, readsExpiringRows, (snapshot, commit) -> {
             // The vote cannot check the locks of single rows, because it must not abort.
             if (readSnapshot != null
                     && !listNewerTables(
@@ -259,7 +356,29 @@ final class PendingCatalog {
                 writes.checkPreconditions(snapshot);
             }
             checkedSnapshot = snapshot;
-            return waiter.awaitCommit(prepared.commit(commit));
+            return prepared.commit(commit);
+        });
+    }
+
+    /** Pauses all other input, checks the new constraints at a snapshot, and lets {@code committer} commit on condition that it is still the newest. */
+    private long commitDuringPause(
+            Catalog next,
+            boolean readsExpiringRows,
+            BiFunction<Snapshot, CatalogCommit, CompletableFuture<Long>> committer) {
+        CompletableFuture<Runnable> pause = backend.pauseInput();
+        try {
+            waiter.await(pause);
+            Snapshot snapshot = waiter.await(backend.acquireSnapshot(ReadOptions.STRICT));
+            CatalogCommit commit = new CatalogCommit(next, snapshot.timestamp(), readsExpiringRows);
+            if (snapshot.catalog().getVersion() != base.getVersion()) {
+                throw commit.createConflictError();
+            }
+            notNullChecks.checkColumns(
+                    snapshot,
+                    notNullChecks.listColumns(base, next),
+                    next,
+                    Suppliers.memoize(() -> fetchStatistics(snapshot)));
+            return waiter.awaitCommit(committer.apply(snapshot, commit));
         } finally {
             pause.thenAccept(Runnable::run);
         }
@@ -274,14 +393,9 @@ final class PendingCatalog {
         if (tableIds.isEmpty()) {
             return Set.of();
         }
-        List<ShardStatistics> shards = waiter.await(backend.fetchStatistics());
-        while (shards.stream().anyMatch(shard -> shard.timestamp() < snapshot.timestamp())) {
-            waiter.await(new CompletableFuture<Boolean>()
-                    .completeOnTimeout(true, POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS));
-            shards = waiter.await(backend.fetchStatistics());
-        }
+
         Set<Integer> newerIds = new HashSet<>();
-        for (ShardStatistics shard : shards) {
+        for (ShardStatistics shard : fetchStatistics(snapshot)) {
             for (int id : tableIds) {
                 TableStatistics table = shard.tables().get(id);
                 if (!isUncommitted(id) && (table == null || eventTimestamp.applyAsLong(table) > earlier.timestamp())) {
@@ -290,6 +404,17 @@ final class PendingCatalog {
             }
         }
         return newerIds;
+    }
+
+    /** Returns the statistics of all shards as of {@code snapshot} or later. */
+    private List<ShardStatistics> fetchStatistics(Snapshot snapshot) {
+        List<ShardStatistics> shards = waiter.await(backend.fetchStatistics());
+        while (shards.stream().anyMatch(shard -> shard.timestamp() < snapshot.timestamp())) {
+            waiter.await(new CompletableFuture<Boolean>()
+                    .completeOnTimeout(true, POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS));
+            shards = waiter.await(backend.fetchStatistics());
+        }
+        return shards;
     }
 
     private ChangeCatalog bind(Function<Catalog, ChangeCatalog> statement) {

@@ -4,7 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.core.TableDefinition;
+import dev.lockstep.dataflow.write.WriteFailure;
 import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.plan.catalog.CatalogUser;
 import dev.lockstep.plan.catalog.CatalogView;
 import dev.lockstep.plan.catalog.Grant;
@@ -106,6 +109,19 @@ final class SessionTransaction implements WriteContext {
         return pendingCatalog != null && pendingCatalog.hasChanges() && pendingCatalog.isUncommitted(relationId);
     }
 
+    @Override
+    public CatalogTable getTable(TableDefinition table, Catalog committed) {
+        PendingCatalog pending = findPendingCatalog();
+        if (pending != null) {
+            pending.checkUnchanged(table.id(), committed);
+        }
+        if ((pending == null ? committed : pending.getCatalog()).findRelation(table.id())
+                instanceof CatalogTable current) {
+            return current;
+        }
+        throw WriteFailure.forCatalogConflict(table.name()).toException();
+    }
+
     /** Returns this transaction's DDL, or null if none has had an effect. */
     @Nullable
     PendingCatalog findPendingCatalog() {
@@ -117,7 +133,8 @@ final class SessionTransaction implements WriteContext {
         if (pendingCatalog == null) {
             pendingCatalog = new PendingCatalog(backend, waiter);
         }
-        Catalog previous = pendingCatalog.getCatalog();
+        Catalog previous = pendingCatalog.refreshCatalog();
+        writes.checkTables(previous);
         ChangeCatalog change = pendingCatalog.apply(statement);
         if (pendingCatalog.hasChanges()) {
             writes.holdChunks();
@@ -131,7 +148,13 @@ final class SessionTransaction implements WriteContext {
                         "dropping a table that this transaction has written is not supported; commit first");
             }
         }
+        redefineWrittenTables(pendingCatalog.getCatalog());
+        pendingCatalog.checkNewConstraints(previous, writes.getWrittenTableIds(), this::openWrites);
         return change;
+    }
+
+    private void redefineWrittenTables(Catalog catalog) {
+        List.copyOf(writes.getWrittenTableIds()).forEach(id -> writes.redefineTable(catalog.getTable(id)));
     }
 
     /** Returns the snapshot that all reads of the transaction share; the first call's options choose it. */
@@ -191,9 +214,20 @@ final class SessionTransaction implements WriteContext {
 
     /** Refuses a statement that takes a relation from the committed catalog, if only this transaction has it. */
     void checkCommitted(int relationId) {
-        if (isUncommitted(relationId)) {
+        if (isUncommitted(relationId) || (pendingCatalog != null && pendingCatalog.isReplaced(relationId))) {
             throw createUncommittedError(requireNonNull(pendingCatalog).getCatalog(), relationId);
         }
+    }
+
+    /** Returns a query with the same result that reads no column which only this transaction has added. */
+    Statement.Select toCommittedColumns(Statement.Select query) {
+        return pendingCatalog == null || !pendingCatalog.hasChanges()
+                ? query
+                : new Statement.Select(
+                        pendingCatalog.replaceUncommittedColumns(query.plan()),
+                        query.columns(),
+                        query.ordering(),
+                        query.asOfTimestamp());
     }
 
     /** Notes a query that reads rows at the snapshot. */
@@ -234,12 +268,16 @@ final class SessionTransaction implements WriteContext {
         if (savepoint.writeCount() != writeCount && savepoint.writeCount() != 0) {
             throw SqlErrors.createUnsupported("ROLLBACK TO a savepoint that has writes both before and after it");
         }
+        boolean hasUndoneDdl = pendingCatalog != null && pendingCatalog.getStatementCount() > savepoint.ddlCount();
         if (pendingCatalog != null) {
             pendingCatalog.truncateStatements(savepoint.ddlCount());
         }
         if (savepoint.writeCount() != writeCount) {
             writes.clear();
             writeGrants.clear();
+            if (pendingCatalog != null) {
+                pendingCatalog.forgetWrites();
+            }
             writeCount = 0;
             if (findPendingCatalog() != null) {
                 writes.holdChunks();
@@ -247,6 +285,9 @@ final class SessionTransaction implements WriteContext {
             if (hasQuery) {
                 writes.addQuery();
             }
+        }
+        if (pendingCatalog != null && hasUndoneDdl) {
+            redefineWrittenTables(pendingCatalog.getCatalog());
         }
         settings.restoreState(savepoint.settings());
         savepoints.addSavepoint(savepoint);

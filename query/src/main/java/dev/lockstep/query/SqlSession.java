@@ -30,6 +30,7 @@ import dev.lockstep.sql.parser.ParsedStatement;
 import dev.lockstep.sql.parser.SqlParser;
 import dev.lockstep.sql.query.PlanEvaluator;
 import dev.lockstep.sql.query.SessionVariables;
+import dev.lockstep.sql.query.TransactionTime;
 import dev.lockstep.sql.statement.Statement;
 import dev.lockstep.sql.statement.Statement.Select;
 import dev.lockstep.sql.statement.StatementDescription;
@@ -411,9 +412,10 @@ public final class SqlSession {
     private <T> T runAction(Supplier<T> action) {
         isPreparing = false;
         try {
-            return waiter.runStatement(
-                    () -> ScopedValue.where(PlanEvaluator.CURRENT, new ConstantEvaluator(backend, waiter))
-                            .call(() -> SessionVariables.runWithValues(this::getVariables, action)));
+            return waiter.runStatement(() -> ScopedValue.where(
+                            PlanEvaluator.CURRENT, new ConstantEvaluator(backend, waiter))
+                    .where(TransactionTime.CURRENT, () -> openTransaction().getNowTimestamp())
+                    .call(() -> SessionVariables.runWithValues(this::getVariables, action)));
         } catch (RuntimeException failure) {
             throw abort(failure);
         }
@@ -572,10 +574,13 @@ public final class SqlSession {
         return new Rows(
                 "SELECT",
                 select.columns(),
-                new AuthorizedCursor(new QueryRunner(backend, waiter, snapshot).run(select), () -> {
-                    awaitRecentCatalog();
-                    accessCheck.run();
-                }));
+                new AuthorizedCursor(
+                        new QueryRunner(backend, waiter, snapshot)
+                                .run(openTransaction().toCommittedColumns(select)),
+                        () -> {
+                            awaitRecentCatalog();
+                            accessCheck.run();
+                        }));
     }
 
     /** Waits while the backend has been cut off for so long that the user's grants may have been revoked. */

@@ -169,6 +169,6 @@ public final class RowSnapshot implements AutoCloseable {
         for (int column = 0; column < words.length; column++) {
             words[column] = table.get(row, column);
         }
-        return undoIndex.restoreRow(row, words);
+        return undoIndex.restoreRow(row, words, table.getAddedWords());
     }
 }

@@ -1,5 +1,6 @@
 package dev.lockstep.state;
 
+import com.google.common.primitives.Longs;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.Handles;
 import dev.lockstep.core.Hashing;
@@ -33,7 +34,7 @@ public final class RowTable {
     private static final int FREE_SLICE_ROW_COUNT = 1 << 17;
 
     private final String name;
-    private final TableLayout layout;
+
     private final ValuePool pool;
     private final ProbeBuffers buffers;
     private final RowStorage storage;
@@ -41,6 +42,10 @@ public final class RowTable {
     private final ChangeTracker tracker;
     private final @Nullable GroupIndex groups;
 
+    /** The words that {@link #addColumns} has given the last columns, for the rows that were removed before. */
+    private long[] addedWords = {};
+
+    private TableLayout layout;
     private @Nullable UndoLog undoLog;
     private int releasedRowLimit;
 
@@ -72,7 +77,20 @@ public final class RowTable {
         return name;
     }
 
-    /** Returns the layout that the table was created with. */
+    /** Appends value columns to a versioned table. They hold {@code words} in every row, also at earlier timestamps. Later steps move the rows. */
+    public void addColumns(long[] words) {
+        storage.widenRows(layout.getWidth(), words);
+        layout = layout.withValueWidth(layout.valueWidth() + words.length);
+        addedWords = Longs.concat(addedWords, words);
+        if (groups != null) {
+            groups.moveLinkColumn(words.length);
+        }
+        for (long word : words) {
+            pool.retain(word, getRowCount() + 1);
+            tracker.countValue(word, getRowCount());
+        }
+    }
+
     public TableLayout getLayout() {
         return layout;
     }
@@ -84,6 +102,11 @@ public final class RowTable {
     /** Returns the native memory of the rows, indexes and undo log. */
     public long getSizeBytes() {
         return getRowAndIndexBytes() + (undoLog == null ? 0 : undoLog.getSizeBytes());
+    }
+
+    /** See {@link TableSummary#sharedValueBytes}. */
+    public long getSharedValueBytes() {
+        return tracker.getSharedValueBytes();
     }
 
     /** Prepares a table that is still empty for {@code rowCount} rows. */
@@ -366,6 +389,10 @@ public final class RowTable {
                 name, layout, false, getRowCount(), tracker.getSharedValueBytes(), tracker.getBaseSharedValueBytes());
     }
 
+    long[] getAddedWords() {
+        return addedWords;
+    }
+
     RowStorage getStorage() {
         return storage;
     }
@@ -417,6 +444,7 @@ public final class RowTable {
             return false;
         }
         tracker.releaseRemovedKeys();
+        Arrays.stream(addedWords).forEach(pool::release);
         freeMemory();
         return true;
     }
@@ -476,7 +504,7 @@ public final class RowTable {
         index.remove(hash, row);
         tracker.markRemoved(row);
         if (undoLog != null) {
-            undoLog.logRemove(row, storage.getAddress(row));
+            undoLog.logRemove(row, storage.getAddress(row), layout.getWidth());
         }
         releaseHandles(row);
         storage.freeRow(row);

@@ -210,7 +210,10 @@ public final class StateStore implements AutoCloseable {
         allocator.rebalance();
         chunkParts.beginStep(timestamp);
         deltaTables.values().forEach(table -> table.beginStep(elapsedMillis));
-        versionedTables.forEach(this::beginUndoStep);
+        for (RowTable table : versionedTables) {
+            table.getStorage().continueWidening();
+            beginUndoStep(table);
+        }
         logs.values().forEach(log -> log.beginStep(timestamp, horizon));
         deferredFrees.removeIf(
                 free -> free.timestamp() < getDropHorizon() && free.slice().getAsBoolean());
@@ -253,11 +256,21 @@ public final class StateStore implements AutoCloseable {
                 table.getLayout(),
                 layout);
         if (layout.isVersioned() && table.getUndoLog() == null) {
-            table.setUndoLog(new UndoLog(undoHeap, pool, layout.getWidth()));
+            table.setUndoLog(new UndoLog(undoHeap, pool));
             versionedTables.add(table);
             beginUndoStep(table);
         }
         return table;
+    }
+
+    /** Returns an empty table that no checkpoint holds. */
+    public RowTable createTemporaryTable(TableLayout layout) {
+        return new RowTable(this, "temporary", layout);
+    }
+
+    /** Lets later steps free a result of {@link #createTemporaryTable}. */
+    public void dropTemporaryTable(RowTable table) {
+        deferredFrees.add(new DeferredFree(Long.MIN_VALUE, table::freeSlice));
     }
 
     public @Nullable RowTable findTable(String name) {

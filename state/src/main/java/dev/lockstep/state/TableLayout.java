@@ -44,6 +44,10 @@ public record TableLayout(
         return new TableLayout(keyWidth, valueWidth, 0, NO_GROUPS, partitioning, false);
     }
 
+    TableLayout withValueWidth(int width) {
+        return new TableLayout(keyWidth, width, scratchWidth, groupWidth, partitioning, isVersioned);
+    }
+
     public TableLayout withScratchWidth(int width) {
         return new TableLayout(keyWidth, valueWidth, width, groupWidth, partitioning, isVersioned);
     }

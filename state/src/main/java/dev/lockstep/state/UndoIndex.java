@@ -71,12 +71,13 @@ final class UndoIndex {
     }
 
     /** Turns the current {@code words} of a row into those at the timestamp, and returns whether it existed then. */
-    boolean restoreRow(int row, long[] words) {
+    boolean restoreRow(int row, long[] words, long[] addedWords) {
         for (int link = findFirstLink(row); link != NO_LINK; link = getNextLink(link)) {
             int code = getCode(link);
             if (code == UndoLog.INSERTED) {
                 return false;
             } else if (code == UndoLog.REMOVED) {
+                System.arraycopy(addedWords, 0, words, words.length - addedWords.length, addedWords.length);
                 UndoLog.readRemovedWords(getArgument(link), words);
             } else {
                 words[code] += getArgument(link);

@@ -17,7 +17,7 @@ import java.util.List;
  * | row: 31 bits | code: 11 bits | difference: 22 bits | further words                                 |
  * | row          | a column      | old - new           | none, or the difference if it is OVERFLOW     |
  * | row          | INSERTED      |                     | none                                          |
- * | row          | REMOVED       |                     | the row's key and values                      |
+ * | row          | REMOVED       | the row's width     | the row's key and values                      |
  * | row limit    | STEP          |                     | the timestamp of the entries that follow      |
  * </pre>
  *
@@ -39,7 +39,7 @@ final class UndoLog {
 
     private final BlockHeap heap;
     private final ValuePool pool;
-    private final int width;
+
     private final List<Block> blocks = new ArrayList<>(0);
     private long freedBlockCount;
     private long stepTimestamp;
@@ -127,10 +127,9 @@ final class UndoLog {
         }
     }
 
-    UndoLog(BlockHeap heap, ValuePool pool, int width) {
+    UndoLog(BlockHeap heap, ValuePool pool) {
         this.heap = heap;
         this.pool = pool;
-        this.width = width;
     }
 
     /** Starts a step, and frees the blocks that no read at {@code horizon} or later needs. */
@@ -185,13 +184,13 @@ final class UndoLog {
         }
     }
 
-    void logRemove(int row, long rowAddress) {
+    void logRemove(int row, long rowAddress, int width) {
         if (row >= stepRowLimit) {
             return;
         }
         reserve(1 + 2 * width);
         lastRemovalTimestamp = stepTimestamp;
-        append(toHeader(row, REMOVED, 0));
+        append(toHeader(row, REMOVED, width));
         for (int column = 0; column < width; column++) {
             long word = Memory.getWord(rowAddress, column);
             append(word);
@@ -264,9 +263,9 @@ final class UndoLog {
         return difference == OVERFLOW ? Memory.getWord(entry, 1) : difference;
     }
 
-    /** Fills {@code words} with the first words of a removed row, and returns it. */
+    /** Fills {@code words} with the first words of a removed row, as far as it has them, and returns it. */
     static long[] readRemovedWords(long entry, long[] words) {
-        for (int column = 0; column < words.length; column++) {
+        for (int column = 0; column < Math.min(words.length, getInlineDifference(entry)); column++) {
             words[column] = Memory.getWord(entry, 1 + column);
         }
         return words;
@@ -294,10 +293,10 @@ final class UndoLog {
         return lower;
     }
 
-    private long getWordCount(long entry) {
+    private static long getWordCount(long entry) {
         int code = getCode(entry);
         if (code == REMOVED) {
-            return 1L + width;
+            return 1 + getInlineDifference(entry);
         }
         return code == STEP || getInlineDifference(entry) == OVERFLOW ? 2 : 1;
     }

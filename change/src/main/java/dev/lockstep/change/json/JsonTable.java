@@ -36,9 +36,10 @@ public final class JsonTable {
         this.table = target.definition();
 
         this.draft = new ChangeDraft(table, target::defaults, builder);
+        draft.setMinInsertWidth(target.minInsertWidth());
         this.pool = builder.getPool();
         this.types = table.columns().stream().map(Column::type).toArray(DataType[]::new);
-        for (int index = 0; index < types.length; index++) {
+        for (int index : table.listVisibleColumns()) {
             indexesByName.put(table.columns().get(index).name().intern(), index);
         }
     }

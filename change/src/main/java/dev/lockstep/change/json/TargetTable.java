@@ -4,8 +4,16 @@ import dev.lockstep.core.TableDefinition;
 import dev.lockstep.expression.Expression;
 import java.util.List;
 
-/** A table that JSON changes may write, with the value of each column that an insert omits. */
-public record TargetTable(TableDefinition definition, List<Expression> defaults) {
+/**
+ * A table that JSON changes may write, with the value of each column that an insert omits.
+ *
+ * @param minInsertWidth see {@link dev.lockstep.change.ChangeDraft#setMinInsertWidth}
+ */
+public record TargetTable(TableDefinition definition, List<Expression> defaults, int minInsertWidth) {
+    public TargetTable(TableDefinition definition, List<Expression> defaults) {
+        this(definition, defaults, definition.columns().size());
+    }
+
     /** Returns a table whose omitted columns are NULL. */
     public static TargetTable of(TableDefinition definition) {
         return new TargetTable(

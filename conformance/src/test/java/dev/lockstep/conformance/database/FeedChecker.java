@@ -4,6 +4,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import dev.lockstep.conformance.database.QueryResult.Succeeded;
 import dev.lockstep.core.Batch;
+import dev.lockstep.core.Column;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.dataflow.output.DeltaCodec;
 import dev.lockstep.dataflow.output.StepOutput;
@@ -20,6 +21,8 @@ final class FeedChecker {
     private final Map<Integer, List<ViewDelta>> pendingDeltas = new HashMap<>();
     private final Map<Integer, Multiset<List<String>>> previousRows = new HashMap<>();
 
+    private final Map<Integer, List<Column>> previousColumns = new HashMap<>();
+
     void recordStep(List<StepOutput> outputs) {
         for (StepOutput output : outputs) {
             output.deltas()
@@ -34,7 +37,9 @@ final class FeedChecker {
         Multiset<List<String>> rows = HashMultiset.create(contents.rows());
         Multiset<List<String>> previous = previousRows.put(view.id(), rows);
         List<ViewDelta> deltas = Objects.requireNonNullElse(pendingDeltas.remove(view.id()), List.of());
-        if (previous == null) {
+        List<Column> columns = previousColumns.put(view.id(), view.columns());
+        // A replacement with other columns ends the feeds.
+        if (previous == null || columns == null || !Column.haveSameWords(columns, view.columns())) {
             return true;
         }
         // previous + insertions = current + retractions

@@ -12,6 +12,7 @@ import dev.lockstep.dataflow.LocalEngine;
 import dev.lockstep.dataflow.ShardConfiguration;
 import dev.lockstep.dataflow.output.StepOutput;
 import dev.lockstep.expression.text.TextOutput;
+import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.query.EmbeddedBackend;
 import dev.lockstep.query.RowCursor;
 import dev.lockstep.query.SqlSession;
@@ -70,6 +71,10 @@ public final class LockstepDatabase implements SqlDatabase {
     /** Returns the latest timestamp as an instant, which is the value of {@code now()}. */
     public Instant getTime() {
         return Instant.ofEpochMilli(backend.getTimestamp());
+    }
+
+    public Catalog getCatalog() {
+        return backend.getCachedCatalog();
     }
 
     public void advanceTime(long millis) {

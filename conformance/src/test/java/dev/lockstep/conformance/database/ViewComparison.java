@@ -4,9 +4,13 @@ import dev.lockstep.conformance.database.QueryResult.Failed;
 import dev.lockstep.conformance.database.QueryResult.Succeeded;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.dataflow.ShardConfiguration;
+import dev.lockstep.plan.catalog.CatalogRelation;
+import dev.lockstep.plan.catalog.CatalogView;
 import dev.lockstep.sql.parser.SqlParser;
+import dev.lockstep.sql.query.ViewText;
 import dev.lockstep.sql.syntax.QuerySyntax.OrderedQuery;
 import dev.lockstep.sql.syntax.StatementSyntax.QueryStatement;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -161,6 +165,34 @@ public final class ViewComparison implements AutoCloseable {
         postgres.setTime(lockstep.getTime());
         queriesByViewName.forEach((name, query) ->
                 compareResults(query, queryExpectedResult(query), lockstep.readView(name), name + " " + stepName));
+    }
+
+    /** Compares the columns and rows of a table or view. A view's displayed definition must yield them too. */
+    public void compareRelation(String name, String stepName) {
+        String query = "SELECT * FROM " + name;
+        QueryResult expected = postgres.query(query);
+        CatalogRelation relation = lockstep.getCatalog().getRelation(name);
+        List<QueryResult> results = new ArrayList<>();
+        if (relation instanceof CatalogView view) {
+            results.add(lockstep.query(ViewText.formatDefinition(view, lockstep.getCatalog())));
+        }
+        results.add(
+                relation instanceof CatalogView view && view.materialized()
+                        ? lockstep.readView(name)
+                        : lockstep.query(query));
+        for (QueryResult actual : results) {
+            compareResults(query, expected, actual, stepName);
+            if (expected instanceof Succeeded expectedRows
+                    && actual instanceof Succeeded actualRows
+                    && !expectedRows.names().equals(actualRows.names())) {
+                mismatchesByQuery.putIfAbsent(
+                        query,
+                        new Mismatch(
+                                query,
+                                "%s: expected names %s, actual %s"
+                                        .formatted(stepName, expectedRows.names(), actualRows.names())));
+            }
+        }
     }
 
     /** Runs every view's query as an ad hoc SELECT. */

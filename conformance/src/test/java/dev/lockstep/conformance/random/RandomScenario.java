@@ -62,7 +62,7 @@ final class RandomScenario {
             failures.add(name + " " + Throwables.getStackTraceAsString(exception));
         }
         if (!failures.isEmpty()) {
-            writeTranscript();
+            writeTranscript(name, transcript);
         }
         return new Outcome(failures, nonemptyQueryCount, backfillTransactionCount);
     }
@@ -124,7 +124,7 @@ final class RandomScenario {
         comparison.execute(script);
     }
 
-    private void writeTranscript() {
+    static void writeTranscript(String name, CharSequence transcript) {
         try {
             Files.writeString(Path.of("target", name + ".sql"), transcript);
         } catch (IOException exception) {

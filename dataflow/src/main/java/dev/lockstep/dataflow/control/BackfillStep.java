@@ -14,6 +14,9 @@ import dev.lockstep.core.ByteWriter;
 public record BackfillStep(long startTimestamp, int phase, int rowCount, double progress) {
     public static final int SCANNING = -1;
 
+    /** Keeps a prepared plan up to date until a catalog adopts it. */
+    public static final int PREPARED = Integer.MAX_VALUE - 1;
+
     /** Makes the views active at the end of the timestamp, however much work is left on any shard. */
     public static final int ACTIVATION = Integer.MAX_VALUE;
 

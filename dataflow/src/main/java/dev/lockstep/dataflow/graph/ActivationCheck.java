@@ -16,7 +16,7 @@ import java.util.TreeSet;
  * only if both plans hold the same rows; the partial rows of a view in error depend on its plan.
  *
  * <p>Only the sum of all shards' counts tells whether a view is in error, so an activation has one more stage, in which shard 0
- * receives them.
+ * receives them. That stage also exchanges the rows of a {@link Replacement}.
  */
 public final class ActivationCheck {
     private static final int COORDINATOR_INDEX = 0;
@@ -54,6 +54,11 @@ public final class ActivationCheck {
             replannedViewIds.addAll(sink.getViewIds());
         }
         replannedViewIds.removeIf(viewId -> plans.getActiveGraph().getPlan().findSink(viewId) == null);
+        Replacement replacement = plans.findReplacement();
+        if (replacement != null) {
+            replacement.getPreparedPlan().replacedViewIds().forEach(replannedViewIds::remove);
+            replacement.sendRows(outbox);
+        }
         List<ViewError> ownErrors = ViewErrors.listErrors(plans.listOperators(), shard.errors(), _ -> true).stream()
                 .filter(error -> replannedViewIds.contains(error.viewId()))
                 .toList();

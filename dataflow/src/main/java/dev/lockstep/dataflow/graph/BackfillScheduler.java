@@ -37,6 +37,7 @@ public final class BackfillScheduler {
     private boolean isLogged;
     private boolean isFirstTimestamp;
     private boolean isPaused;
+    private boolean isBackfilled;
     private int pacedPhase = BackfillStep.SCANNING;
     private long startNanos;
 
@@ -73,13 +74,17 @@ public final class BackfillScheduler {
         }
         immediateRowCount =
                 semantics.hasRevision(3) && backfill.hasExpensiveCalls() ? 0 : maxRowCount / IMMEDIATE_DIVISOR;
-        if (startTimestamp != timestamp || plans.isRebuilding()) {
+        Replacement replacement = plans.findReplacement();
+        if (startTimestamp != timestamp || plans.isRebuilding() || replacement != null) {
             sourceRowCount = Integer.MAX_VALUE;
         } else {
             sourceRowCount = semantics.hasRevision(3) ? backfill.getTableRowCount() : backfill.getRowCount();
         }
         int nextPhase;
-        if (isLogged) {
+        if (replacement != null && replacement.isAdopted()) {
+            step = new BackfillStep(startTimestamp, BackfillStep.ACTIVATION, maxRowCount, 1);
+            nextPhase = backfill.planStep(step);
+        } else if (isLogged) {
             if (sourceRowCount <= immediateRowCount) {
                 backfill.planAllRows();
             }
@@ -89,8 +94,12 @@ public final class BackfillScheduler {
         } else {
             nextPhase = backfill.planScans(maxRowCount, false) ? BackfillStep.ACTIVATION : BackfillStep.SCANNING;
         }
-        BackfillStep next =
-                new BackfillStep(startTimestamp, nextPhase, getPacer().getRowCount(), backfill.getProgress());
+        isBackfilled = nextPhase == BackfillStep.ACTIVATION;
+        BackfillStep next = new BackfillStep(
+                startTimestamp,
+                replacement != null && isBackfilled ? BackfillStep.PREPARED : nextPhase,
+                getPacer().getRowCount(),
+                backfill.getProgress());
         if (shardIndex == COORDINATOR_INDEX) {
             proposal = next;
         } else {
@@ -136,6 +145,10 @@ public final class BackfillScheduler {
 
     /** Activates the views if that is this timestamp's step, and otherwise measures the step. */
     public void finishStep() {
+        Replacement replacement = plans.findReplacement();
+        if (replacement != null && isBackfilled && !replacement.isAdopted()) {
+            replacement.scanViews();
+        }
         Backfill backfill = plans.findBackfill();
         if (step == null || backfill == null) {
             return;

@@ -147,7 +147,10 @@ public final class FailureProposer {
             if (isUnused || stopped.contains(operator)) {
                 stopped.add(operator);
                 stateNames.add(operator.getContext().getStateName());
-                viewIds.addAll(ViewErrors.listViewIds(node));
+                viewIds.addAll(
+                        plans.isPreparedOperator(operator)
+                                ? List.of(Replacement.FAILURE_ID)
+                                : ViewErrors.listViewIds(node));
             } else {
                 neededFingerprints.add(node.fingerprint());
             }

@@ -66,7 +66,9 @@ public final class FailureTracker {
                 if (failure.stateNames().contains(operator.getContext().getStateName())) {
                     operator.fail(failure.cause());
                 }
-                if (failure.cause().equals(operator.getFailure()) && !isSparedSink(failure, operator)) {
+                if (failure.cause().equals(operator.getFailure())
+                        && !isSparedSink(failure, operator)
+                        && !plans.isPreparedOperator(operator)) {
                     ViewErrors.listViewIds(operator.getContext().getNode())
                             .forEach(viewId -> addView(viewId, failure.getCause(viewId)));
                 }

@@ -5,9 +5,12 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import dev.lockstep.core.Batch;
+import dev.lockstep.core.Pools;
 import dev.lockstep.dataflow.control.ControlState;
 import dev.lockstep.dataflow.control.FailureCause;
+import dev.lockstep.dataflow.control.PreparationStatus;
 import dev.lockstep.dataflow.exchange.Outboxes;
 import dev.lockstep.dataflow.exchange.PackedRun;
 import dev.lockstep.dataflow.read.ShardReader;
@@ -21,6 +24,7 @@ import dev.lockstep.dataflow.table.TableDelta;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogArchive;
 import dev.lockstep.plan.catalog.CatalogView;
+import dev.lockstep.plan.catalog.PreparedPlan;
 import dev.lockstep.plan.physical.PhysicalNode;
 import dev.lockstep.plan.physical.PhysicalPlan;
 import dev.lockstep.state.RowTable;
@@ -43,6 +47,8 @@ import org.jspecify.annotations.Nullable;
  * catalog's tables exist at once; its views become active when their backfill has ended on every shard. A later catalog
  * with another plan restarts the backfill, and so does a logged failure. Operators that feed only failed views do
  * not exist, until a catalog gives such a view a new creation version.
+ *
+ * <p>While no other plan is pending, the catalog's {@link PreparedPlan} is, in the default pool. It is backfilled, and then waits for a catalog that adopts it.
  */
 public final class PlanManager {
     /** Bounds the memory of dropped operators under frequent DDL. Reads that need older ones use the feed history. */
@@ -62,6 +68,10 @@ public final class PlanManager {
     private final Graph active = new Graph(PhysicalPlan.EMPTY, new TreeMap<>(), Set.of(), false);
     private final Map<Integer, FailureCause> failedViews = new TreeMap<>();
     private @Nullable Pending pending;
+
+    /** Present while the pending plan is a prepared one. */
+    private @Nullable Replacement replacement;
+
     private long backfillTimestamp;
     private long retiredWeight;
 
@@ -138,6 +148,33 @@ public final class PlanManager {
         return pending == null ? null : pending.backfill();
     }
 
+    public @Nullable Replacement findReplacement() {
+        return replacement;
+    }
+
+    /** Returns whether {@code operator} belongs to a prepared plan that no catalog has adopted, so that no view depends on it. */
+    boolean isPreparedOperator(StreamOperator operator) {
+        return replacement != null
+                && !replacement.isAdopted()
+                && operator.equals(getGraphs()
+                        .getLast()
+                        .getOperators()
+                        .get(operator.getContext().getNode().id()));
+    }
+
+    /** Returns how far the catalog's prepared plan is. */
+    public PreparationStatus getPreparationStatus() {
+        PreparedPlan prepared = getLatestCatalog().findPreparedPlan();
+        if (prepared == null) {
+            return PreparationStatus.NONE;
+        }
+        FailureCause failure = findFailure(prepared);
+        boolean isReady = replacement != null
+                && replacement.isReady()
+                && getGraphs().getLast().getOperators().values().stream().noneMatch(StreamOperator::hasFailed);
+        return new PreparationStatus(prepared.version(), isReady, failure == null ? "" : failure.message());
+    }
+
     public boolean isBackfilling() {
         return pending != null;
     }
@@ -152,7 +189,76 @@ public final class PlanManager {
 
     /** Starts the change to a catalog, and completes it at once if its plan has no new operator. */
     public void beginChange(Catalog catalog) {
-        tables.setCatalogs(List.of(activeCatalog, catalog));
+        tables.setCatalogs(List.of(activeCatalog, catalog.withPreparedTables()));
+        PreparedPlan prepared = getLatestCatalog().findPreparedPlan();
+        PreparedPlan nextPrepared = catalog.findPreparedPlan();
+        if (Pools.isDefault(pool)
+                && prepared != null
+                && nextPrepared == null
+                && prepared.plan().equals(catalog.getPhysicalPlan(pool))) {
+            adoptPreparedPlan(prepared, catalog);
+        } else if (replacement != null
+                && nextPrepared != null
+                && nextPrepared.version() == replacement.getPreparedPlan().version()) {
+            // The catalog keeps a prepared plan only while its own plan stays.
+            setPendingCatalog(catalog);
+            activeCatalog = catalog;
+            tables.setCatalogs(List.of(catalog.withPreparedTables()));
+        } else {
+            beginBackfill(catalog);
+        }
+    }
+
+    /** Starts to backfill the catalog's prepared plan, unless it has failed or another backfill runs. It must precede each step's stages. */
+    public void beginPreparation() {
+        PreparedPlan prepared = activeCatalog.findPreparedPlan();
+        if (pending == null && prepared != null && Pools.isDefault(pool) && findFailure(prepared) == null) {
+            startReplacement(
+                    prepared,
+                    activeCatalog,
+                    Sets.intersection(failedViews.keySet(), Set.copyOf(prepared.replacedViewIds()))
+                            .immutableCopy());
+        }
+    }
+
+    private @Nullable FailureCause findFailure(PreparedPlan prepared) {
+        FailureCause cause = failedViews.get(Replacement.FAILURE_ID);
+        return cause != null && cause.catalogVersion() >= prepared.version() ? cause : null;
+    }
+
+    /** Makes this timestamp activate the plan. It does the whole backfill if that has been restarted since the gateway saw its end. */
+    private void adoptPreparedPlan(PreparedPlan prepared, Catalog catalog) {
+        Set<Integer> rebuiltViewIds = listRebuiltViewIds(catalog);
+        if (replacement == null || !requireNonNull(pending).rebuiltViewIds().equals(rebuiltViewIds)) {
+            startReplacement(prepared, catalog, rebuiltViewIds);
+        }
+        setPendingCatalog(catalog);
+        requireNonNull(replacement).adoptPlan(activeCatalog, catalog);
+    }
+
+    private void startReplacement(PreparedPlan prepared, Catalog catalog, Set<Integer> rebuiltViewIds) {
+        Pending started = startBackfill(catalog, prepared.plan(), rebuiltViewIds);
+        replacement = new Replacement(
+                prepared, started.change(), active, started.backfill().getGraph(), shard);
+    }
+
+    private Pending startBackfill(Catalog catalog, PhysicalPlan plan, Set<Integer> rebuiltViewIds) {
+        abandonBackfill();
+        PlanChange change = createChange(plan, rebuiltViewIds);
+        pending = new Pending(catalog, rebuiltViewIds, change, new Backfill(change, factory, tables, shard));
+        backfillTimestamp = shard.store().getTimestamp();
+        return pending;
+    }
+
+    private void setPendingCatalog(Catalog catalog) {
+        Pending previous = requireNonNull(pending);
+        pending = new Pending(catalog, previous.rebuiltViewIds(), previous.change(), previous.backfill());
+    }
+
+    private void beginBackfill(Catalog catalog) {
+        if (replacement != null) {
+            abandonBackfill();
+        }
         Map<Integer, FailureCause> redefinedViews = listRedefinedViews(catalog);
         if (!redefinedViews.isEmpty()) {
             removeViews(redefinedViews);
@@ -161,14 +267,11 @@ public final class PlanManager {
         if (pending != null
                 && pending.rebuiltViewIds().equals(rebuiltViewIds)
                 && pending.catalog().getPhysicalPlan(pool).equals(catalog.getPhysicalPlan(pool))) {
-            pending = new Pending(catalog, rebuiltViewIds, pending.change(), pending.backfill());
+            setPendingCatalog(catalog);
             return;
         }
-        abandonBackfill();
-        PlanChange change = createChange(catalog, rebuiltViewIds);
-        Backfill backfill = new Backfill(change, factory, tables, shard);
-        pending = new Pending(catalog, rebuiltViewIds, change, backfill);
-        backfillTimestamp = shard.store().getTimestamp();
+        Backfill backfill = startBackfill(catalog, catalog.getPhysicalPlan(pool), rebuiltViewIds)
+                .backfill();
         if (backfill.getGraph().getOperators().isEmpty()) {
             switchPlan();
         }
@@ -195,6 +298,7 @@ public final class PlanManager {
     }
 
     public void pushTableDelta(TableDelta delta) {
+        tables.getTable(delta.getTableId()).recordNulls(delta.getRows());
         TableFeed feed = active.getFeeds().get(delta.getTableId());
         if (feed != null) {
             feed.pushToJoins(delta, shard.scratch());
@@ -225,6 +329,7 @@ public final class PlanManager {
     public void switchPlan() {
         Pending next = requireNonNull(pending);
         pending = null;
+        closeReplacement();
         next.backfill().disconnect();
         Map<String, StreamOperator> unused = new LinkedHashMap<>();
         for (StreamOperator operator : Iterables.concat(
@@ -234,11 +339,14 @@ public final class PlanManager {
         }
         next.change().listDroppedViewIds().forEach(reader::removeView);
         connectPlan(next.catalog(), next.change(), node -> requireNonNull(unused.remove(node.fingerprint())));
-        tables.setCatalogs(List.of(activeCatalog));
+        tables.setCatalogs(List.of(activeCatalog.withPreparedTables()));
         unused.values().forEach(this::dropOperator);
         failedViews.keySet().removeAll(next.rebuiltViewIds());
         next.rebuiltViewIds().forEach(this::registerRebuiltView);
         for (int viewId : List.copyOf(failedViews.keySet())) {
+            if (viewId == Replacement.FAILURE_ID && activeCatalog.findPreparedPlan() != null) {
+                continue;
+            }
             if (active.getPlan().findSink(viewId) == null) {
                 failedViews.remove(viewId);
                 reader.removeView(viewId);
@@ -279,21 +387,23 @@ public final class PlanManager {
     public void restoreState(PlanState state, boolean isRescaled) {
         Catalog pendingCatalog = state.pendingCatalog();
         List<Catalog> catalogs = pendingCatalog == null
-                ? List.of(state.activeCatalog())
-                : List.of(state.activeCatalog(), pendingCatalog);
+                ? List.of(state.activeCatalog().withPreparedTables())
+                : List.of(state.activeCatalog(), pendingCatalog.withPreparedTables());
         tables.setCatalogs(catalogs);
         PhysicalPlan plan = state.activeCatalog().getPhysicalPlan(pool);
         failedViews.putAll(state.control().failedViews());
         connectPlan(
                 state.activeCatalog(),
-                createChange(state.activeCatalog(), Set.of()),
+                createChange(plan, Set.of()),
                 node -> factory.createOperator(plan, node, node.fingerprint()));
         failedViews.keySet().forEach(this::registerEmptyView);
         if (pendingCatalog != null) {
             beginChange(pendingCatalog);
+            beginPreparation();
             if (isRescaled) {
                 abandonBackfill();
                 beginChange(pendingCatalog);
+                beginPreparation();
             } else if (!state.isSeed()) {
                 requireNonNull(pending).backfill().restoreCursors(state.cursors());
             }
@@ -344,7 +454,7 @@ public final class PlanManager {
     private void removeViews(Map<Integer, FailureCause> views) {
         abandonBackfill();
         failedViews.putAll(views);
-        PlanChange change = createChange(activeCatalog, Set.of());
+        PlanChange change = createChange(activeCatalog.getPhysicalPlan(pool), Set.of());
         change.listUnusedOperators().forEach(this::dropOperator);
         change.applyToGraph(node -> {
             throw new IllegalStateException("nodeId=%d has no operator".formatted(node.id()));
@@ -352,10 +462,10 @@ public final class PlanManager {
         views.keySet().forEach(this::registerEmptyView);
     }
 
-    private PlanChange createChange(Catalog catalog, Set<Integer> rebuiltViewIds) {
+    private PlanChange createChange(PhysicalPlan plan, Set<Integer> rebuiltViewIds) {
         return new PlanChange(
                 active,
-                catalog.getPhysicalPlan(pool),
+                plan,
                 failedViews.isEmpty()
                         ? null
                         : viewId -> !failedViews.containsKey(viewId) || rebuiltViewIds.contains(viewId));
@@ -402,7 +512,15 @@ public final class PlanManager {
         }
     }
 
+    private void closeReplacement() {
+        if (replacement != null) {
+            replacement.close();
+            replacement = null;
+        }
+    }
+
     private void abandonBackfill() {
+        closeReplacement();
         if (pending != null) {
             pending.backfill().disconnect();
             pending.backfill().getGraph().getOperators().values().forEach(this::dropOperator);

@@ -1,7 +1,5 @@
 package dev.lockstep.dataflow.read;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.ErrorCode;
@@ -14,7 +12,6 @@ import dev.lockstep.dataflow.table.BaseTables;
 import dev.lockstep.dataflow.table.DeletedMissedUpdates;
 import dev.lockstep.dataflow.table.KeyedTable;
 import dev.lockstep.dataflow.table.KeylessTable;
-import dev.lockstep.dataflow.table.TableDelta;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.expression.ScalarFunction;
@@ -398,28 +395,10 @@ public final class ShardReader {
     /** Adds all rows or none. One row, or rows without a limit, are added whatever it costs to derive them. */
     private static boolean tryAddStoredRows(ViewSource source, Batch rows, long maxAddedBytes, PageBuilder page) {
         if (rows.getRowCount() <= 1 || maxAddedBytes == Long.MAX_VALUE) {
-            return page.tryAddRows(deriveRows(source, rows), Long.MAX_VALUE);
+            return page.tryAddRows(source.deriveRows(rows), Long.MAX_VALUE);
         }
-        Batch derived = page.tryCall(() -> deriveRows(source, rows));
+        Batch derived = page.tryCall(() -> source.deriveRows(rows));
         return derived != null && page.tryAddRows(derived, maxAddedBytes);
-    }
-
-    private static Batch deriveRows(ViewSource source, Batch rows) {
-        if (rows.getRowCount() <= TableDelta.MAX_ROW_COUNT) {
-            return source.toViewRows().apply(rows);
-        }
-        Batch chunk = new Batch(rows.getColumnCount());
-        Batch derived = null;
-        for (int row = 0; row < rows.getRowCount(); row++) {
-            chunk.appendRow(rows, row, 1);
-            if (chunk.getRowCount() == TableDelta.MAX_ROW_COUNT || row == rows.getRowCount() - 1) {
-                Batch part = source.toViewRows().apply(chunk);
-                derived = derived != null ? derived : new Batch(part.getColumnCount());
-                derived.appendAll(part);
-                chunk.clear();
-            }
-        }
-        return requireNonNull(derived);
     }
 
     private void discardHistory(NavigableMap<Long, ?> valueByTimestamp) {

@@ -1,6 +1,9 @@
 package dev.lockstep.dataflow.read;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.lockstep.core.Batch;
+import dev.lockstep.dataflow.table.TableDelta;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.state.RowTable;
 import java.util.List;
@@ -14,4 +17,23 @@ import java.util.function.UnaryOperator;
  * @param toViewRows maps a chunk of stored rows, which it may modify, to weighted rows of the view; the result needs
  *     to stay valid only until the next call
  */
-public record ViewSource(RowTable table, List<Expression> keyPrefix, UnaryOperator<Batch> toViewRows) {}
+public record ViewSource(RowTable table, List<Expression> keyPrefix, UnaryOperator<Batch> toViewRows) {
+    /** Like {@link #toViewRows}, for any number of stored rows. */
+    public Batch deriveRows(Batch rows) {
+        if (rows.getRowCount() <= TableDelta.MAX_ROW_COUNT) {
+            return toViewRows.apply(rows);
+        }
+        Batch chunk = new Batch(rows.getColumnCount());
+        Batch derived = null;
+        for (int row = 0; row < rows.getRowCount(); row++) {
+            chunk.appendRow(rows, row, 1);
+            if (chunk.getRowCount() == TableDelta.MAX_ROW_COUNT || row == rows.getRowCount() - 1) {
+                Batch part = toViewRows.apply(chunk);
+                derived = derived != null ? derived : new Batch(part.getColumnCount());
+                derived.appendAll(part);
+                chunk.clear();
+            }
+        }
+        return requireNonNull(derived);
+    }
+}

@@ -23,7 +23,9 @@ import dev.lockstep.plan.physical.Distribution;
 import dev.lockstep.plan.physical.Operator;
 import dev.lockstep.plan.physical.PhysicalNode;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +48,7 @@ public final class SinkOperator extends StreamOperator implements ViewMapper.Rec
 
     private boolean isPublishing;
     private @Nullable Consumer<Batch> collector;
+    private final Map<Integer, Consumer<Batch>> observersByRoute = new HashMap<>(0);
 
     /** @param storesRows whether the views are read later, which the result of an ad hoc query is not */
     public SinkOperator(OperatorContext context, Operator.Sink sink, DeltaCodec codec, boolean storesRows) {
@@ -130,7 +133,12 @@ public final class SinkOperator extends StreamOperator implements ViewMapper.Rec
         writer.takeDeltas(hasFailed() ? new ArrayList<>() : deltas);
     }
 
-    private ViewSource createSource(int route, StreamOperator input) {
+    /** Passes each chunk of one view's consolidated delta to {@code observer}, or to none if that is null. */
+    void setObserver(int route, @Nullable Consumer<Batch> observer) {
+        observersByRoute.compute(route, (_, _) -> observer);
+    }
+
+    ViewSource createSource(int route, StreamOperator input) {
         if (!sink.readsInputState()) {
             return storedViews.get(route).createSource();
         }
@@ -209,6 +217,9 @@ public final class SinkOperator extends StreamOperator implements ViewMapper.Rec
                 scratch.release(mark);
             }
         }
+        if (!observersByRoute.isEmpty()) {
+            notifyObservers(routedRows, sortedRows, ends);
+        }
         if (collector != null) {
             collector.accept(Batches.projectColumns(routedRows, viewColumns));
         } else if (isPublishing) {
@@ -218,7 +229,7 @@ public final class SinkOperator extends StreamOperator implements ViewMapper.Rec
 
     /** Like {@link #publishRows}, for updates whose route is unchanged. */
     private void publishUpdates(UpdateBatch routed) {
-        if (collector != null) {
+        if (collector != null || !observersByRoute.isEmpty()) {
             routed.forEachChunk(scratch, this::publishRows);
             return;
         }
@@ -236,6 +247,18 @@ public final class SinkOperator extends StreamOperator implements ViewMapper.Rec
         if (isPublishing) {
             writer.addUpdates(sorted.projectColumns(viewColumns), ends);
         }
+    }
+
+    private void notifyObservers(Batch routedRows, int[] sortedRows, int[] ends) {
+        observersByRoute.forEach((route, observer) -> {
+            int from = route == 0 ? 0 : ends[route - 1];
+            if (from < ends[route]) {
+                long mark = scratch.getMark();
+                observer.accept(scratch.gatherRows(
+                        Batches.projectColumns(routedRows, viewColumns), sortedRows, from, ends[route] - from));
+                scratch.release(mark);
+            }
+        });
     }
 
     /** Returns the row indexes ordered by route, and sets {@code ends} to the end of each route's. */

@@ -1,5 +1,6 @@
 package dev.lockstep.dataflow.table;
 
+import com.google.common.primitives.Longs;
 import dev.lockstep.change.ChangeList;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.ErrorCode;
@@ -16,6 +17,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,8 +33,13 @@ public abstract sealed class BaseTable permits KeyedTable, KeylessTable {
 
     final StateStore store;
 
-    private final TableDefinition definition;
+    private TableDefinition definition;
+
+    /** The values of the columns that an insert omits. The input of an ALTER TABLE's timestamp precedes it, and so has the earlier ones. */
     private List<Expression> defaults = List.of();
+
+    private List<Expression> declaredDefaults = List.of();
+    private long[] nullTimestamps = {};
     private @Nullable TableRetention retention;
 
     /** Derived from the rows when it is first needed, so it is not part of a checkpoint. */
@@ -49,6 +57,22 @@ public abstract sealed class BaseTable permits KeyedTable, KeylessTable {
 
     public final TableDefinition getDefinition() {
         return definition;
+    }
+
+    /** Returns for each column a timestamp after which no row with NULL in it has changed. */
+    public final List<Long> listNullTimestamps() {
+        return List.copyOf(Longs.asList(nullTimestamps));
+    }
+
+    /** Must see each of the table's deltas. */
+    public final void recordNulls(Batch delta) {
+        for (int column = 0; column < nullTimestamps.length; column++) {
+            if (nullTimestamps[column] != store.getTimestamp()
+                    && definition.columns().get(column).nullable()
+                    && Words.containsNullOrError(delta.getColumn(column), delta.getRowCount())) {
+                nullTimestamps[column] = store.getTimestamp();
+            }
+        }
     }
 
     public abstract long getRowCount();
@@ -106,8 +130,44 @@ public abstract sealed class BaseTable permits KeyedTable, KeylessTable {
         }
     }
 
-    final void setCatalogTable(CatalogTable table) {
+    /** Adapts the rows to the current definition, whose columns after those of {@code previous} are new. */
+    abstract void alterColumns(TableDefinition previous, CatalogTable table);
+
+    final List<Expression> getDefaults() {
+        return defaults;
+    }
+
+    /** Returns the words of the initial values of the added columns from {@code firstColumn} on. */
+    final long[] evaluateInitialValues(CatalogTable table, int firstColumn) {
+        return IntStream.range(firstColumn, table.columns().size())
+                .mapToLong(column -> Evaluator.evaluateConstant(table.getInitialValue(column), store.getPool()))
+                .toArray();
+    }
+
+    /** Must follow the changes of the timestamp of {@link #setCatalogTable}. */
+    final void adoptDefaults(CatalogTable table) {
         defaults = table.defaults();
+        declaredDefaults = table.declaredDefaults();
+    }
+
+    final void setCatalogTable(CatalogTable table) {
+        int knownCount = nullTimestamps.length;
+        nullTimestamps = Arrays.copyOf(nullTimestamps, table.columns().size());
+        Arrays.fill(nullTimestamps, knownCount, nullTimestamps.length, store.getTimestamp());
+        if (defaults.isEmpty() || declaredDefaults.equals(table.declaredDefaults())) {
+            adoptDefaults(table);
+        } else {
+            defaults = Stream.concat(
+                            defaults.stream(),
+                            IntStream.range(defaults.size(), table.columns().size())
+                                    .mapToObj(table::getInitialValue))
+                    .toList();
+        }
+        if (!definition.equals(table.definition())) {
+            TableDefinition previous = definition;
+            definition = table.definition();
+            alterColumns(previous, table);
+        }
         TableRetention newRetention = table.retention();
         if (!Objects.equals(retention, newRetention)) {
             retention = newRetention;

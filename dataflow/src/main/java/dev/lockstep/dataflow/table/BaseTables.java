@@ -7,14 +7,18 @@ import dev.lockstep.change.StatementChanges;
 import dev.lockstep.change.StatementHeader;
 import dev.lockstep.core.ByteReader;
 import dev.lockstep.core.ByteWriter;
+import dev.lockstep.core.Column;
 import dev.lockstep.core.ColumnCodec;
+import dev.lockstep.core.DataType;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.core.ValuePool;
+import dev.lockstep.expression.Expression;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.state.BlockCodec;
+import dev.lockstep.state.RowTable;
 import dev.lockstep.state.StateStore;
 import dev.lockstep.state.memory.MemoryBudget;
 import java.util.ArrayList;
@@ -56,6 +60,10 @@ public final class BaseTables {
     private final NavigableMap<Integer, BaseTable> tables = new TreeMap<>();
 
     private final NavigableMap<Integer, BaseTable> expiringTables = new TreeMap<>();
+
+    /** The tables whose definition has changed at the current timestamp. */
+    private final Map<Integer, CatalogTable> alteredTables = new TreeMap<>();
+
     private final TableBuffers tableBuffers = new TableBuffers();
     private final StepBuffers buffers;
     private final Map<Integer, Long> creationTimestamps = new HashMap<>();
@@ -68,6 +76,7 @@ public final class BaseTables {
     private ChangeList pending = new ChangeList();
     private final List<Share> shares = new ArrayList<>();
     private ByteWriter ownShares = new ByteWriter();
+    private boolean hasAddedColumns;
     private List<Catalog> lastCatalogs = List.of(Catalog.EMPTY);
 
     /** This shard's changes of one segment, which {@code loader} appends to {@link #pending}. */
@@ -83,7 +92,7 @@ public final class BaseTables {
         this.shardCount = shardCount;
         buffers = new StepBuffers(store.getBufferHeap());
         missedUpdates = new MissedUpdates(store);
-        router = new ChangeRouter(shardCount, tables::get);
+        router = new ChangeRouter(shardCount, tables::get, store::getTimestamp);
         tables.put(TableDefinition.MISSED_UPDATES.id(), missedUpdates.getTable());
     }
 
@@ -97,14 +106,14 @@ public final class BaseTables {
             Catalog catalog =
                     catalogs.getLast().findRelation(tableId) == null ? catalogs.getFirst() : catalogs.getLast();
             if (catalog.findRelation(tableId) instanceof CatalogTable stored) {
-                BaseTable opened = tables.computeIfAbsent(tableId, _ -> createTable(stored.definition()));
-                opened.setCatalogTable(stored);
+                BaseTable opened = openTable(extendToStoredColumns(stored));
                 if (stored.retention() != null) {
                     expiringTables.put(tableId, opened);
                 }
                 continue;
             }
             BaseTable table = Objects.requireNonNull(tables.remove(tableId));
+            alteredTables.remove(tableId);
             table.discardExpiryQueue();
             tableBuffers.releaseBuffers(table);
             table.drop();
@@ -157,7 +166,7 @@ public final class BaseTables {
      * @param writerByShard is asked only for other shards that get any changes
      */
     public void route(long order, ChangeSegment segment, int skipCount, IntFunction<ByteWriter> writerByShard) {
-        if (shardCount == 1 && skipCount == 0 && buffers.tryRetainOnHeap(segment.getSizeBytes())) {
+        if (shardCount == 1 && skipCount == 0 && !hasAddedColumns && buffers.tryRetainOnHeap(segment.getSizeBytes())) {
             shares.add(new Share(order, segment.hasPermanentOverflows(), () -> segment.appendTo(pending, codec, pool)));
             return;
         }
@@ -208,6 +217,12 @@ public final class BaseTables {
         ApplyContext context = new ApplyContext(store.getTimestamp(), consumer, missedUpdates, false);
         missedUpdates.deleteOldRows(context);
         forgetDroppedTables();
+        for (int tableId : alteredTables.keySet()) {
+            if (tables.get(tableId) instanceof KeyedTable table) {
+                table.resolveOverflows(context);
+                tableBuffers.recordWrite(table);
+            }
+        }
         receive(readOwnShares());
         shares.sort(Comparator.comparingLong(Share::order));
         for (Share share : shares) {
@@ -228,6 +243,8 @@ public final class BaseTables {
         if (pending.getChangeCount() > 0) {
             applyPending(context);
         }
+        alteredTables.forEach((tableId, table) -> getTable(tableId).adoptDefaults(table));
+        alteredTables.clear();
         for (BaseTable table : expiringTables.values()) {
             table.expireRows(context);
             tableBuffers.recordWrite(table);
@@ -249,17 +266,43 @@ public final class BaseTables {
         while (!droppedTables.isEmpty() && droppedTables.firstEntry().getValue().timestamp() < store.getDropHorizon()) {
             Map.Entry<Integer, DroppedTable> expired = droppedTables.pollFirstEntry();
             creationTimestamps.remove(expired.getKey());
-            if (expired.getValue().table() instanceof KeyedTable keyedTable) {
-                keyedTable.freePaddings();
+            switch (expired.getValue().table()) {
+                case KeyedTable table -> table.freePaddings();
+                case KeylessTable table -> table.releaseInitialWords();
             }
         }
     }
 
-    private BaseTable createTable(TableDefinition definition) {
-        creationTimestamps.put(definition.id(), store.getTimestamp());
-        return definition.hasPrimaryKey()
-                ? new KeyedTable(store, definition)
-                : new KeylessTable(store, definition, chunkCodec);
+    private BaseTable openTable(CatalogTable stored) {
+        BaseTable table = tables.get(stored.id());
+        if (table == null) {
+            creationTimestamps.put(stored.id(), store.getTimestamp());
+            table = stored.definition().hasPrimaryKey()
+                    ? new KeyedTable(store, stored.definition())
+                    : new KeylessTable(store, stored, chunkCodec);
+            tables.put(stored.id(), table);
+        } else {
+            tableBuffers.releaseBuffers(table);
+            alteredTables.put(stored.id(), stored);
+        }
+        table.setCatalogTable(stored);
+        hasAddedColumns |= !stored.evolution().initialValues().isEmpty();
+        return table;
+    }
+
+    /** A table that was altered and then dropped during a backfill has more columns than the active catalog knows. */
+    private CatalogTable extendToStoredColumns(CatalogTable table) {
+        BaseTable opened = tables.get(table.id());
+        RowTable restored = store.findTable(BaseTable.getStateName(table.id()));
+        int columnCount = Math.max(
+                opened == null ? 0 : opened.getDefinition().columns().size(),
+                restored == null ? 0 : restored.getLayout().getWidth());
+        Expression value = new Expression.Literal(null, DataType.TEXT);
+        CatalogTable extended = table;
+        while (extended.columns().size() < columnCount) {
+            extended = extended.withAddedColumn(new Column("", DataType.TEXT, true), value, value);
+        }
+        return extended;
     }
 
     /**

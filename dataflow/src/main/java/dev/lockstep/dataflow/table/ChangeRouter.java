@@ -9,10 +9,13 @@ import dev.lockstep.core.ColumnCodec;
 import dev.lockstep.core.Hashing;
 import dev.lockstep.core.LittleEndian;
 import dev.lockstep.core.ValuePool;
+import dev.lockstep.expression.Expression;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -29,15 +32,21 @@ final class ChangeRouter {
     private final ValuePool pool = ValuePool.createPassThrough();
 
     private final ColumnCodec codec = new ColumnCodec();
-    private final ChangeList source = new ChangeList();
+    private final ChangeList decoded = new ChangeList();
     private final IntFunction<@Nullable BaseTable> tableById;
+    private final LongSupplier timestamp;
     private final int shardCount;
     private final IntArrayList[] changeIndexesByShard;
     private final IntArrayList usedShards = new IntArrayList();
     private final ChangeList share = new ChangeList();
+
+    /** The changes of {@link #decoded}, in which each insert has all columns of its table. */
+    private ChangeList source = decoded;
+
     private int[][] shardsByGroup = {};
 
-    ChangeRouter(int shardCount, IntFunction<@Nullable BaseTable> tableById) {
+    ChangeRouter(int shardCount, IntFunction<@Nullable BaseTable> tableById, LongSupplier timestamp) {
+        this.timestamp = timestamp;
 
         this.shardCount = shardCount;
         this.tableById = tableById;
@@ -93,13 +102,20 @@ final class ChangeRouter {
     }
 
     private int[] decodeSegment(ChangeSegment segment, int homeShard) {
-        int[] transactionStarts = segment.appendTo(source, codec, pool);
+        int[] transactionStarts = segment.appendTo(decoded, codec, pool);
+        source = decoded.padInserts(this::getDefaults, timestamp.getAsLong(), pool);
         shardsByGroup = new int[source.getGroups().size()][];
         Arrays.setAll(shardsByGroup, index -> computeShards(source.getGroups().get(index), homeShard));
         return transactionStarts;
     }
 
+    private List<Expression> getDefaults(int tableId) {
+        BaseTable table = tableById.apply(tableId);
+        return table == null ? List.of() : table.getDefaults();
+    }
+
     private void releaseSegment() {
+        source = decoded;
         source.clear();
         pool.sweep();
     }

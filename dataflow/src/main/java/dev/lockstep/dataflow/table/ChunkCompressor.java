@@ -31,6 +31,9 @@ final class ChunkCompressor implements ChunkEncoder {
         long maximum = Words.NULL;
         boolean hasNull;
 
+        /** Whether a chunk lacks the column. */
+        boolean isIncomplete;
+
         void addWords(long[] words, int count) {
             for (int index = 0; index < count; index++) {
                 long word = words[index];
@@ -55,7 +58,10 @@ final class ChunkCompressor implements ChunkEncoder {
         writer.clear();
         writer.writeVarint(ChunkReader.PACKED_MARKER).writeVarint(rowCount);
         for (ColumnRange range : ranges) {
-            reader.readColumn(words, 0, true);
+            if (!reader.tryReadColumn(words, 0, true)) {
+                range.isIncomplete = true;
+                continue;
+            }
             range.addWords(words, rowCount);
             columnWriter.clear();
             codec.encodeColumn(words, 0, rowCount, pool, columnWriter);
@@ -71,7 +77,7 @@ final class ChunkCompressor implements ChunkEncoder {
         ColumnBounds.Builder builder = new ColumnBounds.Builder();
         IntStream.concat(Arrays.stream(timestampColumns), IntStream.range(0, ranges.length))
                 .distinct()
-                .filter(column -> Words.isInline(ranges[column].minimum))
+                .filter(column -> Words.isInline(ranges[column].minimum) && !ranges[column].isIncomplete)
                 .limit(MAX_BOUNDED_COLUMN_COUNT)
                 .forEach(column -> builder.addColumn(
                         column, ranges[column].minimum, ranges[column].maximum, ranges[column].hasNull));

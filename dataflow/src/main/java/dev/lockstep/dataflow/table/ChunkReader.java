@@ -32,8 +32,14 @@ final class ChunkReader {
         return rowCount;
     }
 
-    /** Writes the next column to {@code words} from {@code offset} on. Unless it {@code isNeeded}, NULLs may replace it. */
-    void readColumn(long[] words, int offset, boolean isNeeded) {
+    /**
+     * Writes the next column to {@code words} from {@code offset} on. Unless it {@code isNeeded}, NULLs may replace it. Returns false if
+     * the chunk has no further column, because it was written before that was added.
+     */
+    boolean tryReadColumn(long[] words, int offset, boolean isNeeded) {
+        if (!reader.hasRemaining()) {
+            return false;
+        }
         int length = isPacked ? reader.readVarintAsInt() : 0;
         if (isPacked && !isNeeded) {
             reader.skip(length);
@@ -41,5 +47,6 @@ final class ChunkReader {
         } else {
             codec.decodeColumn(reader, words, offset, rowCount, pool);
         }
+        return isPacked || reader.hasRemaining();
     }
 }

@@ -3,9 +3,12 @@ package dev.lockstep.dataflow.table;
 import com.google.common.primitives.Ints;
 import dev.lockstep.change.ChangeList;
 import dev.lockstep.core.Batch;
+import dev.lockstep.core.DataType;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Words;
+import dev.lockstep.expression.value.FixedPoint;
+import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.state.RowTable;
 import dev.lockstep.state.StateStore;
 import dev.lockstep.state.TableLayout;
@@ -23,14 +26,15 @@ import org.jspecify.annotations.Nullable;
 public final class KeyedTable extends BaseTable {
 
     private final RowTable rows;
-    private final int[] tableColumnByStored;
-    private final int[] storedColumnByTable;
+
     private final KeyNormalizer keyNormalizer;
     private final OverflowSums overflowSums;
 
     /** Covers the deleted keys, for reads of earlier timestamps, and the stored ones once {@link #hasStoredPaddings}. */
     private final KeyPaddings paddings;
 
+    private int[] tableColumnByStored = {};
+    private int[] storedColumnByTable = {};
     private boolean hasStoredPaddings;
     private @Nullable KeyedRowWriter writer;
     private @Nullable KeyedChangeApplier applier;
@@ -39,10 +43,7 @@ public final class KeyedTable extends BaseTable {
         super(store, definition);
         int[] key = Ints.toArray(definition.primaryKey());
         int columnCount = definition.columns().size();
-        IntStream others = IntStream.range(0, columnCount).filter(column -> !Ints.contains(key, column));
-        tableColumnByStored = Ints.concat(key, others.toArray());
-        storedColumnByTable = new int[columnCount];
-        Arrays.setAll(storedColumnByTable, column -> Ints.indexOf(tableColumnByStored, column));
+        mapColumns();
         TableLayout layout =
                 TableLayout.of(key.length, columnCount - key.length).withVersioning(true);
         rows = store.openTable(getStateName(definition.id()), key.length > 1 ? layout.withGroupWidth(1) : layout);
@@ -50,6 +51,39 @@ public final class KeyedTable extends BaseTable {
         keyNormalizer = new KeyNormalizer(definition);
         overflowSums = new OverflowSums(store, definition.id(), rows);
         paddings = new KeyPaddings(definition, store.getPool(), store::createWordArray);
+    }
+
+    private void mapColumns() {
+        int[] key = Ints.toArray(getDefinition().primaryKey());
+        int columnCount = getDefinition().columns().size();
+        IntStream others = IntStream.range(0, columnCount).filter(column -> !Ints.contains(key, column));
+        tableColumnByStored = Ints.concat(key, others.toArray());
+        storedColumnByTable = new int[columnCount];
+        Arrays.setAll(storedColumnByTable, column -> Ints.indexOf(tableColumnByStored, column));
+    }
+
+    @Override
+    void alterColumns(TableDefinition previous, CatalogTable table) {
+        if (table.columns().size() > previous.columns().size()) {
+            rows.addColumns(evaluateInitialValues(table, previous.columns().size()));
+            mapColumns();
+        }
+    }
+
+    /** Gives its exact sum to each overflowed cell whose column has become wide enough. */
+    void resolveOverflows(ApplyContext context) {
+        overflowSums.forEachCell((row, column) -> {
+            DataType type =
+                    getDefinition().columns().get(getTableColumn(column)).type();
+            long word = type.isFixedPoint()
+                    ? FixedPoint.checkRange(overflowSums.findSum(row, column), type, getPool())
+                    : OverflowSums.OVERFLOW;
+            if (word != OverflowSums.OVERFLOW) {
+                getWriter().beginUpdate(row);
+                getWriter().setCell(row, column, word);
+                getWriter().flush(context);
+            }
+        });
     }
 
     /** Returns the stored rows, which the caller must not modify. */

@@ -1,5 +1,6 @@
 package dev.lockstep.dataflow.table;
 
+import com.google.common.primitives.Longs;
 import dev.lockstep.change.ChangeKind;
 import dev.lockstep.change.ChangeList;
 import dev.lockstep.core.Batch;
@@ -11,6 +12,7 @@ import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Words;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expressions;
+import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.state.BlockCodec;
 import dev.lockstep.state.StateStore;
 import dev.lockstep.state.chunk.Chunk;
@@ -41,8 +43,13 @@ public final class KeylessTable extends BaseTable {
     private static final int MAX_CHUNK_VALUE_BYTES = 4 << 20;
 
     private final ChunkLog log;
-    private final int[] timestampColumns;
+
     private final BlockCodec codec;
+
+    private int[] timestampColumns = {};
+
+    /** The words of the added columns, which are the last ones, in the chunks that lack them. */
+    private long[] initialWords = {};
 
     private @Nullable TableDelta delta;
     private long deltaSequence;
@@ -70,6 +77,43 @@ public final class KeylessTable extends BaseTable {
         super(store, definition);
         this.codec = codec;
         log = store.openLog(getStateName(definition.id()));
+        mapColumns(definition);
+    }
+
+    KeylessTable(StateStore store, CatalogTable table, BlockCodec codec) {
+        this(store, table.definition(), codec);
+        addInitialWords(table, table.getOriginalColumnCount());
+    }
+
+    @Override
+    void alterColumns(TableDefinition previous, CatalogTable table) {
+        mapColumns(table.definition());
+        addInitialWords(table, previous.columns().size());
+    }
+
+    /** Must be called once a dropped table is no longer readable. */
+    void releaseInitialWords() {
+        Arrays.stream(initialWords).forEach(store.getPool()::release);
+    }
+
+    private void addInitialWords(CatalogTable table, int firstColumn) {
+        long[] words = evaluateInitialValues(table, firstColumn);
+        Arrays.stream(words).forEach(store.getPool()::retain);
+        initialWords = Longs.concat(initialWords, words);
+    }
+
+    /** Returns the word of a column in the chunks that lack it, or NULL if all have it. */
+    private long getInitialWord(int column) {
+        int index = column - getDefinition().columns().size() + initialWords.length;
+        return index < 0 ? Words.NULL : initialWords[index];
+    }
+
+    /** Lowers a stored sort key to the initial value of {@code column}, which its chunks may lack. */
+    private long includeInitialTime(long sortKey, int column) {
+        return Words.isInline(getInitialWord(column)) ? Math.min(sortKey, getInitialWord(column)) : sortKey;
+    }
+
+    private void mapColumns(TableDefinition definition) {
         timestampColumns = IntStream.range(0, definition.columns().size())
                 .filter(column ->
                         isTimestamp(definition.columns().get(column).type().kind()))
@@ -182,7 +226,10 @@ public final class KeylessTable extends BaseTable {
         int end = offset + reader.getRowCount();
         rows.ensureCapacity(end);
         for (int column = 0; column < rows.getColumnCount(); column++) {
-            reader.readColumn(rows.getColumn(column), offset, isColumnNeeded.test(column));
+            if (!reader.tryReadColumn(rows.getColumn(column), offset, isColumnNeeded.test(column))) {
+                Arrays.fill(
+                        rows.getColumn(column), offset, end, pool.importWord(getInitialWord(column), store.getPool()));
+            }
         }
         Arrays.fill(rows.getWeights(), offset, end, 1);
         rows.setRowCount(end);
@@ -236,7 +283,7 @@ public final class KeylessTable extends BaseTable {
             scheduledChunkCount += endSequence - ~id;
             log.readAhead(~id, bounds -> !bounds.hasColumn(column) || bounds.getMinimum(column) <= cutoff);
             for (long sequence = ~id; sequence < endSequence; sequence++) {
-                long sortKey = log.getSortKey(sequence);
+                long sortKey = includeInitialTime(log.getSortKey(sequence), column);
                 if (sortKey <= cutoff) {
                     expireChunk(sequence, queue, column, cutoff, context);
                 } else if (sortKey != Long.MAX_VALUE) {
@@ -265,9 +312,11 @@ public final class KeylessTable extends BaseTable {
     void fillExpiryQueue(ExpiryQueue queue, int column) {
         scheduledRunEnds.clear();
         scheduledChunkCount = 0;
-        log.visitContent(sequence -> queue.add(log.getSortKey(sequence), sequence), run -> {
+        log.visitContent(sequence -> queue.add(includeInitialTime(log.getSortKey(sequence), column), sequence), run -> {
             queue.add(
-                    run.bounds().hasColumn(column) ? run.bounds().getMinimum(column) : run.minSortKey(),
+                    run.bounds().hasColumn(column)
+                            ? run.bounds().getMinimum(column)
+                            : includeInitialTime(run.minSortKey(), column),
                     ~run.fromSequence());
             scheduledRunEnds.put(run.fromSequence(), run.toSequence());
         });
@@ -320,7 +369,7 @@ public final class KeylessTable extends BaseTable {
         ChunkReader reader =
                 new ChunkReader(log.read(sequence, store.getTimestamp()).bytes(), codec, store.getPool());
         long[] words = new long[reader.getRowCount()];
-        reader.readColumn(words, 0, true);
+        reader.tryReadColumn(words, 0, true);
         return words[0];
     }
 

@@ -16,6 +16,7 @@ import dev.lockstep.state.StateStore;
 import dev.lockstep.state.TableLayout;
 import java.math.BigDecimal;
 import java.util.Arrays;
+import java.util.function.BiConsumer;
 
 /**
  * The exact sums of a keyed table's cells that additions have taken out of their column's range. Such a cell holds
@@ -79,6 +80,21 @@ public final class OverflowSums {
         RowTable sums = store.findTable(stateName);
         int sumRow = sums == null ? RowTable.ABSENT : sums.find(loadKey(row, column));
         return sumRow == RowTable.ABSENT ? OVERFLOW : requireNonNull(sums).get(sumRow, sumKey.length);
+    }
+
+    /** Passes the row and the stored column of each overflowed cell to {@code visitor}, which may replace that cell. */
+    void forEachCell(BiConsumer<Integer, Integer> visitor) {
+        RowTable sums = store.findTable(stateName);
+        if (sums == null) {
+            return;
+        }
+        long[] key = new long[sumKey.length - 1];
+        for (int sumRow = sums.getNextRow(0); sumRow != RowTable.ABSENT; sumRow = sums.getNextRow(sumRow + 1)) {
+            for (int column = 0; column < key.length; column++) {
+                key[column] = sums.get(sumRow, column);
+            }
+            visitor.accept(rows.find(key), (int) sums.get(sumRow, key.length));
+        }
     }
 
     /** Forgets the sum of a cell that is about to lose its error. */

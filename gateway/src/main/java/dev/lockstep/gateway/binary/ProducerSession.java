@@ -1,5 +1,7 @@
 package dev.lockstep.gateway.binary;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import dev.lockstep.change.ChangeSegment;
 import dev.lockstep.client.connection.Connection;
 import dev.lockstep.client.protocol.Message;
@@ -23,6 +25,7 @@ import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -53,7 +56,8 @@ public final class ProducerSession implements CommitListener {
     private final String userName;
     private final Peer peer;
     private final IngestStream stream;
-    private final Int2LongMap schemaHashesByTableId = new Int2LongOpenHashMap();
+    private final SetMultimap<Integer, Long> schemaHashesByTableId = HashMultimap.create();
+    private final Int2LongMap checkedVersionsByTableId = new Int2LongOpenHashMap();
 
     /** The messages that wait while the catalog is refreshed, the first of which needs it. */
     private final Deque<Message> backlog = new ArrayDeque<>();
@@ -122,20 +126,32 @@ public final class ProducerSession implements CommitListener {
                     ErrorCode.LIMIT_EXCEEDED, "a producer may write at most %d tables", MAX_DECLARED_TABLE_COUNT);
         }
         schemaHashesByTableId.put(declaration.tableId(), declaration.schemaHash());
+        checkedVersionsByTableId.remove(declaration.tableId());
     }
 
-    /** Throws if the client has declared another table under the relation's id. A match is checked only once. */
-    private void checkDeclaration(CatalogRelation relation) {
-        if (schemaHashesByTableId.containsKey(relation.id())) {
+    /** Throws if the client has declared another table under the relation's id. A match is checked once for each catalog version. */
+    private void checkDeclaration(CatalogRelation relation, Catalog catalog) {
+        if (schemaHashesByTableId.containsKey(relation.id())
+                && checkedVersionsByTableId.get(relation.id()) != catalog.getVersion()) {
             if (!(relation instanceof CatalogTable table)
-                    || table.definition().computeSchemaHash() != schemaHashesByTableId.get(relation.id())) {
+                    || !schemaHashesByTableId.get(table.id()).stream()
+                            .allMatch(hash -> isWritableAs(table, hash, catalog))) {
                 throw LockstepException.format(
                         ErrorCode.HISTORY_MISMATCH,
-                        "the TableDefinition with id=%d is from another cluster or a discarded history; call getTable again",
+                        "the TableDefinition with id=%d is from another cluster or a discarded history, or one of its names now denotes another table or column; call getTable again, and use a new producer",
                         relation.id());
             }
-            schemaHashesByTableId.remove(relation.id());
+            checkedVersionsByTableId.put(relation.id(), catalog.getVersion());
         }
+    }
+
+    private static boolean isWritableAs(CatalogTable table, long schemaHash, Catalog catalog) {
+        return table.definition().computeSchemaHash() == schemaHash
+                || table.evolution().earlierSchemas().stream()
+                        .filter(schema -> schema.schemaHash() == schemaHash)
+                        .anyMatch(schema -> Objects.requireNonNullElse(catalog.findRelation(schema.tableName()), table)
+                                        .id()
+                                == table.id());
     }
 
     /** A refusal under the cached catalog may be due to a new table or grant, so only a fresh catalog's is final. */
@@ -160,7 +176,10 @@ public final class ProducerSession implements CommitListener {
     private @Nullable LockstepException tryAppend(Message.Append append, Catalog catalog) {
         try {
             ValidSegment segment = ValidSegment.validate(
-                    ChangeSegment.wrap(append.segment()), catalog, userName, this::checkDeclaration);
+                    ChangeSegment.wrap(append.segment()),
+                    catalog,
+                    userName,
+                    relation -> checkDeclaration(relation, catalog));
             awaitCapacity(append, append.isPartial() ? stream.appendChunk(segment) : stream.appendSegment(segment));
             return null;
         } catch (LockstepException refusal) {

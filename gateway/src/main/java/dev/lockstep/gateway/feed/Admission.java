@@ -1,10 +1,12 @@
 package dev.lockstep.gateway.feed;
 
+import dev.lockstep.core.Column;
 import dev.lockstep.core.Cursor;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.gateway.read.CursorValidator;
 import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.catalog.CatalogRelation;
 import dev.lockstep.plan.catalog.CatalogUser;
 import dev.lockstep.plan.catalog.CatalogView;
 import dev.lockstep.plan.catalog.Grant;
@@ -43,8 +45,20 @@ final class Admission {
         CatalogUser user = catalog.getUser(request.userName(), subscriber.loginVersion);
         subscriber.loginVersion = Math.min(subscriber.loginVersion, catalog.getVersion());
         for (FeedView view : request.views()) {
-            if (catalog.findRelation(view.id()) == null) {
-                throw LockstepException.format(ErrorCode.VIEW_DROPPED, "view \"%s\" was dropped", view.name());
+            CatalogRelation current = catalog.findRelation(view.id());
+            // A client resumes by name, so a feed that outlived its view's name could continue on another view.
+            if (current == null || !current.name().equals(view.name())) {
+                throw LockstepException.format(
+                        ErrorCode.VIEW_DROPPED,
+                        "view \"%s\" was %s",
+                        view.name(),
+                        current == null ? "dropped" : "renamed");
+            }
+            if (!Column.haveSameWords(view.columns(), current.columns())) {
+                throw LockstepException.format(
+                        ErrorCode.CURSOR_EXPIRED,
+                        "view \"%s\" was replaced by one with other columns; subscribe without a cursor",
+                        view.name());
             }
             catalog.checkGrant(user, new Grant(Privilege.READ, view.id()));
         }

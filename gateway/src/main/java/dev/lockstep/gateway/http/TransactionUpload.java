@@ -1,11 +1,13 @@
 package dev.lockstep.gateway.http;
 
+import com.google.common.collect.Sets;
 import dev.lockstep.change.ChangeSegment;
 import dev.lockstep.change.ChangeSegmentBuilder;
 import dev.lockstep.change.json.JsonTransactionReader;
 import dev.lockstep.change.json.TargetTable;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.expression.Expression;
 import dev.lockstep.gateway.Gateway;
 import dev.lockstep.gateway.access.Principal;
 import dev.lockstep.gateway.ingest.DroppedTables;
@@ -19,6 +21,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +44,9 @@ final class TransactionUpload {
     private CompletableFuture<Void> capacity = CompletableFuture.completedFuture(null);
     private long sentTransactionCount;
     private boolean hasOpenChunks;
+
+    /** The definitions with which the builder's changes were parsed. */
+    private Set<CatalogTable> parsedTables = Set.of();
 
     /** The oldest catalog version whose tables the reader may have cached. */
     private long readerVersion;
@@ -79,6 +85,7 @@ final class TransactionUpload {
                 Catalog newest =
                         gateway.fetchWriteCatalog(body.getLineAgeMillis()).join();
                 if (newest.getVersion() > readerVersion) {
+                    sendCommitted();
                     catalog = newest;
                     reader = createReader();
                 }
@@ -88,8 +95,8 @@ final class TransactionUpload {
                 if (original != null && getSequence() > original.entry().getLastSequence()) {
                     // The reader caches tables, and the next line must not share a segment that cannot be submitted.
                     original = null;
-                    reader = createReader();
                     sendCommitted();
+                    reader = createReader();
                 }
                 if (!body.hasWholeLine()) {
                     sendCommitted();
@@ -127,6 +134,7 @@ final class TransactionUpload {
 
     private JsonTransactionReader createReader() {
         readerVersion = catalog.getVersion();
+        parsedTables = Set.of();
         return new JsonTransactionReader(builder, this::resolveTable, this::sendFullBuilder);
     }
 
@@ -142,7 +150,37 @@ final class TransactionUpload {
         }
         CatalogTable table =
                 producerId == null ? findCurrentTable(spellings) : findProducerTable(producerId, spellings);
-        return new TargetTable(table.definition(), table.defaults());
+        parsedTables = Sets.union(parsedTables, Set.of(table)).immutableCopy();
+        return new TargetTable(table.definition(), table.defaults(), table.getOriginalColumnCount());
+    }
+
+    /** Throws a retryable error unless the lines mean the same under {@code newest}, with which a retry after their commit would be parsed. */
+    private static void checkParsedTables(Set<CatalogTable> tables, Catalog newest) {
+        for (CatalogTable parsed : tables) {
+            if (newest.findRelation(parsed.id()) instanceof CatalogTable current
+                    && !hasSameNamesAndDefaults(parsed, current)) {
+                throw LockstepException.format(
+                        ErrorCode.UNAVAILABLE,
+                        "a name or a default of table \"%s\" changed during the request; retry",
+                        parsed.name());
+            }
+        }
+    }
+
+    private static boolean hasSameNamesAndDefaults(CatalogTable parsed, CatalogTable current) {
+        return parsed.name().equals(current.name())
+                && parsed.definition().listVisibleColumns().stream()
+                        .allMatch(index -> parsed.columns()
+                                        .get(index)
+                                        .name()
+                                        .equals(current.columns().get(index).name())
+                                && getUntypedDefault(parsed, index).equals(getUntypedDefault(current, index)));
+    }
+
+    /** Widening a column changes only the type of a constant default. */
+    private static Object getUntypedDefault(CatalogTable table, int columnIndex) {
+        Expression value = table.declaredDefaults().get(columnIndex);
+        return value instanceof Expression.Literal literal ? Optional.ofNullable(literal.value()) : value;
     }
 
     /** A GRANT does not wait for the cached catalogs, so only a current one may refuse a line. */
@@ -222,6 +260,11 @@ final class TransactionUpload {
             Catalog newest = gateway.getCachedCatalog();
             principal.checkCredentials(newest, gateway);
             ValidSegment valid = ValidSegment.validate(segment, newest, principal.userName());
+            if (producerId != null) {
+                Set<CatalogTable> tables = parsedTables;
+                checkParsedTables(tables, newest);
+                valid = valid.withCatalogCheck(later -> checkParsedTables(tables, later));
+            }
             capacity.join();
             capacity = isLast ? stream.appendSegment(valid) : stream.appendChunk(valid);
         } catch (LockstepException refusal) {

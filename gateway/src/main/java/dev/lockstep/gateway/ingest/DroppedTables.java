@@ -2,8 +2,7 @@ package dev.lockstep.gateway.ingest;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.ImmutableListMultimap;
-import com.google.common.collect.ImmutableMap;
-import com.google.common.collect.Maps;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Multimaps;
 import com.google.common.primitives.Longs;
 import dev.lockstep.plan.catalog.Catalog;
@@ -21,8 +20,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The tables that were dropped while the sequencers still retain transactions for them, so that the retry of such a
- * transaction can be parsed and compared, and AS OF can read them. For the latter it also has the recently dropped views. Immutable.
+ * The earlier definitions of the tables that were dropped or altered while the sequencers still retain transactions for them, so that the retry of such a
+ * transaction can be parsed and compared, and AS OF can read them. For the latter it also has the recently dropped or changed views. Immutable.
  *
  * @param catalogVersion the version up to which every dropped table is included
  * @param lastTimestamp the timestamp of the newest drop that is included, or 0
@@ -30,11 +29,12 @@ import org.jspecify.annotations.Nullable;
 public record DroppedTables(
         long catalogVersion,
         long lastTimestamp,
-        ImmutableMap<Integer, Entry> entriesById,
+        List<Entry> tables,
+        ImmutableListMultimap<Integer, Entry> entriesById,
         ImmutableListMultimap<String, Entry> entriesByName,
         List<ViewEntry> views) {
     static final DroppedTables EMPTY =
-            new DroppedTables(0, 0, ImmutableMap.of(), ImmutableListMultimap.of(), List.of());
+            new DroppedTables(0, 0, List.of(), ImmutableListMultimap.of(), ImmutableListMultimap.of(), List.of());
 
     /** A table, and the last timestamp at which it could be written. */
     public record Entry(CatalogTable table, long dropTimestamp) {}
@@ -57,7 +57,7 @@ public record DroppedTables(
 
     /** Returns {@code catalog} with the relations that were dropped after {@code timestamp}. A name goes to the one that was dropped first. */
     public Catalog restoreRelations(Catalog catalog, long timestamp) {
-        Stream<Map.Entry<Long, Catalog.RelationEntry>> tableDrops = entriesById.values().stream()
+        Stream<Map.Entry<Long, Catalog.RelationEntry>> tableDrops = tables.stream()
                 .filter(entry -> entry.dropTimestamp > timestamp)
                 .map(entry ->
                         Map.entry(entry.dropTimestamp, new Catalog.RelationEntry(entry.table, catalog.getVersion())));
@@ -77,7 +77,7 @@ public record DroppedTables(
     DroppedTables withRemovedTables(long newCatalogVersion, RemovedTables removed) {
         Stream<Entry> addedEntries = removed.entries().stream()
                 .map(entry -> new Entry(CatalogCodec.decodeTable(entry.value()), entry.timestamp()));
-        List<Entry> entries = Stream.concat(entriesById.values().stream(), addedEntries)
+        List<Entry> entries = Stream.concat(tables.stream(), addedEntries)
                 .filter(entry -> entry.dropTimestamp() > removed.truncatedTimestamp())
                 .toList();
         Stream<ViewEntry> addedViews = removed.views().stream()
@@ -92,17 +92,18 @@ public record DroppedTables(
                         lastTimestamp,
                         entries.isEmpty() ? 0 : entries.getLast().dropTimestamp(),
                         retainedViews.isEmpty() ? 0 : retainedViews.getLast().dropTimestamp()),
-                Maps.uniqueIndex(entries, entry -> entry.table().id()),
+                entries,
+                Multimaps.index(entries, entry -> entry.table().id()),
                 Multimaps.index(entries, entry -> entry.table().name()),
                 retainedViews);
     }
 
-    /** Returns a function of table ids that is equal for a dropped table and its recreation with the same columns. */
+    /** Returns a function of table ids that is equal for a dropped table and its recreation with the same columns, and that no ALTER TABLE changes. */
     IntToLongFunction createTableHasher(Catalog catalog) {
         return tableId -> {
-            Entry dropped = entriesById.get(tableId);
+            Entry dropped = Iterables.getFirst(entriesById.get(tableId), null);
             CatalogRelation relation = dropped == null ? catalog.findRelation(tableId) : dropped.table();
-            return relation instanceof CatalogTable table ? table.definition().computeSchemaHash() : tableId;
+            return relation instanceof CatalogTable table ? table.getOriginalSchemaHash() : tableId;
         };
     }
 }

@@ -3,15 +3,13 @@ package dev.lockstep.gateway.ingest;
 import com.google.common.collect.Sets;
 import dev.lockstep.change.TransactionHashes;
 import dev.lockstep.core.LockstepException;
-import dev.lockstep.core.TableDefinition;
 import dev.lockstep.log.BlobSlice;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.Grant;
 import dev.lockstep.sequencer.EntryOutcome;
 import dev.lockstep.sequencer.InputEntry;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.IdentityHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -30,7 +28,7 @@ final class PendingEntry {
 
     final long firstSequence;
     final List<CompletableFuture<Chunk>> chunks = new ArrayList<>(1);
-    final Set<TableDefinition> tables = Collections.newSetFromMap(new IdentityHashMap<>(4));
+    final Set<TableUse> tables = new LinkedHashSet<>(4);
 
     /** The user who must still be allowed to write the tables when the entry is committed, if any. */
     @Nullable

@@ -92,7 +92,6 @@ public final class SqlTransactionWriter implements TransactionWriter, CommitList
 
     private ValidSegment validateChunk(ChangeSegment chunk) {
         Catalog catalog = pendingCatalog == null ? catalogs.getCatalog() : pendingCatalog;
-        return authorizer.apply(ValidSegment.validate(
-                chunk, validator, id -> catalog.getTable(id).definition()));
+        return authorizer.apply(ValidSegment.validate(chunk, validator, catalog));
     }
 }

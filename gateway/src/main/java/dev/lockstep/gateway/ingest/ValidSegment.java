@@ -16,7 +16,6 @@ import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.plan.catalog.CatalogUser;
 import dev.lockstep.plan.catalog.Grant;
 import dev.lockstep.plan.catalog.Privilege;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -31,7 +30,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A segment that is safe to put into the log while its tables exist.
+ * A segment that is safe to put into the log while its tables meet its needs.
  *
  * @param rowBytes the memory that its inserts take in tables with a primary key, which may be far more than their encoding
  * @param userName the user who must still be allowed to write the tables at the commit, or null for the system
@@ -43,7 +42,7 @@ import org.jspecify.annotations.Nullable;
 public record ValidSegment(
         byte[] bytes,
         int transactionCount,
-        List<TableDefinition> tables,
+        List<TableUse> tables,
         long rowBytes,
         @Nullable String userName,
         long checkedVersion,
@@ -59,7 +58,16 @@ public record ValidSegment(
     private static final long INDEX_ENTRY_BYTES = 16;
 
     public ValidSegment(byte[] bytes, int transactionCount, List<TableDefinition> tables) {
-        this(bytes, transactionCount, tables, estimateRowBytes(bytes, tables), null, 0, Set.of(), null, null);
+        this(
+                bytes,
+                transactionCount,
+                tables.stream().map(TableUse::forAnyChanges).toList(),
+                estimateRowBytes(bytes, tables),
+                null,
+                0,
+                Set.of(),
+                null,
+                null);
     }
 
     /** Returns a segment that commits only while the user may write its tables and holds grants. */
@@ -96,8 +104,12 @@ public record ValidSegment(
             tableCheck.accept(relation);
             return getWritableTable(catalog, userName, relation.name());
         };
-        SegmentSummary summary =
-                requireTransaction(validator.validate(segment, id -> tablesById.computeIfAbsent(id, resolver)));
+        SegmentSummary summary = requireTransaction(validator.validate(
+                segment,
+                id -> tablesById.computeIfAbsent(id, resolver),
+                id -> catalog.getTable(id).getOriginalColumnCount()));
+        List<TableUse> uses = listUses(validator.getChanges(), catalog);
+        uses.forEach(use -> use.checkTable(catalog));
         List<TableDefinition> tables = List.copyOf(tablesById.values());
         long rowBytes = estimateRowBytes(validator.getChanges(), tables);
         long maxColumnCount = 0;
@@ -110,7 +122,7 @@ public record ValidSegment(
         return new ValidSegment(
                 segment.getBytes(),
                 summary.transactionCount(),
-                tables,
+                uses,
                 rowBytes,
                 userName,
                 catalog.getVersion(),
@@ -119,14 +131,31 @@ public record ValidSegment(
                 null);
     }
 
-    static ValidSegment validate(
-            ChangeSegment segment, SegmentValidator validator, IntFunction<TableDefinition> tables) {
-        SegmentSummary summary = requireTransaction(validator.validate(segment, tables));
+    static ValidSegment validate(ChangeSegment segment, SegmentValidator validator, Catalog catalog) {
+        IntFunction<TableDefinition> tables = id -> catalog.getTable(id).definition();
+        SegmentSummary summary = requireTransaction(
+                validator.validate(segment, tables, id -> catalog.getTable(id).getOriginalColumnCount()));
         List<TableDefinition> written =
                 summary.tableIds().stream().sorted().map(tables::apply).toList();
         long rowBytes = estimateRowBytes(validator.getChanges(), written);
         return new ValidSegment(
-                segment.getBytes(), summary.transactionCount(), written, rowBytes, null, 0, Set.of(), null, null);
+                segment.getBytes(),
+                summary.transactionCount(),
+                listUses(validator.getChanges(), catalog),
+                rowBytes,
+                null,
+                0,
+                Set.of(),
+                null,
+                null);
+    }
+
+    private static List<TableUse> listUses(ChangeList changes, Catalog catalog) {
+        return changes.getGroups().stream()
+                .filter(group -> !group.words().isEmpty())
+                .map(group -> TableUse.forGroup(
+                        group, catalog.getTable(group.shape().getTableId()).definition()))
+                .toList();
     }
 
     private static long estimateRowBytes(byte[] segment, List<TableDefinition> tables) {
@@ -168,17 +197,12 @@ public record ValidSegment(
         if (sourceId != null && catalog.getConnectors().stream().noneMatch(source -> source.id() == sourceId)) {
             throw LockstepException.format(ErrorCode.UNDEFINED_OBJECT, "the source with id=%d was dropped", sourceId);
         }
-        entry.tables.stream()
-                .sorted(Comparator.comparingInt(TableDefinition::id))
-                .forEach(table -> {
-                    if (!catalog.hasTable(table)) {
-                        throw LockstepException.format(
-                                ErrorCode.UNDEFINED_TABLE, "table \"%s\" was dropped", table.name());
-                    }
-                    if (userName != null) {
-                        getWritableTable(catalog, userName, table.name());
-                    }
-                });
+        for (TableUse use : entry.tables) {
+            CatalogTable table = use.checkTable(catalog);
+            if (userName != null) {
+                getWritableTable(catalog, userName, table.name());
+            }
+        }
         if (entry.catalogCheck != null) {
             entry.catalogCheck.accept(catalog);
         }

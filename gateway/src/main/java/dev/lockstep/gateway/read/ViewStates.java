@@ -46,23 +46,21 @@ public final class ViewStates {
 
     /** Waits until timestamp is published. Fails with CURSOR_EXPIRED if history does not reach back to it. */
     public CompletableFuture<ViewState> getViewState(int viewId, long timestamp) {
-        return getViewState(catalogs.getCatalog().getCreationVersion(viewId), viewId, timestamp)
-                .thenApply(state -> {
-                    // A replica that heard of the failure late has rows where a subscriber may have been sent the
-                    // error.
-                    FailureCause failure = timeline.getFailedViews().get(viewId);
-                    if (failure != null
-                            && state.error() == null
-                            && failure.id() != 0
-                            && failure.timestamp() <= timestamp) {
-                        throw LockstepException.format(
-                                ErrorCode.CURSOR_EXPIRED,
-                                "a view has been suspended since before cursor=%d: %s",
-                                timestamp,
-                                failure.message());
-                    }
-                    return state;
-                });
+        Catalog catalog = catalogs.getCatalog();
+        // An earlier cursor may be one of the view that had the name then.
+        long minVersion = Math.max(catalog.getCreationVersion(viewId), catalog.getRenameVersion(viewId));
+        return getViewState(minVersion, viewId, timestamp).thenApply(state -> {
+            // A replica that heard of the failure late has rows where a subscriber may have been sent the error.
+            FailureCause failure = timeline.getFailedViews().get(viewId);
+            if (failure != null && state.error() == null && failure.id() != 0 && failure.timestamp() <= timestamp) {
+                throw LockstepException.format(
+                        ErrorCode.CURSOR_EXPIRED,
+                        "a view has been suspended since before cursor=%d: %s",
+                        timestamp,
+                        failure.message());
+            }
+            return state;
+        });
     }
 
     /** Takes the view's creation from {@code catalog}, because the newest catalog forgets it when the view is dropped. */

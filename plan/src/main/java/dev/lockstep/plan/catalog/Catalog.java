@@ -7,11 +7,13 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
+import com.google.common.primitives.Longs;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.Pools;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.plan.collection.PersistentMap;
+import dev.lockstep.plan.logical.LogicalPlans;
 import dev.lockstep.plan.physical.PhysicalPlan;
 import java.util.Collection;
 import java.util.List;
@@ -26,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One immutable version of a cluster's tables, views, users, sources and sinks, with the dataflow that maintains the
- * views. Relations are listed by ascending id, so each view comes after the relations that it reads. Versions share
+ * views. Relations are listed by ascending id. Versions share
  * their unchanged parts, so deriving one costs time and memory in proportion to the change.
  */
 public final class Catalog {
@@ -43,6 +45,7 @@ public final class Catalog {
     private final PersistentMap<String, CatalogRelation> relationsByName;
     private final PersistentMap<Integer, CatalogTable> tables;
     private final PhysicalPlan physicalPlan;
+    private final @Nullable PreparedPlan preparedPlan;
     private final ViewGroups viewGroups;
 
     /** The relations for which {@link #physicalPlan} was made. */
@@ -64,10 +67,34 @@ public final class Catalog {
     /** The catalog from which {@link #withRestoredRelations} derived this one, or null. */
     private final @Nullable Catalog unrestored;
 
-    /** A relation as it is stored. A rebuild of a view raises its {@code creationVersion}, but not its {@code firstVersion}. */
-    public record RelationEntry(CatalogRelation relation, long creationVersion, long firstVersion) {
+    /**
+     * A relation as it is stored.
+     *
+     * @param creationVersion that of a view's last rebuild, if it had one
+     * @param firstVersion the version that created the relation, or that last replaced its query or that of an input
+     * @param renameVersion the version that last changed its name, or 0
+     */
+    public record RelationEntry(CatalogRelation relation, long creationVersion, long firstVersion, long renameVersion) {
         public RelationEntry(CatalogRelation relation, long creationVersion) {
-            this(relation, creationVersion, creationVersion);
+            this(relation, creationVersion, creationVersion, 0);
+        }
+
+        /** Returns the relation, with the plan of {@code later} if an upgrade, and no replacement, has changed that. */
+        private CatalogRelation applyCorrections(RelationEntry later) {
+            return relation instanceof CatalogView view
+                            && later.relation instanceof CatalogView corrected
+                            && firstVersion == later.firstVersion
+                            && !LogicalPlans.areEqual(view.plan(), corrected.plan())
+                    ? view.withBinding(corrected)
+                    : relation;
+        }
+
+        private RelationEntry limitVersions(long limit) {
+            return new RelationEntry(
+                    relation,
+                    Math.min(limit, creationVersion),
+                    Math.min(limit, firstVersion),
+                    Math.min(limit, renameVersion));
         }
     }
 
@@ -85,6 +112,7 @@ public final class Catalog {
         plannedPlacements = builder.plannedPlacements;
         physicalPlan = builder.physicalPlan;
         viewGroups = builder.viewGroups;
+        preparedPlan = builder.preparedPlan;
         plannedRelations = builder.plannedRelations;
         isStoredWhole = builder.isStoredWhole;
         unrestored = builder.unrestored;
@@ -110,7 +138,13 @@ public final class Catalog {
         return Math.max(getCreationVersion(viewId), getPlacement(viewId).arrivalVersion());
     }
 
-    /** Returns the relation's creation version before any rebuild, or 0 if this catalog lacks it. */
+    /** Returns the version that gave an existing relation its name, or 0. */
+    public long getRenameVersion(int relationId) {
+        RelationEntry entry = relations.get(relationId);
+        return entry == null ? 0 : entry.renameVersion();
+    }
+
+    /** Returns the version from which on the relation has its definition, or 0 if this catalog lacks it. */
     public long getFirstVersion(int relationId) {
         RelationEntry entry = relations.get(relationId);
         return entry == null ? 0 : entry.firstVersion();
@@ -182,24 +216,38 @@ public final class Catalog {
                 .collect(Collectors.toCollection(TreeSet::new));
     }
 
+    public @Nullable PreparedPlan findPreparedPlan() {
+        return preparedPlan;
+    }
+
     public ViewGroups getViewGroups() {
         return viewGroups;
     }
 
-    /** Returns the ids of the materialized views that were created, changed, dropped or given a new pool since the plan was set, ascending. */
+    /**
+     * Returns the ids of the materialized views that were created, changed, dropped or given a new pool since the plan was set, or whose plan may rely on a
+     * NOT NULL that was dropped, ascending.
+     */
     public List<Integer> listUnplannedViewIds() {
-        Stream<Integer> placedIds = placements.listChangesSince(plannedPlacements).stream()
+        Set<Integer> viewIds = new TreeSet<>();
+        for (var change : relations.listChangesSince(plannedRelations)) {
+            CatalogRelation relation = requireNonNull(change.newValue() == null ? change.oldValue() : change.newValue())
+                    .relation();
+            if (relation instanceof CatalogView view && view.materialized()) {
+                viewIds.add(view.id());
+            } else if (relation instanceof CatalogTable table
+                    && findPlannedRelation(table.id()) instanceof CatalogTable planned
+                    && !table.listColumnsNullableOnlyHere(planned).isEmpty()) {
+                viewGroups.findGroups(table.id()).forEach(group -> viewIds.addAll(group.viewIds()));
+            }
+        }
+        placements.listChangesSince(plannedPlacements).stream()
                 .map(PersistentMap.Change::key)
                 .filter(id -> !getPlannedPlacement(id)
                         .listPools()
-                        .containsAll(getPlacement(id).listPools()));
-        Stream<Integer> definedIds = relations.listChangesSince(plannedRelations).stream()
-                .filter(change -> requireNonNull(change.newValue() == null ? change.oldValue() : change.newValue())
-                                        .relation()
-                                instanceof CatalogView view
-                        && view.materialized())
-                .map(PersistentMap.Change::key);
-        return Stream.concat(definedIds, placedIds).distinct().sorted().toList();
+                        .containsAll(getPlacement(id).listPools()))
+                .forEach(viewIds::add);
+        return List.copyOf(viewIds);
     }
 
     /** Returns the relation as it was when the plan was set. */
@@ -252,9 +300,9 @@ public final class Catalog {
         return tables.getSize();
     }
 
-    /** Returns the plain and the materialized views. */
+    /** Returns the plain and the materialized views, each after the views that it reads. */
     public List<CatalogView> getViews() {
-        return ImmutableList.copyOf(Iterables.filter(getRelations(), CatalogView.class));
+        return Dependencies.sortViews(this, ImmutableList.copyOf(Iterables.filter(getRelations(), CatalogView.class)));
     }
 
     public List<CatalogView> getMaterializedViews() {
@@ -387,9 +435,38 @@ public final class Catalog {
         return copyToBuilder().setVersion(version + 1);
     }
 
-    /** Returns this same version with the plan of its views, which were planned in {@code groups}. */
+    /** Returns this same version with the plan of its views, which were planned in {@code groups}, and without a prepared plan that its changes outdate. */
     public Catalog withPhysicalPlan(PhysicalPlan plan, ViewGroups groups) {
-        return copyToBuilder().setPhysicalPlan(plan, groups).build();
+        PreparedPlan prepared = preparedPlan;
+        boolean isKept = prepared != null
+                && listUnplannedViewIds().isEmpty()
+                && relations.listChangesSince(plannedRelations).stream()
+                        .noneMatch(change -> prepared.readsTable(change.key()));
+        return copyToBuilder()
+                .setPhysicalPlan(plan, groups)
+                .setPreparedPlan(isKept ? prepared : null)
+                .build();
+    }
+
+    public Catalog withPreparedPlan(@Nullable PreparedPlan plan) {
+        return copyToBuilder().setPreparedPlan(plan).build();
+    }
+
+    /** Returns this same version with the new tables of its prepared plan. */
+    public Catalog withPreparedTables() {
+        return preparedPlan == null ? this : withTables(preparedPlan.newTables());
+    }
+
+    /** Returns this same version with tables that are added, or that replace those with their ids. */
+    public Catalog withTables(List<CatalogTable> newTables) {
+        Builder builder = copyToBuilder();
+        newTables.forEach(builder::putRelation);
+        return builder.build();
+    }
+
+    /** Returns this same version, which assigns ids from {@code id} on. */
+    public Catalog withNextId(int id) {
+        return id == nextId ? this : copyToBuilder().setNextId(id).build();
     }
 
     /** Returns this same version, in which {@code viewIds} count as created. It needs a new plan. */
@@ -399,12 +476,19 @@ public final class Catalog {
         return builder.build();
     }
 
-    /** Returns this same version for reads of the past, in which the {@code dropped} relations take back their names, in order, but not their grants. */
+    /** Returns this same version for reads of the past, in which the {@code dropped} or altered relations take back their names and definitions, in order, but not their grants. */
     public Catalog withRestoredRelations(List<RelationEntry> dropped) {
         Builder builder = copyToBuilder();
         for (RelationEntry entry : dropped) {
             int id = entry.relation().id();
-            builder.setRelation(id, Objects.requireNonNullElse(relations.get(id), entry));
+            RelationEntry later = Objects.requireNonNullElse(builder.relations.get(id), entry);
+            builder.setRelation(
+                    id,
+                    new RelationEntry(
+                            entry.applyCorrections(later),
+                            later.creationVersion(),
+                            Math.min(entry.firstVersion(), later.firstVersion()),
+                            entry.renameVersion()));
         }
         builder.unrestored = this;
         return builder.build();
@@ -420,9 +504,9 @@ public final class Catalog {
         Builder builder = copyToBuilder().setVersion(newVersion);
         if (newVersion < version) {
             relations.listValues().stream()
-                    .filter(entry -> entry.creationVersion() > newVersion)
-                    .forEach(entry ->
-                            builder.resetCreationVersion(entry.relation().id()));
+                    .filter(entry -> Longs.max(entry.creationVersion(), entry.firstVersion(), entry.renameVersion())
+                            > newVersion)
+                    .forEach(entry -> builder.setRelation(entry.relation().id(), entry.limitVersions(newVersion)));
             users.listValues().stream()
                     .filter(entry -> entry.creationVersion() > newVersion)
                     .forEach(entry -> builder.setUser(new UserEntry(entry.user(), newVersion)));
@@ -447,6 +531,7 @@ public final class Catalog {
         builder.connectors = connectors;
         builder.placements = placements;
         builder.plannedPlacements = plannedPlacements;
+        builder.preparedPlan = preparedPlan;
         return builder;
     }
 
@@ -480,6 +565,7 @@ public final class Catalog {
         private int nextId = 1;
         private PhysicalPlan physicalPlan = PhysicalPlan.EMPTY;
         private ViewGroups viewGroups = ViewGroups.EMPTY;
+        private @Nullable PreparedPlan preparedPlan;
         private boolean isStoredWhole;
         private @Nullable Catalog unrestored;
 
@@ -492,14 +578,37 @@ public final class Catalog {
                     relation.id(),
                     previous == null
                             ? new RelationEntry(relation, version)
-                            : new RelationEntry(relation, previous.creationVersion(), previous.firstVersion()));
+                            : new RelationEntry(
+                                    relation,
+                                    previous.creationVersion(),
+                                    previous.firstVersion(),
+                                    relation.name().equals(previous.relation().name())
+                                            ? previous.renameVersion()
+                                            : version));
+        }
+
+        /** Replaces an existing view by one that may have other rows. */
+        public Builder redefineView(CatalogView view) {
+            RelationEntry previous = requireNonNull(relations.get(view.id()));
+            return setRelation(
+                    view.id(), new RelationEntry(view, previous.creationVersion(), version, previous.renameVersion()));
+        }
+
+        Builder setPreparedPlan(@Nullable PreparedPlan plan) {
+            preparedPlan = plan;
+            return this;
         }
 
         /** Makes an existing relation count as created by this version. */
         public Builder resetCreationVersion(int id) {
             RelationEntry previous = requireNonNull(relations.get(id));
             return setRelation(
-                    id, new RelationEntry(previous.relation(), version, Math.min(version, previous.firstVersion())));
+                    id,
+                    new RelationEntry(
+                            previous.relation(),
+                            version,
+                            Math.min(version, previous.firstVersion()),
+                            previous.renameVersion()));
         }
 
         /** Removes a relation and the grants on it. */
@@ -516,6 +625,9 @@ public final class Catalog {
         }
 
         public Builder setPlacement(int viewId, ViewPlacement placement) {
+            if (!placement.equals(placements.getOrDefault(viewId, ViewPlacement.DEFAULT))) {
+                preparedPlan = null;
+            }
             placements = placements.withValue(viewId, placement.equals(ViewPlacement.DEFAULT) ? null : placement);
             return this;
         }
@@ -559,7 +671,7 @@ public final class Catalog {
             if (entry != null) {
                 relationsByName = relationsByName.withValue(entry.relation().name(), entry.relation());
             }
-            return setNextId(Math.max(nextId, id + 1));
+            return previous == null ? setNextId(Math.max(nextId, id + 1)) : this;
         }
 
         Builder setUser(UserEntry entry) {

@@ -29,14 +29,14 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * header/   table/ID   view/ID   user/NAME   grant/PRIVILEGE/RELATION_ID/USER   connector/NAME   node/ID   group/ID
- * placement/ID   pool/NAME   barrier/
+ * prepared/plan   prepared/expiry   placement/ID   pool/NAME   barrier/
  * </pre>
  *
  * <p>The last two are derived, and only the sequencers read them.
  */
 public final class CatalogCodec {
     private static final int MIN_FORMAT_VERSION = 3;
-    private static final int FORMAT_VERSION = 4;
+    private static final int FORMAT_VERSION = 5;
     private static final byte[] REMOVED = new byte[0];
     private static final String HEADER = "header/";
     private static final String TABLE = CatalogDifference.TABLE_PREFIX;
@@ -47,6 +47,8 @@ public final class CatalogCodec {
     private static final String NODE = "node/";
     private static final String GROUP = "group/";
     private static final String PLACEMENT = "placement/";
+    private static final String PREPARED_PLAN = "prepared/plan";
+    private static final String PREPARED_EXPIRY = "prepared/expiry";
 
     private CatalogCodec() {}
 
@@ -149,6 +151,7 @@ public final class CatalogCodec {
         for (var change : next.getViewGroups().groupsById.listChangesSince(base.getViewGroups().groupsById)) {
             entries.put(GROUP + change.key(), encodeValue(change.newValue(), ViewGroup::writeTo));
         }
+        collectPreparedPlan(base, next, entries);
         for (var change : next.getPhysicalPlan().listChangesSince(base.getPhysicalPlan())) {
             entries.put(
                     NODE + change.key(),
@@ -191,6 +194,35 @@ public final class CatalogCodec {
         }
     }
 
+    /** A renewal changes only the small entry of the expiry. */
+    private static void collectPreparedPlan(Catalog base, Catalog next, Map<String, byte[]> entries) {
+        PreparedPlan before = base.findPreparedPlan();
+        PreparedPlan after = next.findPreparedPlan();
+        if (before == null && after == null) {
+            return;
+        }
+        if (before == null || after == null || before.version() != after.version()) {
+            entries.put(
+                    PREPARED_PLAN,
+                    encodeValue(after, (prepared, writer) -> prepared.writeTo(writer, next.getPhysicalPlan())));
+        }
+        entries.put(
+                PREPARED_EXPIRY,
+                encodeValue(after, (prepared, writer) -> writer.writeVarint(prepared.expiryTimestamp())));
+    }
+
+    private static @Nullable PreparedPlan decodePreparedPlan(
+            Catalog base, Map<String, byte[]> entries, PhysicalPlan plan) {
+        byte[] planValue = entries.get(PREPARED_PLAN);
+        Optional<PreparedPlan> prepared = planValue == null
+                ? Optional.ofNullable(base.findPreparedPlan())
+                : decodeValue(planValue, (reader, version) -> PreparedPlan.readFrom(reader, version, plan));
+        return decodeValue(
+                        entries.getOrDefault(PREPARED_EXPIRY, REMOVED),
+                        (reader, _) -> prepared.orElseThrow().withExpiryTimestamp(reader.readVarint()))
+                .orElse(null);
+    }
+
     private static Catalog applyEntries(Catalog base, SortedMap<String, byte[]> entries) {
         Catalog.Builder next = base.copyToBuilder();
         ByteReader header = new ByteReader(requireNonNull(entries.get(HEADER)));
@@ -222,7 +254,9 @@ public final class CatalogCodec {
                                 .filter(value -> value.length > 0)
                                 .map(PhysicalPlanCodec::decodeNode)
                                 .toList());
-        return next.setPhysicalPlan(plan, groups).build();
+        return next.setPhysicalPlan(plan, groups)
+                .setPreparedPlan(decodePreparedPlan(base, entries, plan))
+                .build();
     }
 
     static void writeRelation(Catalog.RelationEntry entry, ByteWriter writer) {
@@ -231,8 +265,8 @@ public final class CatalogCodec {
             case CatalogView view -> view.writeTo(writer);
         }
         writer.writeVarint(entry.creationVersion());
-        if (entry.firstVersion() != entry.creationVersion()) {
-            writer.writeVarint(entry.firstVersion());
+        if (entry.firstVersion() != entry.creationVersion() || entry.renameVersion() != 0) {
+            writer.writeVarint(entry.firstVersion()).writeVarint(entry.renameVersion());
         }
     }
 
@@ -242,7 +276,10 @@ public final class CatalogCodec {
             CatalogRelation relation = decoder.apply(reader, version);
             long creationVersion = reader.readVarint();
             return new Catalog.RelationEntry(
-                    relation, creationVersion, reader.hasRemaining() ? reader.readVarint() : creationVersion);
+                    relation,
+                    creationVersion,
+                    reader.hasRemaining() ? reader.readVarint() : creationVersion,
+                    reader.hasRemaining() ? reader.readVarint() : 0);
         });
     }
 

@@ -3,11 +3,14 @@ package dev.lockstep.plan.catalog;
 import dev.lockstep.core.ByteReader;
 import dev.lockstep.core.ByteWriter;
 import dev.lockstep.core.Column;
+import dev.lockstep.core.DataType;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.Literal;
 import dev.lockstep.expression.ExpressionCodec;
 import dev.lockstep.expression.Expressions;
+import dev.lockstep.expression.binding.CoercionContext;
+import dev.lockstep.expression.binding.Coercions;
 import dev.lockstep.expression.binding.SessionZones;
 import dev.lockstep.expression.value.SqlTimeZone;
 import java.util.List;
@@ -24,7 +27,15 @@ import org.jspecify.annotations.Nullable;
 public record CatalogTable(
         TableDefinition definition,
         List<Expression> declaredDefaults,
-        @Nullable TableRetention retention) implements CatalogRelation {
+        @Nullable TableRetention retention,
+        TableEvolution evolution)
+        implements CatalogRelation {
+    /** Creates a table that has never been altered. */
+    public CatalogTable(
+            TableDefinition definition, List<Expression> declaredDefaults, @Nullable TableRetention retention) {
+        this(definition, declaredDefaults, retention, TableEvolution.NONE);
+    }
+
     /** Returns a table without retention whose columns default to NULL. */
     public static CatalogTable of(TableDefinition definition) {
         List<Expression> defaults = definition.columns().stream()
@@ -67,18 +78,131 @@ public record CatalogTable(
     }
 
     public CatalogTable withRetention(@Nullable TableRetention newRetention) {
-        return new CatalogTable(definition, declaredDefaults, newRetention);
+        return new CatalogTable(definition, declaredDefaults, newRetention, evolution);
+    }
+
+    /** Returns the number of columns with which the table was created. An insert may omit the later ones. */
+    public int getOriginalColumnCount() {
+        return columns().size() - evolution.initialValues().size();
+    }
+
+    /** Returns the {@linkplain TableDefinition#computeSchemaHash hash} of the definition with which the table was created. */
+    public long getOriginalSchemaHash() {
+        return evolution.originalSchemaHash() == 0 ? definition.computeSchemaHash() : evolution.originalSchemaHash();
+    }
+
+    /** Returns each column's value in a row that has only the first {@code storedCount} columns. */
+    public List<Expression> listColumnValues(int storedCount) {
+        return IntStream.range(0, columns().size())
+                .mapToObj(index -> {
+                    DataType type = columns().get(index).type();
+                    return index < storedCount
+                            ? new Expression.ColumnReference(index, type)
+                            : Coercions.coerce(getInitialValue(index), type, CoercionContext.ASSIGNMENT);
+                })
+                .toList();
+    }
+
+    /** Returns the literal that an added column has in the rows from before its addition. */
+    public Expression getInitialValue(int columnIndex) {
+        return evolution.initialValues().get(columnIndex - getOriginalColumnCount());
+    }
+
+    /** Returns the columns that allow NULL in this table and forbid it in {@code other}, which is another version of it. */
+    public List<Integer> listColumnsNullableOnlyHere(CatalogTable other) {
+        return IntStream.range(0, Math.min(columns().size(), other.columns().size()))
+                .filter(index -> columns().get(index).nullable()
+                        && !other.columns().get(index).nullable())
+                .boxed()
+                .toList();
+    }
+
+    public CatalogTable withName(String newName) {
+        return withDefinition(definition.withName(newName), declaredDefaults, evolution);
+    }
+
+    /** Returns this table with a column that has the same words as the one that it replaces. */
+    public CatalogTable withColumn(int index, Column column, Expression defaultValue) {
+        return putColumn(index, column, defaultValue, evolution);
+    }
+
+    /** Like {@link #withColumn(int, Column, Expression)}, with the same default. */
+    public CatalogTable withColumn(int index, Column column) {
+        return withColumn(index, column, declaredDefaults.get(index));
+    }
+
+    /** Returns this table with a further column, which is the first reserved one if that holds the same words. */
+    public CatalogTable withAddedColumn(Column column, Expression defaultValue, Expression initialValue) {
+        int reservedIndex = columns().size() - evolution.reservedCount();
+        return reservedIndex < columns().size()
+                        && getInitialValue(reservedIndex).equals(initialValue)
+                ? putColumn(
+                        reservedIndex,
+                        column,
+                        defaultValue,
+                        evolution.withColumns(evolution.initialValues(), evolution.reservedCount() - 1))
+                : appendColumn(column, defaultValue, initialValue, 0);
+    }
+
+    /** Returns this table with a reserved column for each that {@code later} has added. */
+    public CatalogTable withReservedColumns(CatalogTable later) {
+        CatalogTable table = this;
+        for (int index = columns().size(); index < later.columns().size(); index++) {
+            Expression value = later.getInitialValue(index);
+            table = table.appendColumn(
+                    new Column("", value.type(), isNull(value)),
+                    value,
+                    value,
+                    index + 1 - columns().size());
+        }
+        return table;
+    }
+
+    /** Returns whether a default or an initial value is the literal NULL. */
+    public static boolean isNull(Expression value) {
+        return value instanceof Literal literal && literal.value() == null;
+    }
+
+    private CatalogTable appendColumn(
+            Column column, Expression defaultValue, Expression initialValue, int reservedCount) {
+        List<Expression> values = evolution.initialValues();
+        return putColumn(
+                columns().size(),
+                column,
+                defaultValue,
+                evolution.withColumns(putElement(values, values.size(), initialValue), reservedCount));
+    }
+
+    private CatalogTable putColumn(int index, Column column, Expression defaultValue, TableEvolution newEvolution) {
+        return withDefinition(
+                new TableDefinition(id(), name(), putElement(columns(), index, column), definition.primaryKey()),
+                putElement(declaredDefaults, index, defaultValue),
+                newEvolution);
+    }
+
+    private CatalogTable withDefinition(
+            TableDefinition next, List<Expression> newDefaults, TableEvolution newEvolution) {
+        return new CatalogTable(next, newDefaults, retention, newEvolution.withChange(definition, next));
+    }
+
+    /** Returns a copy of {@code list} with {@code element} at {@code index}, which may be its size. */
+    private static <T> List<T> putElement(List<T> list, int index, T element) {
+        return IntStream.range(0, Math.max(list.size(), index + 1))
+                .mapToObj(position -> position == index ? element : list.get(position))
+                .toList();
     }
 
     void writeTo(ByteWriter writer) {
         definition.writeTo(writer);
         writer.writeList(declaredDefaults, ExpressionCodec::write).writeNullable(retention, TableRetention::writeTo);
+        evolution.writeTo(writer);
     }
 
     static CatalogTable readFrom(ByteReader reader, int formatVersion) {
         return new CatalogTable(
                 TableDefinition.readFrom(reader),
                 reader.readList(ExpressionCodec::read),
-                reader.readNullable(_ -> TableRetention.readFrom(reader, formatVersion)));
+                reader.readNullable(_ -> TableRetention.readFrom(reader, formatVersion)),
+                formatVersion >= 5 ? TableEvolution.readFrom(reader) : TableEvolution.NONE);
     }
 }

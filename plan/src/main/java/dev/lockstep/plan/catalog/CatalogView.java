@@ -104,6 +104,38 @@ public record CatalogView(
                 bound.zone);
     }
 
+    /** Returns this view with other names for itself and its columns. */
+    public CatalogView withNames(String newName, List<Column> newColumns) {
+        return new CatalogView(
+                id,
+                newName,
+                newColumns,
+                materialized,
+                plan,
+                ordering,
+                queryText,
+                dependencyIds,
+                historyRetention,
+                bindingRevision,
+                zone);
+    }
+
+    /** Returns this view with another text, which names {@code newDependencyIds}. */
+    public CatalogView withText(String newQueryText, List<Integer> newDependencyIds) {
+        return new CatalogView(
+                id,
+                name,
+                columns,
+                materialized,
+                plan,
+                ordering,
+                newQueryText,
+                newDependencyIds,
+                historyRetention,
+                bindingRevision,
+                zone);
+    }
+
     public CatalogView withHistoryRetention(Duration retention) {
         return new CatalogView(
                 id,

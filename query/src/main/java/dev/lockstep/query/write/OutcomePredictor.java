@@ -17,6 +17,8 @@ import dev.lockstep.dataflow.ShardStatistics.TableStatistics;
 import dev.lockstep.dataflow.write.InputMeter;
 import dev.lockstep.dataflow.write.TableOverlay;
 import dev.lockstep.dataflow.write.TransactionEvaluation;
+import dev.lockstep.expression.Expression;
+import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.query.Backend;
 import dev.lockstep.query.Snapshot;
 import dev.lockstep.query.Waiter;
@@ -62,7 +64,10 @@ final class OutcomePredictor implements AutoCloseable {
     private record Chunk(ChangeSegment segment, long fromChange, long toChange) {}
 
     private static final class TableState {
-        final TableDefinition definition;
+        TableDefinition definition;
+
+        /** By column, what an insert gets that precedes the column. */
+        List<Expression> paddingValues = List.of();
 
         @Nullable
         TableOverlay overlay;
@@ -125,6 +130,18 @@ final class OutcomePredictor implements AutoCloseable {
             state.readsRows = true;
             state.dropOverlay();
         }
+    }
+
+    TableDefinition getDefinition(int tableId) {
+        return requireNonNull(tables.get(tableId)).definition;
+    }
+
+    /** Replaces the definition under which the changes of a table are evaluated, also the earlier ones. */
+    void redefineTable(CatalogTable table) {
+        TableState state = tables.computeIfAbsent(table.id(), _ -> new TableState(table.definition()));
+        state.definition = table.definition();
+        state.paddingValues = table.listColumnValues(table.getOriginalColumnCount());
+        restartEvaluation();
     }
 
     /** Notes that a registered change of {@code table} has a rule without a bounded cost. */
@@ -290,10 +307,26 @@ final class OutcomePredictor implements AutoCloseable {
                 .toList();
         if (state.overlay != null && !newStatements.isEmpty()) {
             workLimit.allowRows(statements.getLast().to(), pool.getSizeBytes());
-            state.overlay.addStatements(getEvaluation(), newStatements, pool);
+            state.overlay.addStatements(getEvaluation(), padInserts(state, newStatements, pool), pool);
             state.evaluatedChangeCount = fromChange + statements.getLast().to();
             reserveMemory();
         }
+    }
+
+    private static List<StatementChanges> padInserts(
+            TableState state, List<StatementChanges> statements, ValuePool pool) {
+        if (state.paddingValues.isEmpty()) {
+            return statements;
+        }
+        ChangeList padded = statements
+                .getFirst()
+                .changes()
+                .padInserts(id -> id == state.definition.id() ? state.paddingValues : List.of(), 0, pool);
+        int[] rows = padded.computeRows();
+        return statements.stream()
+                .map(statement -> new StatementChanges(
+                        statement.statementIndex(), padded, rows, statement.from(), statement.to()))
+                .toList();
     }
 
     /** Discards everything if the memory is exhausted.  */

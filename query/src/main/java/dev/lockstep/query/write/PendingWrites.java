@@ -19,6 +19,7 @@ import dev.lockstep.dataflow.write.InputMeter;
 import dev.lockstep.dataflow.write.WriteFailure;
 import dev.lockstep.dataflow.write.WriteOutcome;
 import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.query.Backend;
 import dev.lockstep.query.Snapshot;
 import dev.lockstep.query.TransactionWriter;
@@ -94,6 +95,22 @@ public final class PendingWrites {
     /** Keeps chunks in memory until the commit, because they may name tables that the backend does not know yet. */
     public void holdChunks() {
         isHoldingChunks = true;
+    }
+
+    /** Throws a conflict if concurrent DDL has changed a written table in {@code catalog}. */
+    public void checkTables(Catalog catalog) {
+        for (TableDefinition table : writtenTables.values()) {
+            if (!catalog.hasTable(table)) {
+                throw WriteFailure.forCatalogConflict(table.name()).toException();
+            }
+        }
+    }
+
+    /** Evaluates the statements of a written table, as the workers will, under the definition that the transaction's DDL has given it. */
+    public void redefineTable(CatalogTable table) {
+        if (!table.definition().equals(writtenTables.put(table.id(), table.definition()))) {
+            outcomes.redefineTable(table);
+        }
     }
 
     /** Gives all complete statements their row counts, or throws the error of the first that fails. */
@@ -227,7 +244,9 @@ public final class PendingWrites {
 
     /** Starts a statement, to which all changes up to {@link #endStatement} belong. */
     void beginStatement(TableDefinition table, String command) {
-        writtenTables.put(table.id(), table);
+        if (!writtenTables.computeIfAbsent(table.id(), _ -> table).equals(table)) {
+            redefineTable(context.get().getTable(table, backend.getCachedCatalog()));
+        }
         statement = new PendingStatement(statementCount++, table, command);
         changeCounts.add(0);
     }

@@ -10,11 +10,11 @@ import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Words;
 import dev.lockstep.dataflow.read.ReadRequest;
 import dev.lockstep.dataflow.write.StoredRows;
-import dev.lockstep.dataflow.write.WriteFailure;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.ExpressionCosts;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.expression.evaluation.Evaluator;
+import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.query.Backend;
 import dev.lockstep.query.Snapshot;
 import dev.lockstep.query.Waiter;
@@ -113,9 +113,7 @@ final class SnapshotRows implements StoredRows {
             return;
         }
         Snapshot snapshot = snapshots.get();
-        if (!snapshot.catalog().hasTable(table)) {
-            throw WriteFailure.forCatalogConflict(table.name()).toException();
-        }
+
         Snapshot readSnapshot = context.findReadSnapshot();
         if (rowChecks == null
                 || rowChecks.hasRowNewerThanQueries()
@@ -156,21 +154,40 @@ final class SnapshotRows implements StoredRows {
 
     private void readRowsAt(
             Snapshot snapshot, Expression filter, byte @Nullable [] keys, long changedAfter, RowConsumer consumer) {
-        List<Integer> columnList = IntStream.range(0, table.columns().size())
+        CatalogTable current = context.getTable(table, (changedAfter != 0 ? snapshot : snapshots.get()).catalog());
+        int storedCount = Math.min(
+                table.columns().size(),
+                snapshot.catalog().getTable(table.id()).columns().size());
+        List<Expression> values = current.listColumnValues(storedCount);
+        List<Integer> columnList = IntStream.range(0, storedCount)
                 .filter(column -> readsValues || table.primaryKey().contains(column))
                 .boxed()
                 .toList();
         ReadRequest request = new ReadRequest(
-                table.id(), snapshot.timestamp(), filter, columnList, ReadRequest.START, keys, true, changedAfter);
+                table.id(),
+                snapshot.timestamp(),
+                Expressions.transform(
+                        filter,
+                        node -> node instanceof Expression.ColumnReference column && column.index() >= storedCount
+                                ? values.get(column.index())
+                                : node),
+                columnList,
+                ReadRequest.START,
+                keys,
+                true,
+                changedAfter);
         try (QueryMeter meter = new QueryMeter(waiter)) {
             passRows(
                     new ScanSource(sent -> backend.openScan(snapshot, sent), request, waiter, meter, pool),
                     columnList,
+                    values.subList(storedCount, table.columns().size()),
                     consumer);
         }
     }
 
-    private void passRows(ScanSource scan, List<Integer> columnList, RowConsumer consumer) {
+    /** {@code addedValues} are the constants of the last columns, which the snapshot lacks. */
+    private void passRows(
+            ScanSource scan, List<Integer> columnList, List<Expression> addedValues, RowConsumer consumer) {
         for (Batch rows; (rows = scan.fetchBatch()) != null; pool.sweep()) {
             workLimit.allowRows(rows.getRowCount(), rows.getSizeBytes(pool));
             long[] nulls = new long[rows.getRowCount()];
@@ -179,6 +196,11 @@ final class SnapshotRows implements StoredRows {
             Arrays.fill(tableColumns, nulls);
             for (int index = 0; index < columnList.size(); index++) {
                 tableColumns[columnList.get(index)] = rows.getColumn(index);
+            }
+            for (int index = 0; index < addedValues.size(); index++) {
+                long[] words = new long[rows.getRowCount()];
+                Arrays.fill(words, Evaluator.evaluateConstant(addedValues.get(index), pool));
+                tableColumns[tableColumns.length - addedValues.size() + index] = words;
             }
             if (!consumer.acceptRows(new Batch(tableColumns, rows.getWeights(), rows.getRowCount()), pool)) {
                 return;

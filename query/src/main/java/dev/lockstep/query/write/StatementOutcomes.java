@@ -19,6 +19,7 @@ import dev.lockstep.dataflow.write.WriteFailure;
 import dev.lockstep.dataflow.write.WriteOutcome;
 import dev.lockstep.expression.ExpressionCosts;
 import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.query.Backend;
 import dev.lockstep.query.Snapshot;
 import dev.lockstep.query.Waiter;
@@ -74,7 +75,7 @@ final class StatementOutcomes implements AutoCloseable {
         predictor.registerChange(statement.table, kind);
         statement.kind = kind;
         if (statement.isConditional()) {
-            conditionalTables.add(statement.table);
+            conditionalTables.add(predictor.getDefinition(statement.table.id()));
         }
     }
 
@@ -85,6 +86,13 @@ final class StatementOutcomes implements AutoCloseable {
         if (costlyAssignments.get(statement.index) || costlyPredicates.get(statement.index)) {
             predictor.markUnboundedCost(statement.table);
         }
+    }
+
+    void redefineTable(CatalogTable table) {
+        if (conditionalTables.removeIf(earlier -> earlier.id() == table.id())) {
+            conditionalTables.add(table.definition());
+        }
+        predictor.redefineTable(table);
     }
 
     void keepAllChunks() {
@@ -109,7 +117,7 @@ final class StatementOutcomes implements AutoCloseable {
     }
 
     boolean dependsOnTablesOf(Catalog catalog) {
-        return conditionalTables.stream().anyMatch(catalog::hasTable);
+        return conditionalTables.stream().anyMatch(table -> catalog.findRelation(table.id()) != null);
     }
 
     /** Notes that {@link #checkOutcomes} directly precedes the commit, so that the workers must not abort it. */

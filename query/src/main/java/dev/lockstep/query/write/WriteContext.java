@@ -1,5 +1,8 @@
 package dev.lockstep.query.write;
 
+import dev.lockstep.core.TableDefinition;
+import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.query.Snapshot;
 import dev.lockstep.query.TransactionWriter;
 import org.jspecify.annotations.Nullable;
@@ -18,4 +21,7 @@ public interface WriteContext {
 
     /** Returns whether the transaction's own DDL has assigned the id, which a concurrent transaction may also use. */
     boolean isUncommitted(int relationId);
+
+    /** Returns the newest definition that the transaction has of a written table, or throws a conflict if it is dropped. */
+    CatalogTable getTable(TableDefinition table, Catalog committed);
 }

@@ -24,10 +24,10 @@ public record CatalogChange(
         @Tag(7) boolean readsExpiringRows) {
 
     /**
-     * Returns whether no other input may share the change's timestamp. That input would follow the writes and precede the
+     * Returns whether no other input may share the change's timestamp. That input would follow the writes or checks and precede the
      * new catalog, which no serial order allows if the catalog could have refused it.
      */
     public boolean excludesInput() {
-        return invalidatesInput && writes != null;
+        return invalidatesInput && (writes != null || readTimestamp != 0);
     }
 }

@@ -156,7 +156,7 @@ public final class CatalogHistory {
         return new CatalogUpdate(true, List.of(wholeCatalog));
     }
 
-    /** Returns the tables that the retained records after {@code afterTimestamp} dropped, oldest first. */
+    /** Returns the tables that the retained records after {@code afterTimestamp} dropped or altered, as they were before, oldest first. */
     public List<RemovedCatalogEntry> listRemovedTables(long afterTimestamp) {
         return listAfter(removedTables, afterTimestamp);
     }
@@ -189,9 +189,9 @@ public final class CatalogHistory {
         retainVersion(version, null);
         CatalogDifference.decode(stored.bytes()).entries().forEach((key, value) -> {
             byte[] previous = value.length == 0 ? entries.remove(key) : entries.put(key, value);
-            if (value.length == 0 && previous != null && key.startsWith(CatalogDifference.TABLE_PREFIX)) {
+            if (previous != null && key.startsWith(CatalogDifference.TABLE_PREFIX)) {
                 retainRemovedTable(new RemovedCatalogEntry(stored.timestamp(), previous));
-            } else if (value.length == 0 && previous != null && key.startsWith(CatalogDifference.VIEW_PREFIX)) {
+            } else if (previous != null && key.startsWith(CatalogDifference.VIEW_PREFIX)) {
                 retainRemovedView(new RemovedCatalogEntry(stored.timestamp(), previous));
             }
         });

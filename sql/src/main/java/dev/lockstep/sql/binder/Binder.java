@@ -9,6 +9,7 @@ import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.Literal;
 import dev.lockstep.expression.Expression.Parameter;
 import dev.lockstep.expression.Expressions;
+import dev.lockstep.expression.binding.LenientBinding;
 import dev.lockstep.expression.value.SqlTimeZone;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogRelation;
@@ -30,6 +31,7 @@ import dev.lockstep.sql.query.SetConfigBinder;
 import dev.lockstep.sql.statement.BoundStatement;
 import dev.lockstep.sql.statement.Statement;
 import dev.lockstep.sql.statement.StatementDescription;
+import dev.lockstep.sql.syntax.QuerySyntax;
 import dev.lockstep.sql.syntax.StatementSyntax;
 import dev.lockstep.sql.syntax.StatementSyntax.AccessChange;
 import dev.lockstep.sql.syntax.StatementSyntax.CopyFromSyntax;
@@ -52,7 +54,9 @@ import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -108,6 +112,27 @@ public final class Binder {
                 }
             }
         }
+    }
+
+    /** Returns {@code view} with the plan, the column types and the dependencies of {@code queryText}. Its columns get the query's names. */
+    static CatalogView bindViewText(Catalog catalog, CatalogView view, String queryText, SqlTimeZone defaultZone) {
+        QuerySyntax query =
+                ((QueryStatement) SqlParser.parse(queryText).getFirst().syntax()).query();
+        StatementSyntax.CreateView create = new StatementSyntax.CreateView(
+                view.name(), view.materialized(), false, false, List.of(), Map.of(), query, queryText);
+        Supplier<CatalogView> binding = () -> runBinder(
+                catalog,
+                List.of(),
+                Objects.requireNonNullElse(view.zone(), defaultZone),
+                binder -> new SchemaBinder(binder.context, binder.access).bindView(create));
+        CatalogView bound;
+        try {
+            bound = binding.get();
+        } catch (LockstepException _) {
+            // An earlier release may have created the view.
+            bound = LenientBinding.callLeniently(binding);
+        }
+        return view.withBinding(bound).withText(queryText, bound.dependencyIds());
     }
 
     /** Returns the AS OF of a query, a cursor or a COPY TO without resolving its relations, or null if it has none. */

@@ -7,6 +7,7 @@ import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogConnector;
 import dev.lockstep.plan.catalog.CatalogConnector.Direction;
 import dev.lockstep.plan.catalog.CatalogConnector.Request;
+import dev.lockstep.plan.catalog.CatalogRelation;
 import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.plan.catalog.CatalogView;
 import dev.lockstep.plan.catalog.ConnectorActivation;
@@ -126,6 +127,42 @@ final class ConnectorBinder {
                 connector.findKeyIndexes(view);
             }
         }
+    }
+
+    /** Returns the next version, in which the sources that write an altered table restart. Throws if a connector cannot follow the change. */
+    static Catalog.Builder recordAlteration(Catalog catalog, CatalogRelation relation) {
+        Catalog.Builder next = catalog.buildNextVersion();
+        for (CatalogConnector connector : listUsers(catalog, relation)) {
+            if (connector.isMirror() || connector.direction() == Direction.SINK) {
+                throw createUseError(connector, relation, "altering");
+            }
+            next.putConnector(connector.withNextRevision(Request.RETRY.getOptionName()));
+        }
+        return next;
+    }
+
+    /** Throws if a source writes {@code relation} or a sink reads it. {@code action} describes the change, such as "renaming". */
+    static void checkUnused(Catalog catalog, CatalogRelation relation, String action) {
+        List<CatalogConnector> users = listUsers(catalog, relation);
+        if (!users.isEmpty()) {
+            throw createUseError(users.getFirst(), relation, action);
+        }
+    }
+
+    private static List<CatalogConnector> listUsers(Catalog catalog, CatalogRelation relation) {
+        return catalog.getConnectors().stream()
+                .filter(connector -> connector.relationIds().contains(relation.id()))
+                .toList();
+    }
+
+    private static LockstepException createUseError(
+            CatalogConnector connector, CatalogRelation relation, String action) {
+        return SqlErrors.createUnsupported("%s \"%s\" while %s \"%s\" uses it"
+                .formatted(
+                        action,
+                        relation.name(),
+                        Ascii.toLowerCase(connector.direction().name()),
+                        connector.name()));
     }
 
     private static Direction getDirection(ObjectKind kind) {

@@ -32,7 +32,7 @@ final class DropBinder {
         this.next = catalog.buildNextVersion();
     }
 
-    Statement bind() {
+    Statement.ChangeCatalog bind() {
         boolean isConnector = drop.kind() == ObjectKind.SOURCE || drop.kind() == ObjectKind.SINK;
         boolean hasChanged = false;
         for (String name : drop.names()) {

@@ -7,7 +7,6 @@ import dev.lockstep.core.Pools;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogRelation;
 import dev.lockstep.plan.catalog.CatalogTable;
-import dev.lockstep.plan.catalog.CatalogUser;
 import dev.lockstep.plan.catalog.CatalogView;
 import dev.lockstep.plan.catalog.Grant;
 import dev.lockstep.plan.catalog.Privilege;
@@ -26,12 +25,12 @@ import dev.lockstep.sql.syntax.StatementSyntax.DropObjects;
 import dev.lockstep.sql.syntax.StatementSyntax.ObjectKind;
 import dev.lockstep.sql.syntax.StatementSyntax.SchemaChange;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 
 /** Binds CREATE and ALTER of tables, views, sources and sinks to the next catalog version. */
 final class SchemaBinder {
@@ -57,6 +56,13 @@ final class SchemaBinder {
         }
     }
 
+    static void checkRelationName(String name) {
+        if (name.contains(".")) {
+            throw SqlErrors.createUnsupported(
+                    "the name \"%s\", which has a schema other than public or a dot,".formatted(name));
+        }
+    }
+
     /** Returns the relation, or throws unless it is a user's relation of the given kind. */
     static CatalogRelation getRelation(Catalog catalog, ObjectKind kind, String name) {
         CatalogRelation relation = kind == ObjectKind.TABLE ? catalog.getUserTable(name) : catalog.getRelation(name);
@@ -71,7 +77,7 @@ final class SchemaBinder {
         return relation;
     }
 
-    private static ObjectKind getKind(CatalogRelation relation) {
+    static ObjectKind getKind(CatalogRelation relation) {
         if (relation instanceof CatalogView view) {
             return view.materialized() ? ObjectKind.MATERIALIZED_VIEW : ObjectKind.VIEW;
         }
@@ -94,17 +100,7 @@ final class SchemaBinder {
                         create.name(),
                         create.ifNotExists(),
                         next -> addView(create, next));
-            case StatementSyntax.AddPrimaryKey add -> {
-                CatalogTable table = catalog.getUserTable(add.tableName());
-                access.requireGrant(Privilege.ADMIN, table.id());
-                if (catalog.getConnectors().stream()
-                        .anyMatch(connector -> connector.relationIds().contains(table.id()))) {
-                    throw SqlErrors.createUnsupported("adding a primary key to the table of a source");
-                }
-                yield createChange(
-                        "ALTER TABLE",
-                        catalog.buildNextVersion().putRelation(TableBinder.addPrimaryKey(table, add.columnNames())));
-            }
+            case StatementSyntax.AlterRelation alter -> new AlterBinder(context, access, alter).bind();
             case AlterOptions alter -> alterOptions(alter);
             case AlterConnector alter -> {
                 access.requireSuperuser();
@@ -125,10 +121,8 @@ final class SchemaBinder {
     private Statement createRelation(
             String commandTag, String name, boolean ifNotExists, UnaryOperator<Catalog.Builder> relationBinder) {
         access.requireGrant(Privilege.ADMIN, Grant.ALL_RELATIONS);
-        if (name.contains(".")) {
-            throw SqlErrors.createUnsupported(
-                    "the name \"%s\", which has a schema other than public or a dot,".formatted(name));
-        } else if (catalog.findRelation(name) != null) {
+        checkRelationName(name);
+        if (catalog.findRelation(name) != null) {
             return skipExisting(commandTag, ifNotExists, ErrorCode.DUPLICATE_TABLE, "relation \"%s\"".formatted(name));
         }
         return createChange(commandTag, relationBinder.apply(catalog.buildNextVersion()));
@@ -144,7 +138,7 @@ final class SchemaBinder {
         return next.putRelation(view);
     }
 
-    private CatalogView bindView(CreateView create) {
+    CatalogView bindView(CreateView create) {
         if (!create.materialized()) {
             context.deferZone();
         }
@@ -170,25 +164,24 @@ final class SchemaBinder {
                 context.findUsedZone());
     }
 
-    /** The replacement gets a new id, so that it still follows the relations that it reads, and inherits the grants. */
+    /** Options that the statement does not give keep their values. */
     private Statement replaceView(CreateView create) {
         access.requireGrant(Privilege.ADMIN, Grant.ALL_RELATIONS);
-        int oldId = getRelation(catalog, ObjectKind.VIEW, create.name()).id();
-        CatalogView view = bindView(create);
-        if (Stream.concat(catalog.getViews().stream(), Stream.of(view))
-                .anyMatch(other -> other.dependencyIds().contains(oldId))) {
-            throw LockstepException.format(
-                    ErrorCode.DEPENDENT_OBJECTS_EXIST,
-                    "cannot replace view \"%s\" because a view depends on it",
-                    create.name());
+        ObjectKind kind = create.materialized() ? ObjectKind.MATERIALIZED_VIEW : ObjectKind.VIEW;
+        CatalogView view = (CatalogView) getRelation(catalog, kind, create.name());
+        CatalogView bound = bindView(create);
+        String pool = catalog.getPlacement(view.id()).pool();
+        if (!create.options().getOrDefault(PoolBinder.OPTION_NAME, pool).equals(pool)) {
+            throw SqlErrors.createUnsupported("another pool in OR REPLACE (use ALTER MATERIALIZED VIEW ... SET)");
         }
-        Catalog.Builder next = catalog.buildNextVersion().removeRelation(oldId).putRelation(view);
-        for (CatalogUser user : catalog.getUsers()) {
-            next.putUser(user.withGrants(user.grants().stream()
-                    .map(grant -> grant.relationId() == oldId ? new Grant(grant.privilege(), view.id()) : grant)
-                    .toList()));
-        }
-        return createChange("CREATE VIEW", next);
+        CatalogView replacement = view.withBinding(bound)
+                .withText(bound.queryText(), bound.dependencyIds())
+                .withHistoryRetention(
+                        (create.options().containsKey(HISTORY_RETENTION) ? bound : view).historyRetention());
+        Catalog.Builder next = catalog.buildNextVersion();
+        List<String> notices = new ArrayList<>();
+        new ViewReplacer(next, context.getZone(), notices).replaceView(view, replacement);
+        return new Statement.ChangeCatalog("CREATE " + kind.getKeywords(), next.build(), notices);
     }
 
     private Statement alterOptions(AlterOptions alter) {

@@ -22,6 +22,7 @@ import dev.lockstep.sql.SqlLimits;
 import dev.lockstep.sql.query.BindingContext;
 import dev.lockstep.sql.query.RowExpressionBinder;
 import dev.lockstep.sql.query.TypeNames;
+import dev.lockstep.sql.syntax.ExpressionSyntax;
 import dev.lockstep.sql.syntax.ExpressionSyntax.NullConstant;
 import dev.lockstep.sql.syntax.StatementSyntax.ColumnSyntax;
 import dev.lockstep.sql.syntax.StatementSyntax.CreateTable;
@@ -51,8 +52,7 @@ final class TableBinder {
         for (ColumnSyntax syntax : create.columns()) {
             Column column = bindColumn(syntax, create.primaryKey().contains(syntax.name()));
             columns.add(column);
-            defaults.add(new RowExpressionBinder(context)
-                    .bindColumnValue(Objects.requireNonNullElse(syntax.defaultValue(), new NullConstant()), column));
+            defaults.add(bindDefault(syntax.defaultValue(), column, context));
         }
         TableDefinition keyless =
                 new TableDefinition(context.getCatalog().getNextId(), create.name(), columns, List.of());
@@ -138,7 +138,12 @@ final class TableBinder {
                 .findFirst();
     }
 
-    private static Column bindColumn(ColumnSyntax syntax, boolean isKey) {
+    static Expression bindDefault(@Nullable ExpressionSyntax value, Column column, BindingContext context) {
+        return new RowExpressionBinder(context)
+                .bindColumnValue(Objects.requireNonNullElse(value, new NullConstant()), column);
+    }
+
+    static Column bindColumn(ColumnSyntax syntax, boolean isKey) {
         DataType type = TypeNames.resolve(syntax.type());
         if (type.equals(DataType.REAL)) {
             throw SqlErrors.createUnsupported("a table column of type real (use double precision)");

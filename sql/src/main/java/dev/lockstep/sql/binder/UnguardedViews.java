@@ -5,6 +5,7 @@ import dev.lockstep.expression.binding.LenientBinding;
 import dev.lockstep.expression.value.SqlTimeZone;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogView;
+import dev.lockstep.plan.catalog.Dependencies;
 import dev.lockstep.plan.logical.LogicalPlan;
 import dev.lockstep.plan.logical.LogicalPlans;
 import dev.lockstep.sql.parser.SqlParser;
@@ -13,16 +14,12 @@ import dev.lockstep.sql.query.BoundQuery;
 import dev.lockstep.sql.query.GuardMode;
 import dev.lockstep.sql.query.QueryBinder;
 import dev.lockstep.sql.syntax.StatementSyntax.QueryStatement;
-import java.util.ArrayDeque;
 import java.util.Collection;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.SortedMap;
-import java.util.TreeMap;
 
 /** Binds plain views from their text with fewer guards, for a statement that is too deep with their stored plans. */
 final class UnguardedViews {
@@ -31,7 +28,7 @@ final class UnguardedViews {
     /** Returns, by view id, the plans that replace the stored ones in a statement that reads {@code relationIds}. */
     static Map<Integer, LogicalPlan> bindPlans(Catalog catalog, Collection<Integer> relationIds, GuardMode mode) {
         Map<Integer, LogicalPlan> plans = new HashMap<>();
-        for (CatalogView view : listInlinedViews(catalog, relationIds)) {
+        for (CatalogView view : Dependencies.listInputViews(catalog, relationIds, input -> !input.materialized())) {
             // A guarded subquery is a join. The failing plan of a view that the upgrade refused has none, and must
             // remain.
             if (!view.hasOldBinding()
@@ -41,20 +38,6 @@ final class UnguardedViews {
             }
         }
         return plans;
-    }
-
-    /** Returns the plain views in id order, in which each follows its inputs. */
-    private static Collection<CatalogView> listInlinedViews(Catalog catalog, Collection<Integer> relationIds) {
-        SortedMap<Integer, CatalogView> views = new TreeMap<>();
-        Deque<Integer> remainingIds = new ArrayDeque<>(relationIds);
-        while (!remainingIds.isEmpty()) {
-            if (catalog.findRelation(remainingIds.remove()) instanceof CatalogView view
-                    && !view.materialized()
-                    && views.put(view.id(), view) == null) {
-                remainingIds.addAll(view.dependencyIds());
-            }
-        }
-        return views.values();
     }
 
     /** Returns empty if the text no longer resolves to the inputs and columns of {@code view}, as after the renaming of the status table. */

@@ -24,7 +24,6 @@ import dev.lockstep.sql.syntax.StatementSyntax.UpdateSyntax;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Binds INSERT, UPDATE, DELETE, TRUNCATE and COPY FROM. Their expressions see only the row that they change. */
@@ -170,7 +169,7 @@ final class WriteBinder {
     private static List<Integer> resolveColumns(CatalogTable table, List<String> names) {
         SchemaBinder.checkDistinctColumns(names);
         return names.isEmpty()
-                ? IntStream.range(0, table.columns().size()).boxed().toList()
+                ? table.definition().listVisibleColumns()
                 : names.stream().map(table.definition()::getColumnIndex).toList();
     }
 }

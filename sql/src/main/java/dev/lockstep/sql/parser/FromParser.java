@@ -37,12 +37,20 @@ final class FromParser {
     }
 
     NamedTable parseNamedTable() {
+        Token keyword = tokens.peek(-1);
         tokens.accept("only");
+        int start = tokens.peek().start();
         boolean isQualified = tokens.peek(1).matches(".");
-        if (!isQualified && !tokens.peek(1).matches("(")) {
-            queries.addTableName(tokens.peek());
+        NamedTable table = new NamedTable(tokens.expectRelationName(), isQualified);
+        if (!tokens.isAt("(")) {
+            queries.addReference(new QueryText.Reference(
+                    table,
+                    start,
+                    tokens.peek(-1).end(),
+                    tokens.isAt("as") || tokens.peek().isIdentifier(),
+                    keyword.matches("table") ? keyword : null));
         }
-        return new NamedTable(tokens.expectRelationName(), isQualified);
+        return table;
     }
 
     private TableSyntax parseJoin(TableSyntax left) {

@@ -35,7 +35,7 @@ final class QueryParser {
             Keywords.splitWords("from where group having window union intersect except order limit offset fetch ) ;");
 
     private final Multiset<String> visibleCommonTables = HashMultiset.create();
-    private final List<Integer> relationNameOffsets = new ArrayList<>();
+    private final List<QueryText.Reference> references = new ArrayList<>();
     private final TokenStream tokens;
     private final ExpressionParser expressions;
     private final FromParser tables;
@@ -77,15 +77,16 @@ final class QueryParser {
         return tokens.parseParenthesized(this::parseQuery);
     }
 
-    /** Notes an unqualified name in FROM. */
-    void addTableName(Token name) {
-        if (!visibleCommonTables.contains(name.text())) {
-            relationNameOffsets.add(name.start());
+    /** Notes a name in FROM, unless it is that of a common table expression. */
+    void addReference(QueryText.Reference reference) {
+        if (reference.table().isQualified()
+                || !visibleCommonTables.contains(reference.table().name())) {
+            references.add(reference);
         }
     }
 
-    List<Integer> getRelationNameOffsets() {
-        return relationNameOffsets;
+    List<QueryText.Reference> getReferences() {
+        return references;
     }
 
     private CommonTable parseCommonTable(boolean isRecursive) {

@@ -40,8 +40,9 @@ final class SchemaParser {
 
     StatementSyntax parseCreate() {
         if (tokens.accept("or", "replace")) {
+            boolean materialized = tokens.accept("materialized");
             tokens.expect("view");
-            return parseCreateView(false, true);
+            return parseCreateView(materialized, true);
         }
         ObjectKind kind = parseObjectKind("CREATE");
         return switch (kind) {
@@ -71,19 +72,20 @@ final class SchemaParser {
 
     StatementSyntax parseAlter() {
         ObjectKind kind = parseObjectKind("ALTER");
+        boolean ifExists = tokens.accept("if", "exists");
         tokens.accept("only");
         String name = tokens.expectRelationName();
         if (tokens.accept("owner", "to")) {
             return new ValidatedCommandParser(tokens, queries).parseOwner("ALTER " + kind.getKeywords(), name);
-        } else if (kind == ObjectKind.TABLE && tokens.accept("add")) {
-            skipConstraintName();
-            if (!tokens.accept("primary", "key")) {
-                throw SqlErrors.createUnsupported("ALTER TABLE ... ADD");
-            }
-            return new StatementSyntax.AddPrimaryKey(name, tokens.parseParenthesizedList(tokens::expectIdentifier));
         }
         if (kind != ObjectKind.SOURCE && kind != ObjectKind.SINK) {
-            return parseAlterOptions(kind, name);
+            return tokens.peek().matchesAny(AlterationParser.FIRST_KEYWORDS)
+                    ? new StatementSyntax.AlterRelation(
+                            kind,
+                            name,
+                            ifExists,
+                            new AlterationParser(tokens, this, queries.getExpressionParser()).parseAlterations())
+                    : parseAlterOptions(kind, name);
         }
         for (CatalogConnector.Request request : CatalogConnector.Request.values()) {
             if (tokens.accept(Ascii.toLowerCase(request.name()).split("_"))) {
@@ -137,7 +139,7 @@ final class SchemaParser {
         return new CreateTable(name, ifNotExists, columns, primaryKey, OptionParser.parseWithOptions(tokens));
     }
 
-    private ColumnSyntax parseColumn(List<String> primaryKey) {
+    ColumnSyntax parseColumn(List<String> primaryKey) {
         if (!tokens.peek().isIdentifier()) {
             refuseUnsupportedConstraints();
         }
@@ -167,7 +169,7 @@ final class SchemaParser {
         return tokens.accept("primary", "key");
     }
 
-    private void skipConstraintName() {
+    void skipConstraintName() {
         if (tokens.accept("constraint")) {
             tokens.expectIdentifier();
         }
@@ -178,7 +180,7 @@ final class SchemaParser {
     }
 
     private CreateView parseCreateView(boolean materialized, boolean orReplace) {
-        boolean ifNotExists = tokens.accept("if", "not", "exists");
+        boolean ifNotExists = !orReplace && tokens.accept("if", "not", "exists");
         String name = tokens.expectRelationName();
         List<String> columnNames = tokens.parseOptionalIdentifiers();
         Map<String, String> options = OptionParser.parseWithOptions(tokens);

@@ -42,17 +42,4 @@ public final class SqlParser {
         }
         return expression;
     }
-
-    /** Returns {@code queryText} with the schema {@code public} before each relation name that has none. */
-    public static String qualifyRelationNames(String queryText) {
-        QueryParser parser = new QueryParser(new TokenStream(queryText));
-        parser.parseQuery();
-        StringBuilder qualified = new StringBuilder();
-        int start = 0;
-        for (int offset : parser.getRelationNameOffsets()) {
-            qualified.append(queryText, start, offset).append("public.");
-            start = offset;
-        }
-        return qualified.append(queryText, start, queryText.length()).toString();
-    }
 }

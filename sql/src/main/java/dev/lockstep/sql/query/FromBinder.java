@@ -117,7 +117,9 @@ final class FromBinder {
                     .createVariable(
                             new VariableDefinition.InputColumn(scope.level(), column.name(), keyVariables),
                             column.type()));
-            columns.add(new NamedValue(column.name(), variables.getLast()));
+            if (!column.isDropped()) {
+                columns.add(new NamedValue(column.name(), variables.getLast()));
+            }
         }
         primaryKey.forEach(index -> keyVariables.add(variables.get(index)));
         for (Expression hidden :

@@ -112,7 +112,8 @@ public sealed interface StatementSyntax {
     record AlterOptions(ObjectKind kind, String name, Map<String, String> options, List<String> resetNames)
             implements SchemaChange {}
 
-    record AddPrimaryKey(String tableName, List<String> columnNames) implements SchemaChange {}
+    record AlterRelation(ObjectKind kind, String name, boolean ifExists, List<Alteration> alterations)
+            implements SchemaChange {}
 
     /** REFRESH MATERIALIZED VIEW. */
     record RefreshView(String name) implements SchemaChange {

@@ -18,7 +18,7 @@ import dev.lockstep.plan.catalog.CatalogView;
 import dev.lockstep.plan.catalog.Grant;
 import dev.lockstep.plan.catalog.Privilege;
 import dev.lockstep.plan.logical.LogicalPlan;
-import dev.lockstep.sql.parser.SqlParser;
+import dev.lockstep.sql.parser.QueryText;
 import dev.lockstep.sql.query.BoundQuery;
 import dev.lockstep.sql.query.SessionVariables;
 import dev.lockstep.sql.query.ViewText;
@@ -153,7 +153,7 @@ final class SystemTables {
     }
 
     private static String qualifyNames(String definition) {
-        return QUALIFIED_DEFINITIONS.computeIfAbsent(definition, SqlParser::qualifyRelationNames);
+        return QUALIFIED_DEFINITIONS.computeIfAbsent(definition, QueryText::qualifyRelationNames);
     }
 
     static @Nullable BoundQuery findTable(String name, Catalog catalog) {
@@ -174,7 +174,8 @@ final class SystemTables {
                         catalog.getRelations().stream()
                                 .flatMap(relation -> IntStream.range(
                                                 0, relation.columns().size())
-                                        .mapToObj(index -> new Attribute(relation, index))));
+                                        .mapToObj(index -> new Attribute(relation, index)))
+                                .filter(attribute -> !attribute.getColumn().isDropped()));
             case "lockstep.view_definitions" -> createTable(listDefinitionFields(catalog), catalog.getViews().stream());
             case "lockstep.dependencies" ->
                 createTable(

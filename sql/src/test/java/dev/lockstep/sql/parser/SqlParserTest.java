@@ -51,7 +51,7 @@ class SqlParserTest {
             SELECT sum(a) OVER (ROWS 1 PRECEDING EXCLUDE TIES) => EXCLUDE
             CREATE UNIQUE INDEX i ON t (a) => CREATE UNIQUE INDEX
             CREATE TABLE t (a int REFERENCES u) => FOREIGN KEY
-            ALTER TABLE t ADD b int => ALTER TABLE ... ADD
+            ALTER TABLE t ADD UNIQUE (b) => a UNIQUE constraint
             DELETE FROM t RETURNING a => RETURNING
             COPY t FROM 'rows.csv' => file
             LISTEN c => LISTEN

@@ -76,6 +76,7 @@ final class ChainPolicy {
         Table base = baseTables.get(table.name());
         if (base == null
                 || base.runs() != null
+                || base.layout().getWidth() != table.layout().getWidth()
                 || hasOwnChain(table) == base.parts().isEmpty()) {
             return true;
         }

@@ -12,13 +12,18 @@ public final class GroupIndex {
     private final KeyIndex heads;
     private final RowStorage storage;
     private final ProbeBuffers buffers;
-    private final int linkColumn;
+    private int linkColumn;
 
     public GroupIndex(KeyIndex heads, RowStorage storage, ProbeBuffers buffers, int linkColumn) {
         this.heads = heads;
         this.storage = storage;
         this.buffers = buffers;
         this.linkColumn = linkColumn;
+    }
+
+    /** Follows the link word after {@code addedCount} columns were inserted before it. */
+    public void moveLinkColumn(int addedCount) {
+        linkColumn += addedCount;
     }
 
     public KeyIndex getHeads() {

@@ -23,9 +23,10 @@ final class RowCache {
 
     private final Allocator allocator;
     private final RegionSet regions;
-    private final IntToLongFunction homeAddresses;
+
     private final long rowBytes;
     private final int blockShift;
+    private IntToLongFunction homeAddresses;
     private @Nullable Segment[] segments = new Segment[0];
 
     private final class Segment {
@@ -76,6 +77,23 @@ final class RowCache {
             segment.blocks.add(allocator.allocateCacheBlock(rowBytes << blockShift, 1 << blockShift));
         }
         Memory.copy(sourceAddress, segment.getFrameAddress(frame), rowBytes);
+    }
+
+    void setHomeAddresses(IntToLongFunction addresses) {
+        homeAddresses = addresses;
+    }
+
+    /** Frees the frames of a range of whole segments without writing them back. */
+    void discardRows(int fromRow, int toRow) {
+        for (int index = fromRow >>> SEGMENT_SHIFT;
+                index < Math.min(segments.length, toRow >>> SEGMENT_SHIFT);
+                index++) {
+            Segment segment = segments[index];
+            if (segment != null) {
+                segment.freeBlocks();
+                segments[index] = null;
+            }
+        }
     }
 
     /** Frees the frames without writing them back. */

@@ -18,19 +18,21 @@ import org.jspecify.annotations.Nullable;
  * <p>Once regions spill, a row moves when {@link #cacheRows} is called for it, and between steps.
  */
 public final class RowStorage {
-    private static final int REGION_SHIFT = 18;
+    static final int REGION_SHIFT = 18;
     private static final int REGION_ROW_COUNT = 1 << REGION_SHIFT;
     private static final long MAX_SMALL_BYTES = 1 << 20;
     private static final long SCAN_WINDOW_BYTES = 512 << 10;
     private static final int INITIAL_CAPACITY = 4;
 
     private final Allocator allocator;
-    private final int wordCount;
-    private final long rowBytes;
+
     private final List<Region> regions = new ArrayList<>(0);
     private final RowBits liveRows;
     private final FreeRows freeRows;
-    private final RegionSet regionSet;
+    private int wordCount;
+    private long rowBytes;
+    private RegionSet regionSet;
+    private @Nullable RowWidening widening;
     private @Nullable RowCache cache;
     private long scanWindowAddress;
     private long[] baseAddresses;
@@ -50,7 +52,58 @@ public final class RowStorage {
         this.baseAddresses = new long[] {allocator.allocate(capacity * rowBytes)};
     }
 
+    /** Takes over the memory of {@code original}, and shares its row ids. */
+    private RowStorage(RowStorage original) {
+        allocator = original.allocator;
+        liveRows = original.liveRows;
+        freeRows = original.freeRows;
+        regionSet = original.regionSet;
+        regions.addAll(original.regions);
+        wordCount = original.wordCount;
+        rowBytes = original.rowBytes;
+        baseAddresses = original.baseAddresses;
+        cache = original.cache;
+        widening = original.widening;
+        if (cache != null) {
+            cache.setHomeAddresses(this::getHomeAddress);
+        }
+        if (widening != null) {
+            widening.setWideStorage(this);
+        }
+    }
+
+    /** Inserts {@code addedWords} into every row at {@code firstColumn}. Of the full regions, {@link #continueWidening} converts one at a time. */
+    public void widenRows(int firstColumn, long[] addedWords) {
+        RowStorage narrow = new RowStorage(this);
+        wordCount += addedWords.length;
+        rowBytes = (long) wordCount * Long.BYTES;
+        regionSet = allocator.createRegionSet(Residency.WARM);
+        allocateFirstRows();
+        if (rowLimit >= REGION_ROW_COUNT) {
+            allocator.free(baseAddresses[0]);
+            for (capacity = 0; rowLimit - capacity >= REGION_ROW_COUNT; capacity += REGION_ROW_COUNT) {
+                addRegion();
+            }
+        }
+        ensureCapacity(1);
+        widening = new RowWidening(narrow, this, allocator, firstColumn, addedWords);
+    }
+
+    /** Converts one region if any is still narrow. It invalidates the addresses of rows. */
+    public void continueWidening() {
+        if (widening != null && !widening.isComplete()) {
+            widening.convertNextRegion();
+        }
+        if (widening != null && widening.isComplete()) {
+            widening.freeMemory();
+            widening = null;
+        }
+    }
+
     public long getAddress(int row) {
+        if (widening != null) {
+            return widening.getAddress(row, getHomeAddress(row));
+        }
         RowCache rowCache = cache;
         return rowCache == null ? getHomeAddress(row) : rowCache.getAddress(row, getHomeAddress(row));
     }
@@ -140,8 +193,13 @@ public final class RowStorage {
     public void reset() {
         free();
         clear();
+        allocateFirstRows();
+    }
+
+    private void allocateFirstRows() {
         regions.clear();
         cache = null;
+        widening = null;
         capacity = INITIAL_CAPACITY;
         spareRowCount = 0;
         baseAddresses = new long[] {allocator.allocate(capacity * rowBytes)};
@@ -155,7 +213,7 @@ public final class RowStorage {
     /** Counts a block of rows that were looked up by key, and moves the spilled ones to the {@link RowCache}. */
     public void cacheRows(int[] rows, int from, int to, ProbeBuffers buffers) {
         regionSet.recordAccesses(to - from);
-        if (!regionSet.hasSpilled() || !allocator.hasCacheRoom()) {
+        if (!regionSet.hasSpilled() || !allocator.hasCacheRoom() || widening != null) {
             return;
         }
         if (cache == null) {
@@ -205,6 +263,15 @@ public final class RowStorage {
     }
 
     public void free() {
+        freeRows();
+        liveRows.free();
+    }
+
+    void freeRows() {
+        if (widening != null) {
+            widening.freeMemory();
+            widening = null;
+        }
         if (regions.isEmpty()) {
             allocator.free(baseAddresses[0]);
         }
@@ -212,11 +279,35 @@ public final class RowStorage {
             cache.free();
         }
         regions.forEach(regionSet::freeRegion);
-        liveRows.free();
         baseAddresses = new long[0];
     }
 
-    private long getHomeAddress(int row) {
+    long getRowBytes() {
+        return rowBytes;
+    }
+
+    void commitRegion(int index) {
+        regions.get(index).commit(REGION_ROW_COUNT * rowBytes);
+    }
+
+    void startRegionRead(int index) {
+        for (long offset = 0; offset < regions.get(index).getCommittedBytes(); offset += Allocator.HUGE_PAGE_BYTES) {
+            regionSet.startRead(baseAddresses[index] + offset, Allocator.HUGE_PAGE_BYTES);
+        }
+    }
+
+    /** Frees a full region whose rows have been copied. */
+    void freeRegion(int index) {
+        if (widening != null) {
+            widening.freeRegion(index);
+        }
+        if (cache != null) {
+            cache.discardRows(index << REGION_SHIFT, (index + 1) << REGION_SHIFT);
+        }
+        regionSet.freeRegion(regions.get(index));
+    }
+
+    long getHomeAddress(int row) {
         return baseAddresses[row >>> REGION_SHIFT] + (row & (REGION_ROW_COUNT - 1)) * rowBytes;
     }
 

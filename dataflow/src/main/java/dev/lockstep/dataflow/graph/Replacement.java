@@ -1,0 +1,127 @@
+package dev.lockstep.dataflow.graph;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.lockstep.core.ByteReader;
+import dev.lockstep.core.ColumnCodec;
+import dev.lockstep.core.DataType;
+import dev.lockstep.dataflow.exchange.Outbox;
+import dev.lockstep.dataflow.output.ViewDelta;
+import dev.lockstep.dataflow.runtime.ShardContext;
+import dev.lockstep.dataflow.sink.SinkOperator;
+import dev.lockstep.dataflow.sink.ViewDifference;
+import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.catalog.PreparedPlan;
+import dev.lockstep.plan.physical.PhysicalNode;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The views to which a {@link PreparedPlan} gives other sinks, with the deltas that lead their feeds from the old rows to the new ones. */
+public final class Replacement {
+    /** Stands for the prepared plan among the failed views. */
+    static final int FAILURE_ID = Integer.MAX_VALUE - 1;
+
+    private static final int SCANNED_ROWS_PER_STEP = 32_768;
+
+    private final PreparedPlan prepared;
+    private final Map<Integer, ViewDifference> differences = new TreeMap<>();
+    private final ColumnCodec codec = new ColumnCodec();
+
+    /** The views whose feeds end, because their columns change. It is null until a catalog adopts the plan. */
+    private @Nullable Set<Integer> recreatedViewIds;
+
+    private boolean isBackfilled;
+
+    Replacement(PreparedPlan prepared, PlanChange change, Graph active, Graph backfill, ShardContext shard) {
+        this.prepared = prepared;
+        for (int viewId : prepared.replacedViewIds()) {
+            ViewDifference.Side oldSide = findSide(viewId, active, change);
+            ViewDifference.Side newSide = findSide(viewId, backfill, change);
+            if (oldSide != null && newSide != null && listWordTypes(oldSide).equals(listWordTypes(newSide))) {
+                differences.put(viewId, new ViewDifference(shard, viewId, oldSide, newSide));
+            }
+        }
+    }
+
+    private static ViewDifference.@Nullable Side findSide(int viewId, Graph graph, PlanChange change) {
+        PhysicalNode node = graph.getPlan().findSink(viewId);
+        if (node == null || !graph.hasNode(node.id()) || !(graph.getOperator(node.id()) instanceof SinkOperator sink)) {
+            return null;
+        }
+        // A backfill has only a gate in place of an active aggregate.
+        PhysicalNode inputNode = graph.getPlan().getInput(node, 0);
+        return new ViewDifference.Side(
+                sink,
+                Objects.requireNonNullElseGet(
+                        change.findActiveOperator(inputNode), () -> graph.getOperator(inputNode.id())));
+    }
+
+    private static List<DataType> listWordTypes(ViewDifference.Side side) {
+        return side.sink().getContext().getNode().valueTypes().stream()
+                .map(DataType::removeBounds)
+                .toList();
+    }
+
+    PreparedPlan getPreparedPlan() {
+        return prepared;
+    }
+
+    /** Returns whether the current timestamp activates the plan. */
+    boolean isAdopted() {
+        return recreatedViewIds != null;
+    }
+
+    /** Returns whether an activation would have little work left. */
+    boolean isReady() {
+        return isBackfilled && differences.values().stream().allMatch(ViewDifference::isScanned);
+    }
+
+    /** Must follow each step after which the new sinks have all their rows. */
+    void scanViews() {
+        isBackfilled = true;
+        long rowBudget = SCANNED_ROWS_PER_STEP;
+        for (ViewDifference difference : differences.values()) {
+            rowBudget = rowBudget > 0 && !difference.hasFailed() ? difference.scanRows(rowBudget) : rowBudget;
+        }
+    }
+
+    /** Must precede the changes of the timestamp at which {@code next} follows {@code active}. */
+    void adoptPlan(Catalog active, Catalog next) {
+        recreatedViewIds = prepared.replacedViewIds().stream()
+                .filter(viewId -> active.getCreationVersion(viewId) != next.getCreationVersion(viewId))
+                .collect(Collectors.toSet());
+        differences.values().forEach(ViewDifference::detachOldSink);
+    }
+
+    void sendRows(Outbox outbox) {
+        listPublishedDifferences().forEach(difference -> difference.sendRows(outbox));
+    }
+
+    public void receiveRows(ByteReader body) {
+        requireNonNull(differences.get(body.readVarintAsInt())).receiveRows(body, codec);
+    }
+
+    /** Replaces the deltas of the old sinks, if the current timestamp activates the plan. */
+    public void replaceDeltas(List<ViewDelta> deltas) {
+        Set<Integer> viewIds = recreatedViewIds;
+        if (viewIds != null) {
+            listPublishedDifferences().forEach(difference -> difference.replaceDelta(deltas));
+            deltas.removeIf(delta -> viewIds.contains(delta.viewId()));
+        }
+    }
+
+    void close() {
+        differences.values().forEach(ViewDifference::close);
+    }
+
+    private List<ViewDifference> listPublishedDifferences() {
+        return differences.values().stream()
+                .filter(difference -> !difference.hasFailed())
+                .toList();
+    }
+}

@@ -1,0 +1,223 @@
+package dev.lockstep.dataflow.sink;
+
+import dev.lockstep.core.Batch;
+import dev.lockstep.core.ByteReader;
+import dev.lockstep.core.ColumnCodec;
+import dev.lockstep.core.Hashing;
+import dev.lockstep.dataflow.exchange.Outbox;
+import dev.lockstep.dataflow.exchange.Section;
+import dev.lockstep.dataflow.output.DeltaCodec;
+import dev.lockstep.dataflow.output.ViewDelta;
+import dev.lockstep.dataflow.read.ViewSource;
+import dev.lockstep.dataflow.runtime.Batches;
+import dev.lockstep.dataflow.runtime.HeapLedger;
+import dev.lockstep.dataflow.runtime.Scratch;
+import dev.lockstep.dataflow.runtime.ShardContext;
+import dev.lockstep.dataflow.runtime.StreamOperator;
+import dev.lockstep.state.RowSnapshot;
+import dev.lockstep.state.RowTable;
+import dev.lockstep.state.StateStore;
+import dev.lockstep.state.TableLayout;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One shard's part of the delta with which a view changes from one sink to another: the new rows minus the old ones. It reads both sinks' rows
+ * as of one timestamp in slices, and adds their later deltas, so the change itself costs only the rows that do not cancel on this shard.
+ * The result does not depend on when it starts, so it is in no checkpoint, and replicas need not agree on its progress.
+ */
+public final class ViewDifference {
+    private final ShardContext shard;
+    private final int viewId;
+    private final Side oldSide;
+    private final Side newSide;
+    private final int width;
+    private final HeapLedger.Charge charge;
+    private final Deque<Scan> scans = new ArrayDeque<>(2);
+
+    /** Each distinct row, followed by its nonzero weight. */
+    private final RowTable rows;
+
+    private boolean isStarted;
+    private long scanPosition;
+
+    /** A sink of the view, and the operator that feeds it. */
+    public record Side(SinkOperator sink, StreamOperator input) {}
+
+    private record Scan(ViewSource source, RowSnapshot snapshot, StateStore.Pin pin, int sign) {
+        void close() {
+            snapshot.close();
+            pin.close();
+        }
+    }
+
+    public ViewDifference(ShardContext shard, int viewId, Side oldSide, Side newSide) {
+        this.shard = shard;
+        this.viewId = viewId;
+        this.oldSide = oldSide;
+        this.newSide = newSide;
+        width = newSide.sink.getContext().getNode().valueTypes().size();
+        rows = shard.store().createTemporaryTable(TableLayout.of(width, 1));
+        charge = shard.scratch().getHeap().openCharge(() -> {});
+        charge.setOwner(newSide.sink);
+    }
+
+    public boolean hasFailed() {
+        return oldSide.sink.hasFailed() || newSide.sink.hasFailed();
+    }
+
+    public boolean isScanned() {
+        return isStarted && scans.isEmpty();
+    }
+
+    /** Reads about {@code rowBudget} stored rows, and returns the rest of that budget. Both sinks must have all rows of the current timestamp. */
+    public long scanRows(long rowBudget) {
+        if (!isStarted) {
+            startScans(shard.store().getTimestamp());
+            setObserver(oldSide, delta -> addRows(delta, -1));
+            setObserver(newSide, delta -> addRows(delta, 1));
+        }
+        long remainingCount = rowBudget;
+        for (; remainingCount > 0 && !scans.isEmpty() && !hasFailed(); remainingCount -= Scratch.CHUNK_ROWS / 2) {
+            scanRange(scans.getFirst());
+        }
+        return remainingCount;
+    }
+
+    /** Must precede the changes of the timestamp at which the view moves, because the old sink's last delta is not published. */
+    public void detachOldSink() {
+        setObserver(oldSide, null);
+    }
+
+    /** Completes the difference after the last stage of that timestamp, and moves the rows that other shards own to {@code outbox}. */
+    public void sendRows(Outbox outbox) {
+        if (!isStarted) {
+            startScans(shard.store().getTimestamp() - 1);
+        }
+        scanRows(Long.MAX_VALUE);
+        ColumnCodec codec = new ColumnCodec();
+        forEachChunk((chunk, rowIds) -> {
+            Map<Integer, Batch> partsByShard = new TreeMap<>();
+            for (int row = 0; row < chunk.getRowCount(); row++) {
+                int destination = computeShard(chunk, row);
+                if (destination != shard.shardIndex()) {
+                    partsByShard
+                            .computeIfAbsent(destination, _ -> new Batch(width))
+                            .appendRow(chunk, row, chunk.getWeight(row));
+                    rows.remove(rowIds[row]);
+                }
+            }
+            partsByShard.forEach((destination, part) -> outbox.addSection(
+                    destination,
+                    Section.VIEW_DIFFERENCE,
+                    body -> codec.encodeBatch(part, shard.getPool(), body.writeVarint(viewId))));
+        });
+    }
+
+    /** Adds the rest of a section that {@link #sendRows} wrote, after its view id. */
+    public void receiveRows(ByteReader body, ColumnCodec codec) {
+        Batch part = new Batch(width);
+        codec.decodeBatch(body, part, shard.getPool());
+        addRows(part, 1);
+    }
+
+    /** Replaces the old sink's delta in {@code deltas}. */
+    public void replaceDelta(List<ViewDelta> deltas) {
+        deltas.removeIf(delta -> delta.viewId() == viewId);
+        DeltaWriter writer = new DeltaWriter(new int[] {viewId}, new DeltaCodec(), shard.getPool(), shard.scratch());
+        int[] allRows = Batches.listRange(0, Scratch.CHUNK_ROWS);
+        forEachChunk((chunk, _) -> writer.addRows(chunk, allRows, new int[] {chunk.getRowCount()}));
+        writer.takeDeltas(deltas);
+    }
+
+    public void close() {
+        detachOldSink();
+        setObserver(newSide, null);
+        scans.forEach(Scan::close);
+        shard.store().dropTemporaryTable(rows);
+    }
+
+    private void setObserver(Side side, @Nullable Consumer<Batch> observer) {
+        side.sink.setObserver(side.sink.getViewIds().indexOf(viewId), observer);
+    }
+
+    private void startScans(long oldTimestamp) {
+        isStarted = true;
+        addScan(oldSide, oldTimestamp, -1);
+        addScan(newSide, shard.store().getTimestamp(), 1);
+    }
+
+    private void addScan(Side side, long timestamp, int sign) {
+        ViewSource source = side.sink.createSource(side.sink.getViewIds().indexOf(viewId), side.input);
+        scans.add(new Scan(
+                source,
+                new RowSnapshot(shard.store(), source.table(), timestamp),
+                shard.store().pin(timestamp),
+                sign));
+    }
+
+    private void scanRange(Scan scan) {
+        if (!scan.snapshot.catchUp()) {
+            return;
+        }
+        Batch storedRows = new Batch(scan.source.table().getLayout().getWidth());
+        scanPosition = scan.snapshot.readRange(scanPosition, Scratch.CHUNK_ROWS / 2, storedRows);
+        if (!storedRows.isEmpty()) {
+            addRows(scan.source.deriveRows(storedRows), scan.sign);
+        }
+        if (scanPosition == RowTable.POSITION_LIMIT) {
+            scanPosition = 0;
+            scans.removeFirst().close();
+        }
+        if (scans.isEmpty()) {
+            // A delta that exceeds the heap fails the new sink now, while the old one still serves.
+            charge.tryAddEncodedBytes((long) rows.getRowCount() * width * Long.BYTES + rows.getSharedValueBytes());
+            charge.releaseAll();
+        }
+    }
+
+    private void addRows(Batch delta, int sign) {
+        int[] rowIds = new int[delta.getRowCount()];
+        rows.findOrInsertAll(delta.getColumns(), rowIds.length, rowIds);
+        for (int index = 0; index < rowIds.length; index++) {
+            rows.set(rowIds[index], width, rows.get(rowIds[index], width) + sign * delta.getWeight(index));
+        }
+        for (int row : rowIds) {
+            if (rows.contains(row) && rows.get(row, width) == 0) {
+                rows.remove(row);
+            }
+        }
+    }
+
+    private int computeShard(Batch chunk, int row) {
+        long hash = Hashing.SEED;
+        for (long[] column : chunk.getColumns()) {
+            hash = Hashing.combine(hash, shard.getPool().hash(column[row]));
+        }
+        return Hashing.getRangeIndex(hash, shard.shardCount());
+    }
+
+    /** Passes on the weighted rows with their ids. */
+    private void forEachChunk(BiConsumer<Batch, int[]> consumer) {
+        int[] rowIds = new int[Scratch.CHUNK_ROWS];
+        Batch stored = new Batch(width + 1, rowIds.length);
+        for (int row = rows.getNextRow(0); row != RowTable.ABSENT; stored.clear()) {
+            int count = 0;
+            for (; row != RowTable.ABSENT && count < rowIds.length; row = rows.getNextRow(row + 1)) {
+                rowIds[count++] = row;
+            }
+            rows.readRows(rowIds, count, stored);
+            long mark = shard.scratch().getMark();
+            consumer.accept(
+                    new Batch(Arrays.copyOf(stored.getColumns(), width), stored.getColumn(width), count), rowIds);
+            shard.scratch().release(mark);
+        }
+    }
+}

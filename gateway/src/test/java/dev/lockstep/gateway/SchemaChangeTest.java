@@ -1,0 +1,261 @@
+package dev.lockstep.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.lockstep.client.ChangeEvent;
+import dev.lockstep.client.Commit;
+import dev.lockstep.client.LockstepClient;
+import dev.lockstep.client.Producer;
+import dev.lockstep.client.QueryOptions;
+import dev.lockstep.client.SubscriptionRequest;
+import dev.lockstep.core.TableDefinition;
+import dev.lockstep.query.SqlSession;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** ALTER TABLE and view replacement, as running producers, sessions and subscribers see them. */
+@Timeout(120)
+class SchemaChangeTest {
+    private final TestCluster cluster = TestCluster.getShared();
+    private final LockstepClient client = cluster.administrator;
+    private final String name = TestCluster.createName("schema");
+
+    @BeforeEach
+    void createTable() {
+        execute("""
+   CREATE TABLE @ (id bigint PRIMARY KEY, balance bigint, note text);
+   CREATE MATERIALIZED VIEW @_rows AS SELECT id, balance FROM @;
+   INSERT INTO @ VALUES (1, 10), (2, 20)""");
+    }
+
+    @Test
+    void keepsAProducersDefinitionValidUntilANameIsReused() {
+        TableDefinition old = client.getTable(name);
+        try (Producer producer = client.createProducer(name)) {
+            producer.beginTransaction().delete(old).set("id", 2).commit().join();
+            execute(
+                    "ALTER TABLE @ ADD seen timestamptz NOT NULL DEFAULT now(), DROP note; ALTER TABLE @ RENAME balance TO amount");
+            Commit commit = producer.beginTransaction()
+                    .insert(old)
+                    .set("id", 3)
+                    .set("balance", 30)
+                    .set("note", "discarded")
+                    .update(client.getTable(name))
+                    .set("id", 1)
+                    .set("seen", Instant.EPOCH)
+                    .commit()
+                    .join();
+            assertThat(query("SELECT * FROM @ ORDER BY id"))
+                    .containsExactly(
+                            List.of(1L, 10L, Instant.EPOCH),
+                            List.of(3L, 30L, Instant.ofEpochMilli(commit.timestamp())));
+        }
+        execute("ALTER TABLE @ ADD note text");
+        Producer stale = client.createProducer(name);
+        assertThatThrownBy(() -> stale.beginTransaction()
+                        .update(old)
+                        .set("id", 1)
+                        .set("note", "lost")
+                        .commit()
+                        .join())
+                .hasMessageContaining("now denotes another table or column");
+    }
+
+    @Test
+    void recognizesAnHttpRetryAfterTheTableWasAltered() {
+
+        String line =
+                "{'changes':[{'op':'insert','table':'@','row':{'id':3,'balance':30,'note':'x'}}]}".replace("@", name);
+        TestHttpClient http = cluster.createHttpClient(1);
+        String path = http.openEpoch(name, 1);
+        String reply = http.post(path + 1, line).body();
+        assertThat(reply).contains("timestamp");
+        execute("ALTER TABLE @ ADD seen timestamptz DEFAULT now(), ADD tier int DEFAULT 1");
+        assertThat(http.post(path + 1, line).body()).isEqualTo(reply);
+        assertThat(http.post(path + 1, line.replace("'id'", "'tier':2,'id'")).body())
+                .contains("sequence_conflict");
+        path = http.openEpoch(name, 2);
+        execute("ALTER TABLE @ DROP note; ALTER TABLE @ RENAME balance TO amount");
+        assertThat(http.post(path + 2, line).body()).contains("undefined_column");
+        execute("ALTER TABLE @ RENAME TO @_renamed");
+        path = http.openEpoch(name, 1);
+        assertThat(http.post(path + 1, line).body()).isEqualTo(reply);
+        assertThat(http.post(path + 2, line).body()).contains("undefined_table");
+    }
+
+    @Test
+    void commitsABlockThatWasOpenWhileAColumnWasAdded() {
+        SqlSession session = new SqlSession(cluster.gateways.getLast(), Gateway.SUPERUSER_NAME);
+        session.executeScript(
+                "BEGIN; INSERT INTO @ VALUES (1, 5), (3, 30) ON CONFLICT (id) DO UPDATE SET balance = @.balance + excluded.balance"
+                        .replace("@", name),
+                _ -> {});
+        execute("ALTER TABLE @ ADD tier int DEFAULT 1");
+        assertThat(session.executeScript(
+                        "UPDATE @ SET tier = tier + 1 WHERE tier = 1 AND id <> 2".replace("@", name), _ -> {}))
+                .containsExactly(2L);
+        session.executeScript("COMMIT", _ -> {});
+        assertThat(query("SELECT balance, tier FROM @ ORDER BY id"))
+                .containsExactly(List.of(15L, 2L), List.of(20L, 1L), List.of(30L, 2L));
+    }
+
+    @Test
+    void readsThePastWithItsOwnNamesAndDefinitions() {
+        execute("CREATE VIEW @_plain AS SELECT sum(id) FROM @");
+        long before =
+                client.query(List.of("TABLE " + name), QueryOptions.STRICT).timestamp();
+        execute("DELETE FROM @ WHERE id = 2");
+        execute("ALTER TABLE @ ADD tier text DEFAULT 'the default tier', DROP note; ALTER TABLE @ RENAME TO @_renamed");
+        execute("CREATE OR REPLACE VIEW @_plain AS SELECT sum(-id) FROM @_renamed; CREATE TABLE @ (other int)");
+        execute("CREATE OR REPLACE MATERIALIZED VIEW @_rows AS SELECT id, -balance AS balance FROM @_renamed");
+        long replaced =
+                client.query(List.of("TABLE " + name), QueryOptions.STRICT).timestamp();
+        assertThat(query("SELECT * FROM @_rows ORDER BY id AS OF " + before))
+                .containsExactly(List.of(1L, 10L), List.of(2L, 20L));
+        execute("CREATE OR REPLACE MATERIALIZED VIEW @_rows AS TABLE @_renamed");
+        assertThat(query("SELECT * FROM @ WHERE id = 2 AS OF " + before)).containsExactly(Arrays.asList(2L, 20L, null));
+        assertThat(query("SELECT * FROM @_plain AS OF " + before)).containsExactly(List.of(BigDecimal.valueOf(3)));
+        assertThat(query("SELECT * FROM @_rows ORDER BY id AS OF " + before))
+                .containsExactly(List.of(1L, 10L), List.of(2L, 20L));
+        assertThat(query("SELECT * FROM @_rows AS OF " + replaced)).containsExactly(List.of(1L, -10L));
+        assertThat(query("TABLE @_rows")).containsExactly(List.of(1L, 10L, "the default tier"));
+    }
+
+    @Test
+    void refusesANullThatWasWrittenBeforeItsColumnBecameNotNull() {
+        SqlSession withNull = new SqlSession(cluster.gateways.getLast(), Gateway.SUPERUSER_NAME);
+        SqlSession withoutNull = new SqlSession(cluster.gateways.getLast(), Gateway.SUPERUSER_NAME);
+        withNull.executeScript("BEGIN; INSERT INTO %s VALUES (3, NULL)".formatted(name), _ -> {});
+        withoutNull.executeScript("BEGIN; INSERT INTO %s VALUES (4, 40)".formatted(name), _ -> {});
+        execute("ALTER TABLE @ ALTER balance SET NOT NULL");
+        assertThatThrownBy(() -> withNull.executeScript("COMMIT", _ -> {})).hasMessageContaining("violates not-null");
+        withoutNull.executeScript("COMMIT", _ -> {});
+        assertThat(query("SELECT count(*), count(balance) FROM @")).containsExactly(List.of(3L, 3L));
+    }
+
+    @Test
+    void refusesNotNullIfANullCommitsAfterTheScan() {
+        SqlSession session = new SqlSession(cluster.gateways.getLast(), Gateway.SUPERUSER_NAME);
+        session.executeScript("BEGIN; ALTER TABLE %s ALTER balance SET NOT NULL".formatted(name), _ -> {});
+        execute("UPDATE @ SET balance = NULL WHERE id = 1");
+        assertThatThrownBy(() -> session.executeScript("COMMIT", _ -> {})).hasMessageContaining("contains null values");
+    }
+
+    @Test
+    void givesAnOverflowedCellItsSumOnceTheColumnIsWideEnough() {
+        execute("ALTER TABLE @ ADD visits smallint DEFAULT 30000");
+        cluster.createHttpClient(0)
+                .post(
+                        "/v1/transactions",
+                        "{'changes':[{'op':'update','table':'@','key':{'id':1},'add':{'visits':30000}}]}"
+                                .replace("@", name));
+        assertThatThrownBy(() -> query("SELECT visits FROM @")).hasMessageContaining("out of range");
+        execute("ALTER TABLE @ ALTER visits TYPE integer");
+        assertThat(query("SELECT visits FROM @ ORDER BY id")).containsExactly(List.of(60_000L), List.of(30_000L));
+    }
+
+    @Test
+    void expiresEarlierRowsByTheInitialValueOfAnAddedColumn() {
+        execute("CREATE TABLE @_log (id bigint); INSERT INTO @_log VALUES (1)");
+        execute(
+                "ALTER TABLE @_log ADD logged_at timestamptz DEFAULT '2020-01-01'; INSERT INTO @_log VALUES (2, now())");
+        execute("ALTER TABLE @_log SET (retention = '1 day', retention_column = logged_at)");
+        assertThat(query("SELECT id FROM @_log")).containsExactly(List.of(2L));
+    }
+
+    @Test
+    void sendsSubscribersTheNetChangeOfAReplacedView() throws IOException {
+        execute(
+                "CREATE TABLE @_hidden (id bigint); INSERT INTO @_hidden VALUES (2); CREATE MATERIALIZED VIEW @_sum AS SELECT sum(balance) FROM @_rows");
+        execute("CREATE MATERIALIZED VIEW @_newer AS SELECT * FROM @ WHERE id NOT IN (TABLE @_hidden)");
+        String cursor = client.query(List.of("SELECT * FROM " + name), QueryOptions.STRICT)
+                .cursor();
+        execute(
+                "CREATE OR REPLACE MATERIALIZED VIEW @_rows AS SELECT max(id) AS id, balance FROM @_newer GROUP BY balance");
+        try (TestHttpClient.EventStream feed =
+                cluster.createHttpClient(1).subscribe("views=@_rows,@_sum&after=".replace("@", name) + cursor)) {
+            JsonNode changes;
+            do {
+                changes = feed.readEvent().data().get("changes");
+            } while (changes.isEmpty());
+            assertThat(changes.get(name + "_rows"))
+                    .isEqualTo(TestHttpClient.parseQuoted("[{'weight':-1,'row':[2,20]}]"));
+            assertThat(changes.get(name + "_sum"))
+                    .containsExactlyInAnyOrderElementsOf(
+                            TestHttpClient.parseQuoted("[{'weight':-1,'row':['30']},{'weight':1,'row':['10']}]"));
+        }
+        assertThatThrownBy(() -> execute("CREATE OR REPLACE MATERIALIZED VIEW @_rows AS SELECT id FROM @"))
+                .hasMessageContaining("cannot drop columns");
+        assertThatThrownBy(
+                        () -> execute("CREATE OR REPLACE MATERIALIZED VIEW @_rows AS SELECT id, balance FROM @, @_sum"))
+                .hasMessageContaining("would read itself");
+        execute("DROP TABLE @_hidden CASCADE");
+        assertThatThrownBy(() -> query("TABLE @_sum")).hasMessageContaining("does not exist");
+    }
+
+    @Test
+    void neverResumesACursorOnAnotherViewThatHasTakenTheName() {
+        execute("CREATE MATERIALIZED VIEW @_other AS SELECT id, -balance AS balance FROM @");
+        List<ChangeEvent> events = new CopyOnWriteArrayList<>();
+        try (var feed = client.subscribe(SubscriptionRequest.of(name + "_rows"), events::add)) {
+            TestCluster.waitUntil(() -> !events.isEmpty());
+            execute("ALTER TABLE @_rows RENAME TO @_old; ALTER MATERIALIZED VIEW @_other RENAME TO @_rows");
+            assertThatThrownBy(() -> feed.getCompletion().join()).hasMessageContaining("was renamed");
+        }
+        assertThat(cluster.createHttpClient(1)
+                        .get("/v1/subscribe?views=%s_rows&after=%s"
+                                .formatted(name, events.getLast().getCursor()))
+                        .body())
+                .contains("cursor_expired");
+    }
+
+    @Test
+    void keepsTheQueryAndTheCursorsOfAViewWhoseReplacementFails() throws IOException {
+        String cursor =
+                client.query(List.of("TABLE " + name), QueryOptions.STRICT).cursor();
+        execute("INSERT INTO @ SELECT n FROM generate_series(3, 2000) n");
+        assertThatThrownBy(
+                        () -> execute(
+                                "CREATE OR REPLACE MATERIALIZED VIEW @_rows (id, balance) AS SELECT 1::bigint, 1::bigint FROM @ a, @ b, @ c, @ d, @ e, @ f, @ g"))
+                .hasMessageContaining("max_multiplicity");
+        assertThat(query("SELECT count(*) FROM @_rows")).containsExactly(List.of(2000L));
+        execute("CREATE OR REPLACE MATERIALIZED VIEW @_rows AS SELECT id, balance FROM @ WHERE id = 1");
+        try (TestHttpClient.EventStream feed =
+                cluster.createHttpClient(1).subscribe("views=%s_rows&after=%s".formatted(name, cursor))) {
+            List<Integer> changeCounts = new ArrayList<>();
+            while (changeCounts.size() < 2) {
+                JsonNode event = feed.readEvent().data();
+                assertThat(event.has("errors")).isFalse();
+                event.get("changes").forEach(changes -> changeCounts.add(changes.size()));
+            }
+            assertThat(changeCounts).containsExactly(1998, 1999);
+        }
+    }
+
+    @Test
+    void replacesAViewAndItsTableInOneTransaction() {
+        String replace =
+                "CREATE TABLE @_next (id bigint PRIMARY KEY); INSERT INTO @_next VALUES (7); CREATE OR REPLACE MATERIALIZED VIEW @_rows AS SELECT id, id AS balance FROM @_next;";
+        assertThatThrownBy(() -> execute(replace + "TABLE @_rows")).hasMessageContaining("commit first");
+        execute(replace + "DROP TABLE @");
+        assertThat(query("TABLE @_rows")).containsExactly(List.of(7L, 7L));
+    }
+
+    private void execute(String script) {
+        client.execute(script.replace("@", name));
+    }
+
+    private List<List<Object>> query(String query) {
+        return client.query(query.replace("@", name)).toList();
+    }
+}

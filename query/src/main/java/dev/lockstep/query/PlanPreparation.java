@@ -1,0 +1,239 @@
+package dev.lockstep.query;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.core.Pools;
+import dev.lockstep.dataflow.ShardStatistics;
+import dev.lockstep.dataflow.control.PreparationStatus;
+import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.catalog.CatalogTable;
+import dev.lockstep.plan.catalog.CatalogView;
+import dev.lockstep.plan.catalog.PreparedPlan;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Has the workers build the plan of a transaction's DDL before it commits, so that the plan is active from the commit's own timestamp on.
+ * A replaced view needs that, and so does a plan that relies on a dropped NOT NULL. The catalog holds one {@link PreparedPlan} at a time.
+ */
+public final class PlanPreparation {
+    private static final long LEASE_MILLIS = 15_000;
+    private static final long RENEWAL_INTERVAL_MILLIS = 5_000;
+    private static final long MIN_POLL_MILLIS = 10;
+    private static final long MAX_POLL_MILLIS = 250;
+
+    private final Backend backend;
+    private final Waiter waiter;
+
+    /** The transaction's own plan, once its commit has been attempted. */
+    private @Nullable PreparedPlan own;
+
+    /** The ids from {@code firstId} up to {@code idLimit} are reserved for the transaction's new relations. */
+    private int firstId;
+
+    private int idLimit;
+
+    PlanPreparation(Backend backend, Waiter waiter) {
+        this.backend = backend;
+        this.waiter = waiter;
+    }
+
+    /** Discards the prepared plan of {@code catalog} if its session has not renewed it until {@code timestamp}. */
+    public static CompletableFuture<Void> discardExpiredPlan(Backend backend, Catalog catalog, long timestamp) {
+        PreparedPlan prepared = catalog.findPreparedPlan();
+        return prepared != null && prepared.expiryTimestamp() < timestamp
+                ? commitPlan(backend, catalog, null)
+                : completedFuture(null);
+    }
+
+    /** Returns the materialized views of {@code base} that may have other rows in {@code next}. */
+    static List<Integer> listReplacedViewIds(Catalog base, Catalog next) {
+        return next.listChangedViews(base).stream()
+                .filter(view -> view.materialized()
+                        && base.findRelation(view.id()) != null
+                        && base.getFirstVersion(view.id()) != next.getFirstVersion(view.id()))
+                .map(CatalogView::id)
+                .toList();
+    }
+
+    /** Returns the catalog against which the transaction's statements are bound, given the newest one. */
+    Catalog offerReservedIds(Catalog base) {
+        return isOwn(base.findPreparedPlan()) ? base.withNextId(firstId) : base;
+    }
+
+    /**
+     * Returns true if {@code next}, which has its plan, can be committed now. Otherwise it waits for the next step, after which the caller
+     * binds its statements against the newest catalog and calls it again.
+     */
+    boolean tryComplete(Catalog base, Catalog next) {
+        PreparedPlan prepared = base.findPreparedPlan();
+        if (isOwn(prepared)) {
+            if (next.getNextId() <= idLimit
+                    && requireNonNull(prepared).plan().equals(next.getPhysicalPlan(Pools.DEFAULT))) {
+                return true;
+            }
+            tryCommit(base, null);
+        } else if (prepared != null && (isNeeded(base, next) || createsView(base, next))) {
+            pollUntil(() -> !hasVersion(backend.getCachedCatalog().findPreparedPlan(), prepared.version()));
+        } else if (isNeeded(base, next)) {
+            preparePlan(base, next);
+        } else {
+            return true;
+        }
+        return false;
+    }
+
+    /** Returns {@code next} as it is committed after {@link #tryComplete}. */
+    Catalog adoptPlan(Catalog base, Catalog next) {
+        return isOwn(base.findPreparedPlan())
+                ? next.withNextId(base.getNextId()).withPreparedPlan(null)
+                : next;
+    }
+
+    /** Starts to discard the transaction's plan. If that fails, the plan expires. */
+    void discardPlan() {
+        if (own != null) {
+            var _ = backend.fetchCatalog()
+                    .thenCompose(catalog -> isOwn(catalog.findPreparedPlan())
+                            ? commitPlan(backend, catalog, null)
+                            : completedFuture(null));
+        }
+    }
+
+    private static boolean isNeeded(Catalog base, Catalog next) {
+        boolean dropsNotNull = next.listChangedTableIds(base).stream()
+                .anyMatch(id -> base.findRelation(id) instanceof CatalogTable before
+                        && next.findRelation(id) instanceof CatalogTable after
+                        && !after.listColumnsNullableOnlyHere(before).isEmpty());
+        List<Integer> replacedIds = listReplacedViewIds(base, next);
+        for (String pool : base.listPools()) {
+            if (replacedIds.stream()
+                            .anyMatch(id -> base.getPlacement(id).listPools().contains(pool))
+                    || (dropsNotNull && !base.getPhysicalPlan(pool).equals(next.getPhysicalPlan(pool)))) {
+                throw LockstepException.format(
+                        ErrorCode.FEATURE_NOT_SUPPORTED,
+                        "the change affects a view of pool \"%s\"; move that to the default pool first",
+                        pool);
+            }
+        }
+        return (dropsNotNull || !replacedIds.isEmpty())
+                && !base.getPhysicalPlan(Pools.DEFAULT).equals(next.getPhysicalPlan(Pools.DEFAULT));
+    }
+
+    /** A new view would discard the other transaction's plan, so a stream of them would keep that from ever committing. */
+    private static boolean createsView(Catalog base, Catalog next) {
+        return next.listChangedViews(base).stream()
+                .anyMatch(view -> view.materialized() && base.findRelation(view.id()) == null);
+    }
+
+    private void preparePlan(Catalog base, Catalog next) {
+        List<CatalogTable> newTables = new ArrayList<>();
+        List<CatalogTable> widenedTables = new ArrayList<>();
+        for (int id : next.listChangedTableIds(base)) {
+            if (next.findRelation(id) instanceof CatalogTable table) {
+                if (base.findRelation(id) instanceof CatalogTable stored) {
+                    widenedTables.add(stored.withReservedColumns(table));
+                } else {
+                    newTables.add(table);
+                }
+            }
+        }
+        firstId = base.getNextId();
+        idLimit = next.getNextId();
+        own = new PreparedPlan(
+                base.getVersion() + 1,
+                next.getPhysicalPlan(Pools.DEFAULT),
+                newTables,
+                listReplacedViewIds(base, next),
+                acquireSnapshot().timestamp() + LEASE_MILLIS);
+        if (tryCommit(base.withTables(widenedTables).withNextId(idLimit), own)) {
+            pollUntil(this::checkProgress);
+        } else {
+            own = null;
+        }
+    }
+
+    /** Renews the lease, and returns whether all shards are ready or the plan has been discarded. Throws if it has failed. */
+    private boolean checkProgress() {
+        Snapshot snapshot = acquireSnapshot();
+        PreparedPlan prepared = snapshot.catalog().findPreparedPlan();
+        if (prepared == null || !isOwn(prepared)) {
+            return true;
+        }
+        if (prepared.expiryTimestamp() - snapshot.timestamp() < LEASE_MILLIS - RENEWAL_INTERVAL_MILLIS) {
+            tryCommit(snapshot.catalog(), prepared.withExpiryTimestamp(snapshot.timestamp() + LEASE_MILLIS));
+        }
+        boolean isReady = true;
+        for (ShardStatistics shard : waiter.await(backend.fetchStatistics())) {
+            PreparationStatus status =
+                    shard.preparation().version() == prepared.version() ? shard.preparation() : PreparationStatus.NONE;
+            if (!status.failureMessage().isEmpty()) {
+                throw LockstepException.format(
+                        ErrorCode.LIMIT_EXCEEDED, "the changed views cannot be built: %s", status.failureMessage());
+            }
+            isReady &= status.isReady();
+        }
+        return isReady;
+    }
+
+    private Snapshot acquireSnapshot() {
+        return waiter.await(backend.acquireSnapshot(ReadOptions.STRICT));
+    }
+
+    /** A node's failure only delays the result. */
+    private void pollUntil(BooleanSupplier condition) {
+        for (long delayMillis = MIN_POLL_MILLIS;
+                ;
+                delayMillis = Math.min(MAX_POLL_MILLIS, delayMillis + MIN_POLL_MILLIS)) {
+            try {
+                if (condition.getAsBoolean()) {
+                    return;
+                }
+            } catch (LockstepException failure) {
+                if (!failure.getCode().isRetryable()) {
+                    throw failure;
+                }
+            }
+            waiter.await(new CompletableFuture<Boolean>().completeOnTimeout(true, delayMillis, TimeUnit.MILLISECONDS));
+        }
+    }
+
+    /** Returns false if concurrent DDL has committed first. */
+    private boolean tryCommit(Catalog catalog, @Nullable PreparedPlan prepared) {
+        try {
+            waiter.await(commitPlan(backend, catalog, prepared));
+            return true;
+        } catch (LockstepException failure) {
+            if (failure.getCode() == ErrorCode.CATALOG_CONFLICT) {
+                return false;
+            }
+            // The transaction itself has certainly not committed.
+            throw failure.getCode() == ErrorCode.OUTCOME_UNKNOWN
+                    ? new LockstepException(
+                            ErrorCode.UNAVAILABLE, "the sequencers did not confirm the prepared plan; retry", failure)
+                    : failure;
+        }
+    }
+
+    private static CompletableFuture<Void> commitPlan(
+            Backend backend, Catalog catalog, @Nullable PreparedPlan prepared) {
+        return backend.commitCatalog(
+                        new CatalogCommit(catalog.buildNextVersion().build().withPreparedPlan(prepared)))
+                .thenAccept(_ -> {});
+    }
+
+    private boolean isOwn(@Nullable PreparedPlan prepared) {
+        return own != null && hasVersion(prepared, own.version());
+    }
+
+    private static boolean hasVersion(@Nullable PreparedPlan prepared, long version) {
+        return prepared != null && prepared.version() == version;
+    }
+}
