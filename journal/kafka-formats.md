@@ -21,7 +21,8 @@ Cursors commit to their queue instead of the writer, and the positions are saved
   matching ids alone would apply a replay twice.
 - A restart within a transaction restores its counters from the offset. In case that or the sequence is wrong, an event is passed as a repetition only up to the highest LSN applied from its topic. Beyond it is a gap.
 - Snapshots have no count. The end marker is in one partition, an empty table has none, and a table's only row may be marked `first`. No exact rule exists short of a later event in every partition, which an idle table never has.
-  The source waits for the markers, 2 s without a row, and the end offsets after that.
+  The first version waited for the markers, 2 s without a row, and the end offsets after that. A partition whose leader fails over is later than that, and the tables were then available without its rows (W205).
+  The operator now confirms the delivery, from Connect's committed offset. Reading Connect's offsets topic, or the row counts of Debezium's notifications, would automate that, at the price of one more topic to configure.
 
 ## Decoding
 

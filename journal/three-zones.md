@@ -29,6 +29,8 @@ The input queue has the tail, probably behind the settlements. A worker used 2.1
 | The leader's zone is cut off for 55 s | 801, 396, 519, 164, then as healthy | 1,551 |
 
 - The zone's cut took three terms to elect a leader. While it lasted, the p99 of log writes rose to 96 ms, and a log node's disk grew by up to 150 MB/s, which points to repair.
+- The first guess for the worker's cut was a timeout. But the stall began 2.2 s after the cut, at the first checkpoint that its peer had to write, with no replica to cover for it.
+- A gateway's clients wait 0.55 s, and connecting 5,000 of them takes 2.7 s. The gateway had up to half of them, which would explain the rest.
 - Latency returned to normal within a minute of the heal. The cause of the earlier build's lasting 781 ms was therefore not found.
 - The killed worker served after 25 s: 5 s until it ran, 5 s of restore and 15 s of catch-up. After a kill of all nodes with 10 minutes of history, results were fresh
   38 s after the restart, of which the restore took 6 s. The expectation was that the restore dominates; replay and catch-up do.

@@ -51,6 +51,10 @@ final class KafkaFormatsIT extends KafkaFixture {
             try (JavaServer debezium = DebeziumWorker.startWorker(
                             directory, broker, postgres, Map.of("json", "", "avro", registry.getConverterSettings()));
                     ScheduledExecutorService writer = Executors.newScheduledThreadPool(3)) {
+                for (String format : formats) {
+                    waitForConfirmationRequest(format);
+                    lockstep.execute("ALTER SOURCE %s SET (snapshot_delivered = true)".formatted(format));
+                }
                 waitForEqualTables(upstream, formats);
                 // A kill before Debezium has saved its first offset would cause another snapshot.
                 String snapshotLsn =
@@ -176,6 +180,21 @@ final class KafkaFormatsIT extends KafkaFixture {
     }
 
     @Test
+    void hidesASnapshotWhoseLastRowOvertakesAnotherPartition() throws Exception {
+        DebeziumLog log = createSource("overtaken");
+        lockstep.execute("ALTER SOURCE overtaken SET (snapshot_delivered = false)");
+        log.addSnapshotRow("a", 2, "last").sendRecords(broker);
+
+        waitForConfirmationRequest("overtaken");
+        assertThatThrownBy(() -> lockstep.queryRows("TABLE overtaken_a")).hasMessageContaining("is unavailable");
+
+        log.addSnapshotRow("a", 1, "first").sendRecords(broker);
+        lockstep.execute("ALTER SOURCE overtaken SET (snapshot_delivered = true)");
+        waitUntil(() -> lockstep.queryRows("TABLE overtaken_a"));
+        assertThat(lockstep.queryRows("TABLE overtaken_a")).containsExactlyInAnyOrder("1|0", "2|0");
+    }
+
+    @Test
     void reportsAChangeWithoutACommitAndARestoredUpstream() throws Exception {
         DebeziumLog log = createSource("lossy");
         log.addChange("a", 0, 1).addCommit().records.removeLast();
@@ -286,6 +305,11 @@ final class KafkaFormatsIT extends KafkaFixture {
                         '17:30:00.25', '\\x00ff', '1969-12-31 23:59:59.999'),
                     (2, 0, 1e30, 'NaN', '1500-01-01', '1900-01-01', '1960-01-01 00:00:00.5Z', NULL, false, '-1 second', '', '00:00', '', NULL);
                 INSERT INTO typed (id) VALUES (3), (4)""".formatted(TYPED_COLUMNS));
+    }
+
+    private static void waitForConfirmationRequest(String sourceName) throws InterruptedException {
+        waitUntil(() ->
+                assertThat(cluster.getConnectorStatus(sourceName, "last_error")).contains("snapshot_delivered = true"));
     }
 
     private static void createLedger(String format, String options) throws Exception {

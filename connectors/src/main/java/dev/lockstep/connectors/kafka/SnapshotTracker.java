@@ -15,13 +15,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a source's tables unavailable until Debezium's snapshot is complete. Debezium marks only the last row of each table, in one of
- * its partitions, and nothing for an empty table. So after the markers, the source also reads every partition to a later end offset.
+ * its partitions, and nothing for an empty table. Only a change in every partition proves that no row is still on its way.
+ * Otherwise the operator confirms the delivery, and the source then reads every partition to its end offset.
  */
 final class SnapshotTracker {
-    /** How long after the last row the producer's batches for other partitions may still arrive. */
+    /** The end offsets are fetched only after this long without a row. */
     private static final Duration QUIET_INTERVAL = Duration.ofSeconds(2);
 
-    private static final String REASON = "the source awaits the end of Debezium's snapshot, or its first transaction";
+    private static final String REASON =
+            "the source awaits the end of Debezium's snapshot or its first transaction, and then snapshot_delivered = true";
     private static final String LSN_NAME = "snapshot lsn";
     /** 1 once the tables have become available, until the next row of a snapshot. */
     private static final String COMPLETE_NAME = "snapshot is complete";
@@ -39,12 +41,18 @@ final class SnapshotTracker {
     private final SourceState state;
     private final Map<String, RowWriter> tablesByTopic;
     private final OpenPositions positions;
+    private final boolean isDeliveryConfirmed;
+    private boolean needsConfirmation;
     private IntervalTimer quietTimer = new IntervalTimer(QUIET_INTERVAL);
     private @Nullable Map<TopicPartition, Long> endOffsets;
     private boolean isMarkedPartial;
 
-    SnapshotTracker(SourceState state, Map<String, RowWriter> tablesByTopic, OpenPositions positions) {
-
+    SnapshotTracker(
+            SourceState state,
+            Map<String, RowWriter> tablesByTopic,
+            OpenPositions positions,
+            boolean isDeliveryConfirmed) {
+        this.isDeliveryConfirmed = isDeliveryConfirmed;
         this.state = state;
         this.tablesByTopic = tablesByTopic;
         this.positions = positions;
@@ -52,6 +60,11 @@ final class SnapshotTracker {
 
     boolean isComplete() {
         return positions.getPosition(COMPLETE_NAME) == 1;
+    }
+
+    /** Returns whether only the operator's confirmation is missing. */
+    boolean needsConfirmation() {
+        return needsConfirmation;
     }
 
     /** Adds the tables' availability to the open transaction. */
@@ -113,6 +126,7 @@ final class SnapshotTracker {
             boolean hasTransaction,
             Collection<PartitionQueue> queues,
             Supplier<Map<TopicPartition, Long>> endOffsetsFetcher) {
+        needsConfirmation = false;
         List<Stage> stages = tablesByTopic.keySet().stream()
                 .map(topic -> Stage.values()[(int) positions.getPosition(STAGE_PREFIX + topic)])
                 .toList();
@@ -125,7 +139,12 @@ final class SnapshotTracker {
             endOffsets = endOffsetsFetcher.get();
         }
         Map<TopicPartition, Long> offsets = endOffsets;
-        if (offsets != null && queues.stream().allMatch(queue -> isPastSnapshot(queue, offsets))) {
+        if (offsets == null || !queues.stream().allMatch(queue -> isPastSnapshot(queue, offsets))) {
+            return;
+        }
+        needsConfirmation = !isDeliveryConfirmed
+                && !queues.stream().allMatch(queue -> queue.peekEvent() instanceof DebeziumEvent.Change);
+        if (!needsConfirmation) {
             positions.putPosition(COMPLETE_NAME, 1L);
             isMarkedPartial = false;
             state.revealTables();

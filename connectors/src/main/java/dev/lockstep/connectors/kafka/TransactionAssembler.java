@@ -85,7 +85,8 @@ final class TransactionAssembler implements RecordHandler {
                     decodersByTopic.put(topic, format.createDecoder());
                 });
         positions = new OpenPositions(writer);
-        snapshot = new SnapshotTracker(state, tablesByTopic, positions);
+        snapshot = new SnapshotTracker(
+                state, tablesByTopic, positions, Boolean.parseBoolean(context.getOption("snapshot_delivered")));
     }
 
     @Override
@@ -348,7 +349,10 @@ final class TransactionAssembler implements RecordHandler {
                             Maps.filterKeys(openCommit.changeCountsByTopic(), tablesByTopic::containsKey),
                             appliedCounts);
         }
-        if (warning == null) {
+        if (snapshot.needsConfirmation()) {
+            context.reportWarning(
+                    "rows of Debezium's snapshot may still be on their way; once Kafka Connect has committed an offset beyond it, run ALTER SOURCE ... SET (snapshot_delivered = true)");
+        } else if (warning == null) {
             progressNanos = System.nanoTime();
         } else if (idleNanos > WARNING_DELAY.toNanos()) {
             context.reportWarning(warning);

@@ -171,6 +171,7 @@ final class ConnectorOptions {
         takeChoice("format", "lockstep", "json", "avro");
         takeChoice("envelope", "none", "debezium");
         takeChoice("atomicity", "transaction", "record");
+        takeChoice("snapshot_delivered", "false", "true");
         takeChoice("unknown_fields", "error", "ignore");
         takeMatching(
                 "schema_registry_url",
