@@ -1,5 +1,8 @@
 package dev.lockstep.storage.cache;
 
+import java.util.Set;
+import java.util.HashSet;
+import dev.lockstep.core.Machine;
 import dev.lockstep.storage.ObjectClient;
 import dev.lockstep.storage.ObjectLocator;
 import dev.lockstep.transport.Environment;
@@ -14,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** Makes an {@link ObjectCache} hold the objects that one reader needs: it downloads the missing ones, at a limited rate. */
 public final class CacheFiller implements AutoCloseable {
     private static final int MAX_DOWNLOAD_COUNT = 3;
+ private static final long MAX_PRELOADED_BYTES = Machine.getMemoryBytes() / 8;
 
     /** An object that is worth caching. */
     public record Candidate(ObjectLocator object, int sizeBytes) {}
@@ -24,7 +28,8 @@ public final class CacheFiller implements AutoCloseable {
     private final long bytesPerSecond;
     private final Queue<Candidate> pendingObjects = new ArrayDeque<>();
     private final Queue<Candidate> urgentObjects = new ArrayDeque<>();
-    private @Nullable Runnable urgentListener;
+    private final Set<Candidate> preloadCandidates = new HashSet<>();
+private @Nullable Runnable urgentListener;
     private int urgentDownloadCount;
     private int downloadCount;
     private boolean isPaused = true;
@@ -55,11 +60,22 @@ public final class CacheFiller implements AutoCloseable {
         startDownloads();
     }
 
-    /** Downloads {@code candidates} first and even while paused, as far as they fit, and then runs {@code listener}. It replaces the last call. */
+    /**
+     * Downloads {@code candidates} first and even while paused, as far as they fit, and then runs {@code listener}. It replaces the last
+     * call. The first of them are also read into the page cache, because a step waits for each lookup that misses it.
+     */
     public void prefetchObjects(List<Candidate> candidates, Runnable listener) {
         urgentObjects.clear();
         urgentObjects.addAll(candidates);
         urgentListener = listener;
+        preloadCandidates.clear();
+        long remainingBytes = MAX_PRELOADED_BYTES;
+        for (Candidate candidate : candidates) {
+            remainingBytes -= candidate.sizeBytes;
+            if (remainingBytes < 0) { break; }
+            preloadCandidates.add(candidate);
+            preloadObject(candidate);
+        }
         startDownloads();
     }
 
@@ -101,12 +117,16 @@ public final class CacheFiller implements AutoCloseable {
         long endNanos = environment.getClock().getNanos()
                 + TimeUnit.SECONDS.toNanos(MAX_DOWNLOAD_COUNT) * candidate.sizeBytes / bytesPerSecond;
         environment.whenComplete(
-                objects.readObject(candidate.object).thenCompose(bytes -> cache.storeObject(candidate.object, bytes)),
+                objects.readObject(candidate.object).thenCompose(bytes -> cache.storeObject(candidate.object, bytes)).thenRun(() -> preloadObject(candidate)),
                 _ -> finishDownload(isUrgent, endNanos),
                 _ -> finishDownload(isUrgent, endNanos));
     }
 
-    private void finishDownload(boolean isUrgent, long endNanos) {
+    private void preloadObject(Candidate candidate) {
+        if (preloadCandidates.contains(candidate)) { cache.preloadObject(candidate.object, candidate.sizeBytes); }
+    }
+
+private void finishDownload(boolean isUrgent, long endNanos) {
         Duration delay =
                 Duration.ofNanos(Math.max(0, endNanos - environment.getClock().getNanos()));
         environment.getScheduler().schedule(delay, () -> {

@@ -1,5 +1,6 @@
 package dev.lockstep.storage.cache;
 
+import java.util.HashSet;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
@@ -45,6 +46,7 @@ public final class ObjectCache {
     private static final Pattern FILE_NAME = Pattern.compile(FILE_PREFIX + "(\\d{1,18})-(\\p{XDigit}{1,16})");
     private static final long MAX_UNWRITTEN_BYTES = 32 << 20;
     private static final int READ_THREAD_COUNT = 16;
+ private static final int PRELOAD_READ_BYTES = 128 << 10;
     private static final Duration TRIM_INTERVAL = Duration.ofSeconds(1);
 
     /** Reads that take longer on average miss the page cache, so they move to other threads, where they overlap. */
@@ -69,7 +71,9 @@ public final class ObjectCache {
     private final Map<Object, List<ObjectLocator>> selections = new LinkedHashMap<>();
 
     private final Supplier<List<Executor>> readThreads;
-    private final AtomicInteger readCount = new AtomicInteger();
+    private final Supplier<Executor> preloadThread;
+ private final Set<BlobId> preloadedFiles = new HashSet<>();
+private final AtomicInteger readCount = new AtomicInteger();
     private final AtomicLong meanReadNanos = new AtomicLong();
     private long sizeBytes;
     private long unwrittenBytes;
@@ -81,7 +85,8 @@ public final class ObjectCache {
         this.readThreads = Suppliers.memoize(() -> IntStream.range(0, READ_THREAD_COUNT)
                 .mapToObj(index -> environment.createComputeExecutor("cache-read-" + index))
                 .toList());
-        this.listing = disk.listFiles(FILE_PREFIX)
+        this.preloadThread = Suppliers.memoize(() -> environment.createComputeExecutor("cache-preload"));
+this.listing = disk.listFiles(FILE_PREFIX)
                 .thenAccept(statuses -> statuses.forEach(this::addListedFile))
                 .exceptionally(ObjectCache::logFailure);
         environment.getScheduler().scheduleRepeating(TRIM_INTERVAL, this::trimFiles);
@@ -168,7 +173,26 @@ public final class ObjectCache {
         return sizeBytes + unwrittenBytes + addedBytes <= getCapacityBytes();
     }
 
-    /** Replaces the selection of {@code owner}, most important first, and deletes the files that no owner has selected. */
+    /** Reads a cached object into the page cache, once and in the background. Its file was written with direct I/O. */
+    void preloadObject(ObjectLocator object, int objectBytes) {
+        BlobId key = getKey(object);
+        if (containsObject(object) && preloadedFiles.add(key)) {
+            preloadThread.get().execute(() -> preloadFile(key, objectBytes));
+        }
+    }
+
+    private void preloadFile(BlobId key, int objectBytes) {
+        try {
+            for (int offset = 0; offset < objectBytes && fileSizes.containsKey(key); offset += PRELOAD_READ_BYTES) {
+                disk.readBuffered(getFileName(key), offset, Math.min(PRELOAD_READ_BYTES, objectBytes - offset));
+            }
+            environment.getMetrics().counter("lockstep.worker.cache.preloaded.bytes").increment(objectBytes);
+        } catch (IOException failure) {
+            LOGGER.debug("Preloading file={} failed: {}", getFileName(key), failure.toString());
+        }
+    }
+
+/** Replaces the selection of {@code owner}, most important first, and deletes the files that no owner has selected. */
     void setSelection(Object owner, List<ObjectLocator> objects) {
         selections.put(owner, objects);
         listUnselectedFiles().forEach(this::deleteFile);
@@ -228,7 +252,7 @@ public final class ObjectCache {
     }
 
     private void deleteFile(BlobId key) {
-        sizeBytes -= requireNonNull(fileSizes.remove(key));
+        sizeBytes -= requireNonNull(fileSizes.remove(key)); preloadedFiles.remove(key);
         environment.whenComplete(disk.delete(getFileName(key)), _ -> {}, ObjectCache::logFailure);
     }
 

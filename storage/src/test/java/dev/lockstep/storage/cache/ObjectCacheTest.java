@@ -1,5 +1,6 @@
 package dev.lockstep.storage.cache;
 
+import io.micrometer.core.instrument.MeterRegistry;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.log.BlobId;
@@ -25,11 +26,12 @@ class ObjectCacheTest {
             .toList();
     private ObjectCache cache;
     private SimulatedNode node;
+ private MeterRegistry metrics;
 
     @BeforeEach
     void storeObjects() {
         node = simulation.addNode(
-                new Address("worker", 1), environment -> cache = new ObjectCache(environment, 8L * OBJECT_BYTES));
+                new Address("worker", 1), environment -> { cache = new ObjectCache(environment, 8L * OBJECT_BYTES); metrics = environment.getMetrics(); });
         objects.forEach(object -> waitFor(cache.storeObject(object, createBytes(object))));
     }
 
@@ -70,7 +72,17 @@ class ObjectCacheTest {
         assertThat(listReadableObjects()).isEqualTo(objects.subList(4, 8));
     }
 
-    private List<ObjectLocator> listReadableObjects() {
+    @Test
+    void preloadsEachCachedObjectOnce() {
+        for (int round = 0; round < 2; round++) {
+            objects.forEach(object -> cache.preloadObject(object, OBJECT_BYTES));
+            simulation.runFor(Duration.ofSeconds(1));
+        }
+
+        assertThat(metrics.counter("lockstep.worker.cache.preloaded.bytes").count()).isEqualTo(8.0 * OBJECT_BYTES);
+    }
+
+private List<ObjectLocator> listReadableObjects() {
         return objects.stream()
                 .filter(object ->
                         waitFor(cache.readRange(createRange(object), Lane.BULK)).isPresent())
