@@ -52,7 +52,9 @@ final class AlertRecorder implements Consumer<ChangeEvent> {
         return index < 0 ? -1 : receiptNanos.getLong(index);
     }
 
-    /** Returns the longest time without an event between two instants. */
+    synchronized boolean hasPassed(long timestamp) { return !timestamps.isEmpty() && timestamps.topLong() > timestamp; }
+
+/** Returns the longest time without an event between two instants. */
     synchronized long getMaxStallNanos(long startNanos, long endNanos) {
         long previousNanos = startNanos;
         long maxStallNanos = 0;

@@ -134,7 +134,7 @@ final class LatencyAnalysis {
         for (AlertRecorder recorder : recorders) {
             long receiptNanos = recorder.findReceiptNanos(timestamp);
             if (receiptNanos < 0) {
-                failures.addFailure("a feed never delivered the acknowledged timestamp=%d", timestamp);
+                failures.addFailure("a feed %s the acknowledged timestamp=%d", recorder.hasPassed(timestamp) ? "skipped" : "was closed before", timestamp);
             } else {
                 receipts.add(receiptNanos);
             }
