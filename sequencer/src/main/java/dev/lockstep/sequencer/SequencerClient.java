@@ -336,12 +336,12 @@ public final class SequencerClient {
 
     /** Reports that the workers have completed {@code timestamp}. Only the reports of following nodes pace the leader. */
     public void reportProgress(long timestamp) {
-        reportProgress(timestamp, timestamp);
+        reportProgress(timestamp, timestamp, 0);
     }
 
-    /** Also reports that the workers are ready for the successor of {@code readyTimestamp}, which may be in progress. */
-    public void reportProgress(long completedTimestamp, long readyTimestamp) {
-        progress = progress.merge(new Progress(completedTimestamp, readyTimestamp));
+    /** Also reports that the workers are ready for the successor of {@code readyTimestamp}, which may be in progress; see {@link Progress}. */
+    public void reportProgress(long completedTimestamp, long readyTimestamp, long computeMicros) {
+        progress = progress.merge(new Progress(completedTimestamp, readyTimestamp, computeMicros));
         if (recordSource != null && !recordListeners.isEmpty()) {
             messenger.send(recordSource, SequencerProtocol.PROGRESS, progress);
         }

@@ -426,7 +426,7 @@ final class Replica implements ReplicaSupervisor.Listener {
 
     private void reportProgress(long reportedTimestamp, long readyTimestamp) {
         if (phase == Phase.RUNNING && topology.isServing(layout.generation()) && Pools.isDefault(topology.pool())) {
-            context.sequencers().reportProgress(reportedTimestamp, readyTimestamp);
+            context.sequencers().reportProgress(reportedTimestamp, readyTimestamp, driver.getActiveMicros());
         }
     }
 

@@ -19,6 +19,9 @@ import java.util.function.IntSupplier;
  * <p>The interval lets streams of input collect. Clients that wait for each commit send nothing in the meantime, so if
  * only such input waits, a fraction of the interval suffices.
  *
+ * <p>Larger steps cost less for each transaction, so the interval grows, up to twice the configured one, while the shards would
+ * otherwise compute for more than half of the time (journal/pacing.md).
+ *
  * <p>The catch-up steps after an outage have no input and no catalog change, so they follow each other as fast as the workers
  * apply them, and do not count as backlog.
  */
@@ -38,6 +41,8 @@ final class Pacer {
     private static final int SLACK_INTERVAL_FACTOR = 3;
     private static final int SYNCHRONOUS_INTERVAL_DIVISOR = 10;
     private static final long MAX_SLACK_MILLIS = 100;
+ private static final int INTERVAL_PER_COMPUTE_TIME = 2;
+ private static final int MAX_INTERVAL_FACTOR = 2;
 
     private final Clock clock;
     private final long intervalMillis;
@@ -49,6 +54,7 @@ final class Pacer {
     private long stepStartMillis;
     private long stepMillis;
     private long replayStepMillis;
+ private long computeMicros;
 
     Pacer(Clock clock, Duration interval, IntSupplier nodeCount) {
         this.nodeCount = nodeCount;
@@ -114,9 +120,11 @@ final class Pacer {
         intervalStartMillis = startMillis;
     }
 
+    void setComputeMicros(long micros) { computeMicros = micros; }
+
     /** Returns the interval between timestamps for streams of input. */
     long getIntervalMillis() {
-        return intervalMillis;
+        return Math.clamp(INTERVAL_PER_COMPUTE_TIME * computeMicros / 1_000, intervalMillis, MAX_INTERVAL_FACTOR * intervalMillis);
     }
 
     void recordCommit(long timestamp, long inputBytes, boolean isCatchUpStep) {
@@ -174,7 +182,7 @@ final class Pacer {
     /** Returns the monotonic time at which the next timestamp is due, or {@link #NEVER}. */
     long getDueMillis(boolean hasWork, boolean isSynchronous, boolean isCatchingUp) {
         long inputIntervalMillis =
-                isSynchronous ? Math.ceilDiv(intervalMillis, SYNCHRONOUS_INTERVAL_DIVISOR) : intervalMillis;
+                isSynchronous ? Math.ceilDiv(intervalMillis, SYNCHRONOUS_INTERVAL_DIVISOR) : getIntervalMillis();
         long minIntervalMillis =
                 Math.max(inputIntervalMillis, isCatchingUp ? 0 : getSlackIntervalMillis(inputIntervalMillis));
         long dueMillis =

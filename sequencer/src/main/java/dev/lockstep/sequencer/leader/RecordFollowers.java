@@ -41,7 +41,9 @@ public final class RecordFollowers {
         return progress.completedTimestamp();
     }
 
-    long getReadyTimestamp() {
+    long getComputeMicros() { return progress.computeMicros(); }
+
+long getReadyTimestamp() {
         return progress.readyTimestamp();
     }
 

@@ -137,14 +137,19 @@ public final class SequencerProtocol {
             long leasesUptimeMillis,
             long replayFloorUptimeMillis) {}
 
-    /** The newest timestamp that the sender has completed, and the newest whose successor it is ready for. */
-    public record Progress(long completedTimestamp, long readyTimestamp) {
-        public static final Progress INITIAL = new Progress(0, 0);
+    /**
+     * The newest timestamp that the sender has completed, and the newest whose successor it is ready for.
+     *
+     * @param computeMicros the recent mean duration of its steps, without their waits for other groups
+     */
+    public record Progress(long completedTimestamp, long readyTimestamp, long computeMicros) {
+        public static final Progress INITIAL = new Progress(0, 0, 0);
 
         public Progress merge(Progress other) {
             return new Progress(
                     Math.max(completedTimestamp, other.completedTimestamp),
-                    Math.max(readyTimestamp, other.readyTimestamp));
+                    Math.max(readyTimestamp, other.readyTimestamp),
+                    other.readyTimestamp > readyTimestamp ? other.computeMicros : computeMicros);
         }
     }
 

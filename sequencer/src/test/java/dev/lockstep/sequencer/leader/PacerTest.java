@@ -1,5 +1,6 @@
 package dev.lockstep.sequencer.leader;
 
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.transport.Address;
@@ -30,5 +31,21 @@ class PacerTest {
         }
 
         assertThat(simulation.getWallMillis() - timestamp).isEqualTo(commitDuration.toMillis());
+    }
+
+    @Test
+    void lengthensOnlyTheIntervalOfStreamsWhileTheShardsAreBusy() {
+        List<Pacer> pacers = new ArrayList<>();
+        Simulation simulation = new Simulation(1);
+        simulation.addNode(new Address("sequencer", 0), environment -> pacers.add(new Pacer(environment.getClock(), Duration.ofMillis(20), () -> 1)));
+        simulation.runFor(Duration.ofSeconds(1));
+        Pacer pacer = pacers.getFirst();
+        pacer.recordIssue();
+
+        Map.of(4_000, 20, 14_000, 28, 90_000, 40).forEach((computeMicros, expectedMillis) -> {
+            pacer.setComputeMicros(computeMicros);
+            assertThat(pacer.getDueMillis(true, false, false) - pacer.getLastIssueMillis()).isEqualTo((long) expectedMillis);
+            assertThat(pacer.getDueMillis(true, true, false) - pacer.getLastIssueMillis()).isEqualTo(2);
+        });
     }
 }
