@@ -8,16 +8,21 @@ It continued once the disks were fast again.
 **Cause.** `Gateway.getOutageMillis` included the catalog's age, which counts from the start of the last quorum read and so reaches twice its duration or more. Above 5 s, `SubscribeEndpoint` and
 `BinaryConnection` closed their feeds. A Java login also had 10 s in all, about as long as its strict read then takes.
 
-**Fix, in part.** The outage counts from the leader's last answer to a quorum read or a probe. The bound on revocations is now in `ChannelFeedSink`: each write waits for a catalog that is confirmed as of at most 5 s before
+**First fix.** The outage counts from the leader's last answer to a quorum read or a probe. The bound on revocations is now in `ChannelFeedSink`: each write waits for a catalog that is confirmed as of at most 5 s before
 the wait began, as a cursor's fetch does. A slow confirmation covers only the events that were queued then, and only until the socket blocks. A login's quorum read no longer counts towards its timeout.
 
 **Result** on real processes. With fsyncs of 0.6, 0.8 and then 1.3 s, HTTP feeds were closed once, resumed, and stayed open, with gaps of up to 12 s. A cut-off gateway still closed its feed. With 1.3 s from the start, the Java feed got
 17 to 22 events in 75 s, against none, but only after 44 to 52 s. The tester's script exited 0 with and without the fix, because too few writes completed, so its status proves nothing.
 
-**Still open.** When the disks become slow, publication pauses by the rise in latency, 13 to 18 s at 1.3 s. That closes HTTP feeds; the wait for [the seal](W24-foreign-cursors.md) is part of it. The Java feed was also
+**What remained.** When the disks become slow, publication pauses by the rise in latency, 13 to 18 s at 1.3 s. That closes HTTP feeds; the wait for [the seal](W24-foreign-cursors.md) is part of it. The Java feed was also
 disconnected once, after 6 s, for a reason that was not determined. Resuming takes several strict reads of 10 s each.
 
-**Tests.** `GatewayPartitionTest.reportsNoOutageWhileSlowQuorumReadsSucceed`, and `ChannelFeedSinkTest` for the held events. `GatewayPartitionTest.reportsNoOutageWhenTheSequencersBecomeSlow` is the expected failure.
+**Second fix.** Closing a feed helps only if another gateway can serve it. A gateway now reports an outage while it reaches neither the leader nor a majority of the sequencers, or while it stalls although
+a strict read has shown a later seal, which proves that another gateway publishes. A stall of the whole cluster counts only after 25 s. The Java client moves on the same signal after 1 s, which probably was the
+unexplained disconnect. The bound on revocations is unchanged, because it holds back each write. This fix was tested in the simulation only.
+
+**Tests.** `GatewayPartitionTest` has slow quorum reads, slow disks, paused workers and a gateway without workers; `ChannelFeedSinkTest` has the held events. The former expected failure delayed a gateway's messages by
+2 s each way, and required a publication within 5 s. No sealed output can meet that, since it needs three such messages, so that test now bounds only the reported outage.
 
 **Check of the fix.** In an independent model-run test on real processes, with slow fsyncs, cut links and paused nodes, no HTTP or Java feed skipped or reordered an event, and 5 s after a cut a revoked or dropped user's
 stalled feed delivered only about 4 MB, the size of the socket buffers. The gateway's tests and `GatewayPartitionTest` still pass if the leader's probes are not counted, or if the login's quorum read counts towards its timeout.

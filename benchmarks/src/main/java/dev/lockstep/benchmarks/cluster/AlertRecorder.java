@@ -52,9 +52,11 @@ final class AlertRecorder implements Consumer<ChangeEvent> {
         return index < 0 ? -1 : receiptNanos.getLong(index);
     }
 
-    synchronized boolean hasPassed(long timestamp) { return !timestamps.isEmpty() && timestamps.topLong() > timestamp; }
+    synchronized boolean hasPassed(long timestamp) {
+        return !timestamps.isEmpty() && timestamps.topLong() > timestamp;
+    }
 
-/** Returns the longest time without an event between two instants. */
+    /** Returns the longest time without an event between two instants. */
     synchronized long getMaxStallNanos(long startNanos, long endNanos) {
         long previousNanos = startNanos;
         long maxStallNanos = 0;

@@ -134,7 +134,9 @@ final class LatencyAnalysis {
         for (AlertRecorder recorder : recorders) {
             long receiptNanos = recorder.findReceiptNanos(timestamp);
             if (receiptNanos < 0) {
-                failures.addFailure("a feed %s the acknowledged timestamp=%d", recorder.hasPassed(timestamp) ? "skipped" : "was closed before", timestamp);
+                failures.addFailure(
+                        "a feed %s the acknowledged timestamp=%d",
+                        recorder.hasPassed(timestamp) ? "skipped" : "was closed before", timestamp);
             } else {
                 receipts.add(receiptNanos);
             }

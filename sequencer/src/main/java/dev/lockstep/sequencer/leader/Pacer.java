@@ -41,8 +41,8 @@ final class Pacer {
     private static final int SLACK_INTERVAL_FACTOR = 3;
     private static final int SYNCHRONOUS_INTERVAL_DIVISOR = 10;
     private static final long MAX_SLACK_MILLIS = 100;
- private static final int INTERVAL_PER_COMPUTE_TIME = 2;
- private static final int MAX_INTERVAL_FACTOR = 2;
+    private static final int INTERVAL_PER_COMPUTE_TIME = 2;
+    private static final int MAX_INTERVAL_FACTOR = 2;
 
     private final Clock clock;
     private final long intervalMillis;
@@ -54,7 +54,7 @@ final class Pacer {
     private long stepStartMillis;
     private long stepMillis;
     private long replayStepMillis;
- private long computeMicros;
+    private long computeMicros;
 
     Pacer(Clock clock, Duration interval, IntSupplier nodeCount) {
         this.nodeCount = nodeCount;
@@ -120,11 +120,16 @@ final class Pacer {
         intervalStartMillis = startMillis;
     }
 
-    void setComputeMicros(long micros) { computeMicros = micros; }
+    void setComputeMicros(long micros) {
+        computeMicros = micros;
+    }
 
     /** Returns the interval between timestamps for streams of input. */
     long getIntervalMillis() {
-        return Math.clamp(INTERVAL_PER_COMPUTE_TIME * computeMicros / 1_000, intervalMillis, MAX_INTERVAL_FACTOR * intervalMillis);
+        return Math.clamp(
+                INTERVAL_PER_COMPUTE_TIME * computeMicros / 1_000,
+                intervalMillis,
+                MAX_INTERVAL_FACTOR * intervalMillis);
     }
 
     void recordCommit(long timestamp, long inputBytes, boolean isCatchUpStep) {

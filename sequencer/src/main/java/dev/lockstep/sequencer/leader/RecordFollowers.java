@@ -41,9 +41,11 @@ public final class RecordFollowers {
         return progress.completedTimestamp();
     }
 
-    long getComputeMicros() { return progress.computeMicros(); }
+    long getComputeMicros() {
+        return progress.computeMicros();
+    }
 
-long getReadyTimestamp() {
+    long getReadyTimestamp() {
         return progress.readyTimestamp();
     }
 

@@ -192,7 +192,8 @@ public final class TimestampIssuer {
 
     /** Commits the next timestamp if it is due, and otherwise sets the timer. */
     public void issueWhenDue() {
-        pacer.recordProgress(followers.getReadyTimestamp()); pacer.setComputeMicros(followers.getComputeMicros());
+        pacer.recordProgress(followers.getReadyTimestamp());
+        pacer.setComputeMicros(followers.getComputeMicros());
         if (isCommitting || state.getHistory().isStandby() || replica.getLeaderTerm() != term) {
             return;
         }

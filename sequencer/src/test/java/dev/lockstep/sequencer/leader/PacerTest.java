@@ -1,6 +1,5 @@
 package dev.lockstep.sequencer.leader;
 
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.transport.Address;
@@ -8,6 +7,7 @@ import dev.lockstep.transport.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class PacerTest {
@@ -37,15 +37,19 @@ class PacerTest {
     void lengthensOnlyTheIntervalOfStreamsWhileTheShardsAreBusy() {
         List<Pacer> pacers = new ArrayList<>();
         Simulation simulation = new Simulation(1);
-        simulation.addNode(new Address("sequencer", 0), environment -> pacers.add(new Pacer(environment.getClock(), Duration.ofMillis(20), () -> 1)));
+        simulation.addNode(
+                new Address("sequencer", 0),
+                environment -> pacers.add(new Pacer(environment.getClock(), Duration.ofMillis(20), () -> 1)));
         simulation.runFor(Duration.ofSeconds(1));
         Pacer pacer = pacers.getFirst();
         pacer.recordIssue();
 
         Map.of(4_000, 20, 14_000, 28, 90_000, 40).forEach((computeMicros, expectedMillis) -> {
             pacer.setComputeMicros(computeMicros);
-            assertThat(pacer.getDueMillis(true, false, false) - pacer.getLastIssueMillis()).isEqualTo((long) expectedMillis);
-            assertThat(pacer.getDueMillis(true, true, false) - pacer.getLastIssueMillis()).isEqualTo(2);
+            assertThat(pacer.getDueMillis(true, false, false) - pacer.getLastIssueMillis())
+                    .isEqualTo((long) expectedMillis);
+            assertThat(pacer.getDueMillis(true, true, false) - pacer.getLastIssueMillis())
+                    .isEqualTo(2);
         });
     }
 }

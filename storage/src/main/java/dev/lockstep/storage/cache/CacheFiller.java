@@ -1,7 +1,5 @@
 package dev.lockstep.storage.cache;
 
-import java.util.Set;
-import java.util.HashSet;
 import dev.lockstep.core.Machine;
 import dev.lockstep.storage.ObjectClient;
 import dev.lockstep.storage.ObjectLocator;
@@ -9,15 +7,17 @@ import dev.lockstep.transport.Environment;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Makes an {@link ObjectCache} hold the objects that one reader needs: it downloads the missing ones, at a limited rate. */
 public final class CacheFiller implements AutoCloseable {
     private static final int MAX_DOWNLOAD_COUNT = 3;
- private static final long MAX_PRELOADED_BYTES = Machine.getMemoryBytes() / 8;
+    private static final long MAX_PRELOADED_BYTES = Machine.getMemoryBytes() / 8;
 
     /** An object that is worth caching. */
     public record Candidate(ObjectLocator object, int sizeBytes) {}
@@ -29,7 +29,7 @@ public final class CacheFiller implements AutoCloseable {
     private final Queue<Candidate> pendingObjects = new ArrayDeque<>();
     private final Queue<Candidate> urgentObjects = new ArrayDeque<>();
     private final Set<Candidate> preloadCandidates = new HashSet<>();
-private @Nullable Runnable urgentListener;
+    private @Nullable Runnable urgentListener;
     private int urgentDownloadCount;
     private int downloadCount;
     private boolean isPaused = true;
@@ -72,7 +72,9 @@ private @Nullable Runnable urgentListener;
         long remainingBytes = MAX_PRELOADED_BYTES;
         for (Candidate candidate : candidates) {
             remainingBytes -= candidate.sizeBytes;
-            if (remainingBytes < 0) { break; }
+            if (remainingBytes < 0) {
+                break;
+            }
             preloadCandidates.add(candidate);
             preloadObject(candidate);
         }
@@ -117,16 +119,20 @@ private @Nullable Runnable urgentListener;
         long endNanos = environment.getClock().getNanos()
                 + TimeUnit.SECONDS.toNanos(MAX_DOWNLOAD_COUNT) * candidate.sizeBytes / bytesPerSecond;
         environment.whenComplete(
-                objects.readObject(candidate.object).thenCompose(bytes -> cache.storeObject(candidate.object, bytes)).thenRun(() -> preloadObject(candidate)),
+                objects.readObject(candidate.object)
+                        .thenCompose(bytes -> cache.storeObject(candidate.object, bytes))
+                        .thenRun(() -> preloadObject(candidate)),
                 _ -> finishDownload(isUrgent, endNanos),
                 _ -> finishDownload(isUrgent, endNanos));
     }
 
     private void preloadObject(Candidate candidate) {
-        if (preloadCandidates.contains(candidate)) { cache.preloadObject(candidate.object, candidate.sizeBytes); }
+        if (preloadCandidates.contains(candidate)) {
+            cache.preloadObject(candidate.object, candidate.sizeBytes);
+        }
     }
 
-private void finishDownload(boolean isUrgent, long endNanos) {
+    private void finishDownload(boolean isUrgent, long endNanos) {
         Duration delay =
                 Duration.ofNanos(Math.max(0, endNanos - environment.getClock().getNanos()));
         environment.getScheduler().schedule(delay, () -> {

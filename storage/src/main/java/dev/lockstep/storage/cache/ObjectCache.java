@@ -1,6 +1,5 @@
 package dev.lockstep.storage.cache;
 
-import java.util.HashSet;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
@@ -15,6 +14,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -46,7 +46,7 @@ public final class ObjectCache {
     private static final Pattern FILE_NAME = Pattern.compile(FILE_PREFIX + "(\\d{1,18})-(\\p{XDigit}{1,16})");
     private static final long MAX_UNWRITTEN_BYTES = 32 << 20;
     private static final int READ_THREAD_COUNT = 16;
- private static final int PRELOAD_READ_BYTES = 128 << 10;
+    private static final int PRELOAD_READ_BYTES = 128 << 10;
     private static final Duration TRIM_INTERVAL = Duration.ofSeconds(1);
 
     /** Reads that take longer on average miss the page cache, so they move to other threads, where they overlap. */
@@ -72,8 +72,8 @@ public final class ObjectCache {
 
     private final Supplier<List<Executor>> readThreads;
     private final Supplier<Executor> preloadThread;
- private final Set<BlobId> preloadedFiles = new HashSet<>();
-private final AtomicInteger readCount = new AtomicInteger();
+    private final Set<BlobId> preloadedFiles = new HashSet<>();
+    private final AtomicInteger readCount = new AtomicInteger();
     private final AtomicLong meanReadNanos = new AtomicLong();
     private long sizeBytes;
     private long unwrittenBytes;
@@ -86,7 +86,7 @@ private final AtomicInteger readCount = new AtomicInteger();
                 .mapToObj(index -> environment.createComputeExecutor("cache-read-" + index))
                 .toList());
         this.preloadThread = Suppliers.memoize(() -> environment.createComputeExecutor("cache-preload"));
-this.listing = disk.listFiles(FILE_PREFIX)
+        this.listing = disk.listFiles(FILE_PREFIX)
                 .thenAccept(statuses -> statuses.forEach(this::addListedFile))
                 .exceptionally(ObjectCache::logFailure);
         environment.getScheduler().scheduleRepeating(TRIM_INTERVAL, this::trimFiles);
@@ -186,13 +186,16 @@ this.listing = disk.listFiles(FILE_PREFIX)
             for (int offset = 0; offset < objectBytes && fileSizes.containsKey(key); offset += PRELOAD_READ_BYTES) {
                 disk.readBuffered(getFileName(key), offset, Math.min(PRELOAD_READ_BYTES, objectBytes - offset));
             }
-            environment.getMetrics().counter("lockstep.worker.cache.preloaded.bytes").increment(objectBytes);
+            environment
+                    .getMetrics()
+                    .counter("lockstep.worker.cache.preloaded.bytes")
+                    .increment(objectBytes);
         } catch (IOException failure) {
             LOGGER.debug("Preloading file={} failed: {}", getFileName(key), failure.toString());
         }
     }
 
-/** Replaces the selection of {@code owner}, most important first, and deletes the files that no owner has selected. */
+    /** Replaces the selection of {@code owner}, most important first, and deletes the files that no owner has selected. */
     void setSelection(Object owner, List<ObjectLocator> objects) {
         selections.put(owner, objects);
         listUnselectedFiles().forEach(this::deleteFile);
@@ -252,7 +255,8 @@ this.listing = disk.listFiles(FILE_PREFIX)
     }
 
     private void deleteFile(BlobId key) {
-        sizeBytes -= requireNonNull(fileSizes.remove(key)); preloadedFiles.remove(key);
+        sizeBytes -= requireNonNull(fileSizes.remove(key));
+        preloadedFiles.remove(key);
         environment.whenComplete(disk.delete(getFileName(key)), _ -> {}, ObjectCache::logFailure);
     }
 

@@ -1,6 +1,5 @@
 package dev.lockstep.storage.cache;
 
-import io.micrometer.core.instrument.MeterRegistry;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.log.BlobId;
@@ -9,6 +8,7 @@ import dev.lockstep.transport.Address;
 import dev.lockstep.transport.Lane;
 import dev.lockstep.transport.simulation.SimulatedNode;
 import dev.lockstep.transport.simulation.Simulation;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -26,12 +26,14 @@ class ObjectCacheTest {
             .toList();
     private ObjectCache cache;
     private SimulatedNode node;
- private MeterRegistry metrics;
+    private MeterRegistry metrics;
 
     @BeforeEach
     void storeObjects() {
-        node = simulation.addNode(
-                new Address("worker", 1), environment -> { cache = new ObjectCache(environment, 8L * OBJECT_BYTES); metrics = environment.getMetrics(); });
+        node = simulation.addNode(new Address("worker", 1), environment -> {
+            cache = new ObjectCache(environment, 8L * OBJECT_BYTES);
+            metrics = environment.getMetrics();
+        });
         objects.forEach(object -> waitFor(cache.storeObject(object, createBytes(object))));
     }
 
@@ -79,10 +81,11 @@ class ObjectCacheTest {
             simulation.runFor(Duration.ofSeconds(1));
         }
 
-        assertThat(metrics.counter("lockstep.worker.cache.preloaded.bytes").count()).isEqualTo(8.0 * OBJECT_BYTES);
+        assertThat(metrics.counter("lockstep.worker.cache.preloaded.bytes").count())
+                .isEqualTo(8.0 * OBJECT_BYTES);
     }
 
-private List<ObjectLocator> listReadableObjects() {
+    private List<ObjectLocator> listReadableObjects() {
         return objects.stream()
                 .filter(object ->
                         waitFor(cache.readRange(createRange(object), Lane.BULK)).isPresent())
