@@ -1,25 +1,31 @@
 package dev.lockstep.backup;
 
+import dev.lockstep.backup.archive.Archive;
 import dev.lockstep.backup.archive.Threads;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.sequencer.ArchiveStatus;
+import dev.lockstep.sequencer.Standby;
 import dev.lockstep.sequencer.protocol.ArchiveProtocol;
+import dev.lockstep.sequencer.protocol.ArchiveProtocol.ClusterState;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.Environment;
 import dev.lockstep.transport.Scheduler;
 import dev.lockstep.transport.rpc.Messenger;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs beside each log node. The one that the sequencers' leader elects writes the continuous archive. No failure ends it. */
+/**
+ * Runs beside each log node. The one that the sequencers' leader elects writes the continuous archive of a primary, or imports that
+ * of a standby. No failure ends it.
+ */
 public final class ArchiveAgent {
     private static final Logger LOGGER = LoggerFactory.getLogger(ArchiveAgent.class);
-    private static final long STEP_INTERVAL_MILLIS = 1_000;
+    private static final Duration STEP_INTERVAL = Duration.ofSeconds(1);
 
     private final Environment environment;
     private final ArchiveSettings settings;
@@ -27,7 +33,10 @@ public final class ArchiveAgent {
     private final Executor executor;
     private final Executor baseExecutor;
     private final Threads baseThreads;
-    private volatile @Nullable Archiver archiver;
+    private @Nullable Archive archive;
+    private @Nullable ArchiveFollower follower;
+    private @Nullable Archiver archiver;
+    private volatile Supplier<ArchiveStatus> progress;
     private volatile @Nullable String error;
 
     /** Starts the agent. Call it on the event loop. */
@@ -37,45 +46,77 @@ public final class ArchiveAgent {
         this.executor = environment.createComputeExecutor("archive");
         this.baseExecutor = environment.createComputeExecutor("archive-base");
         this.baseThreads = Threads.create(environment, "archive-base-transfer");
-        this.cluster = new ClusterConnection(messenger, sequencers, ArchiveProtocol.CONTINUOUS_OWNER, this::getStatus);
+        this.progress = describeProgress(0);
+        this.cluster = new ClusterConnection(
+                messenger,
+                sequencers,
+                ArchiveProtocol.CONTINUOUS_OWNER,
+                () -> progress.get().withError(error));
         environment.getScheduler().execute(() -> executor.execute(this::runStep));
-    }
-
-    private ArchiveStatus getStatus() {
-        Archiver current = archiver;
-        return current != null
-                ? current.getStatus(error)
-                : new ArchiveStatus(settings.location().formatLocation(), 0, null, error);
     }
 
     private void runStep() {
         long startMillis = cluster.getMonotonicMillis();
-        boolean isCaughtUp = true;
+        Duration interval = STEP_INTERVAL;
         try {
-            isCaughtUp = advanceArchive();
+            interval = advanceArchive();
             error = null;
         } catch (RuntimeException failure) {
             String message = LockstepException.from(failure).getMessage();
             if (!message.equals(error)) {
-                LOGGER.warn("The archive is not advancing: {}", message);
+                LOGGER.warn("Cannot write or follow the archive: {}", message);
             }
             error = message;
-            Optional.ofNullable(archiver).ifPresent(Archiver::discardPosition);
+            discardPosition();
         }
-        Duration delay = Duration.ofMillis(
-                isCaughtUp ? Math.max(0, startMillis + STEP_INTERVAL_MILLIS - cluster.getMonotonicMillis()) : 0);
+        Duration delay =
+                Duration.ofMillis(Math.max(0, startMillis + interval.toMillis() - cluster.getMonotonicMillis()));
         Scheduler scheduler = environment.getScheduler();
         scheduler.execute(() -> scheduler.schedule(delay, () -> executor.execute(this::runStep)));
     }
 
-    private boolean advanceArchive() {
-        Archiver current = archiver != null ? archiver : new Archiver(cluster, settings, baseExecutor, baseThreads);
-        archiver = current;
-        ArchiveProtocol.ClusterState state = cluster.fetchState();
-        if (!state.isElected()) {
-            current.discardPosition();
-            return true;
+    /** Returns the time from the start of this step to that of the next. */
+    private Duration advanceArchive() {
+        if (archive == null) {
+            archive = cluster.openArchive(settings.location());
         }
-        return current.advanceArchive(state);
+        ClusterState state = cluster.fetchState();
+        Standby standby = state.history().standby();
+        if (!state.isElected() || Standby.RESTORING.equals(standby)) {
+            discardPosition();
+            return STEP_INTERVAL;
+        }
+        if (standby != null) {
+            return followArchive(state, archive);
+        }
+        follower = null;
+        if (archiver == null) {
+            archiver = new Archiver(cluster, archive, settings, baseExecutor, baseThreads);
+        }
+        progress = archiver::getStatus;
+        return archiver.advanceArchive(state);
+    }
+
+    private Duration followArchive(ClusterState state, Archive followed) {
+        if (follower == null) {
+            discardPosition();
+            new Switchover(cluster, followed).closeArchive(state);
+            follower = new ArchiveFollower(cluster, followed, false);
+        }
+        boolean isAtEnd = follower.importRecords(false);
+        progress = describeProgress(follower.findArchivedTimestamp());
+        return isAtEnd ? ClusterConnection.POLL_INTERVAL : Duration.ZERO;
+    }
+
+    private void discardPosition() {
+        progress = describeProgress(0);
+        follower = null;
+        if (archiver != null) {
+            archiver.discardPosition();
+        }
+    }
+
+    private Supplier<ArchiveStatus> describeProgress(long archivedTimestamp) {
+        return () -> new ArchiveStatus(settings.location().formatLocation(), archivedTimestamp, null, null);
     }
 }

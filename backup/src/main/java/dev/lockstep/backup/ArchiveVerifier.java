@@ -51,11 +51,14 @@ public final class ArchiveVerifier {
         verifiedPacks = packs;
         if (ranges.isEmpty() || base.segmentNumber() > verifiedSegmentNumber) {
             LogSegment last = archive.findSegmentBeforeGap(base, Long.MAX_VALUE, lastSegmentNumber);
+            List<String> inputPacks = new ArrayList<>();
             archive.readSegments(
-                    base, Math.max(base.firstSegmentNumber(), verifiedSegmentNumber), last.number(), segment -> {
-                        archive.readPacks(segment.inputPacks(), _ -> {});
-                        verifiedSegmentNumber = segment.number();
-                    });
+                    base,
+                    Math.max(base.firstSegmentNumber(), verifiedSegmentNumber),
+                    last.number(),
+                    segment -> inputPacks.addAll(segment.inputPacks()));
+            archive.readPacks(inputPacks, _ -> {});
+            verifiedSegmentNumber = last.number();
             ranges.add(new RestorableRange(base.timestamp(), last.endTimestamp()));
         }
     }

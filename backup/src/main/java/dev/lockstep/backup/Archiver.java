@@ -10,6 +10,7 @@ import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.sequencer.ArchiveStatus;
 import dev.lockstep.sequencer.protocol.ArchiveProtocol;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,8 @@ import org.slf4j.LoggerFactory;
 /** Keeps an archive current: the log on the calling thread, and bases and their retention on another. */
 final class Archiver {
     private static final Logger LOGGER = LoggerFactory.getLogger(Archiver.class);
+    private static final Duration SEGMENT_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration SYNCHRONOUS_SEGMENT_INTERVAL = Duration.ofMillis(100);
     private static final long BASE_RETRY_DELAY_MILLIS = 2_000;
     private static final long LOG_TIMEOUT_MILLIS = 60_000;
 
@@ -35,17 +38,22 @@ final class Archiver {
     private volatile @Nullable Base lastBase;
     private volatile @Nullable String baseError;
 
-    Archiver(ClusterConnection cluster, ArchiveSettings settings, Executor baseExecutor, Threads baseThreads) {
+    Archiver(
+            ClusterConnection cluster,
+            Archive archive,
+            ArchiveSettings settings,
+            Executor baseExecutor,
+            Threads baseThreads) {
         this.cluster = cluster;
         this.settings = settings;
-        this.archive = cluster.openArchive(settings.location());
+        this.archive = archive;
         this.baseArchive = archive.withThreads(baseThreads);
         this.baseExecutor = baseExecutor;
         this.baseWriter = new BaseWriter(cluster, baseArchive);
     }
 
-    /** Appends the next segment, starts a base if one is due, and returns whether the log has caught up. */
-    boolean advanceArchive(ArchiveProtocol.ClusterState state) {
+    /** Appends the next segment, starts a base if one is due, and returns the interval until the next one. */
+    Duration advanceArchive(ArchiveProtocol.ClusterState state) {
         if (log == null) {
             lastBase = archive.getBases().findLastObject().orElse(null);
             log = new SegmentAppender(cluster, archive, state.history().incarnationId());
@@ -57,7 +65,10 @@ final class Archiver {
             baseTask = CompletableFuture.runAsync(
                     () -> writeBase(segment, state.history().incarnationId()), baseExecutor);
         }
-        return isCaughtUp;
+        if (!isCaughtUp) {
+            return Duration.ZERO;
+        }
+        return segment != null && segment.excerpt().isSynchronous() ? SYNCHRONOUS_SEGMENT_INTERVAL : SEGMENT_INTERVAL;
     }
 
     /** Makes the next call read the archive's end again. */
@@ -67,7 +78,7 @@ final class Archiver {
     }
 
     /** Thread-safe. */
-    ArchiveStatus getStatus(@Nullable String logError) {
+    ArchiveStatus getStatus() {
         LogSegment segment = lastSegment;
         Base base = lastBase;
         long archivedTimestamp = 0;
@@ -80,7 +91,7 @@ final class Archiver {
                 settings.location().formatLocation(),
                 archivedTimestamp,
                 segment == null || segment.lastGap().startTimestamp() == 0 ? null : segment.lastGap(),
-                logError != null ? logError : baseError);
+                baseError);
     }
 
     private static boolean isRestorable(LogSegment segment, Base base) {

@@ -2,7 +2,6 @@ package dev.lockstep.backup;
 
 import dev.lockstep.backup.archive.Archive;
 import dev.lockstep.backup.archive.Base;
-import dev.lockstep.backup.archive.LogSegment;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.sequencer.protocol.ArchiveProtocol.ClusterState;
@@ -38,10 +37,9 @@ public final class Backup {
         return cluster.repeatUntilAvailable(() -> {
             SegmentAppender log =
                     new SegmentAppender(cluster, archive, state.history().incarnationId());
-            Base base = baseWriter.writeBase(
-                    appendThrough(log, state.latestTimestamp()), timestamp -> appendThrough(log, timestamp));
+            Base base = baseWriter.writeBase(log.appendThrough(state.latestTimestamp()), log::appendThrough);
             long deadlineMillis = cluster.getMonotonicMillis() + SEAL_TIMEOUT_MILLIS;
-            while (appendThrough(log, base.timestamp()).excerpt().sealedTimestamp() < base.timestamp()
+            while (log.appendThrough(base.timestamp()).excerpt().sealedTimestamp() < base.timestamp()
                     && cluster.getMonotonicMillis() < deadlineMillis) {
                 cluster.sleep(ClusterConnection.POLL_INTERVAL);
             }
@@ -51,12 +49,5 @@ public final class Backup {
             }
             return log.getEndTimestamp();
         });
-    }
-
-    private static LogSegment appendThrough(SegmentAppender log, long timestamp) {
-        do {
-            log.appendRecords();
-        } while (log.getLastSegment() == null || log.getEndTimestamp() < timestamp);
-        return log.getLastSegment();
     }
 }

@@ -8,11 +8,14 @@ import dev.lockstep.backup.archive.Archive;
 import dev.lockstep.backup.archive.Blob;
 import dev.lockstep.backup.archive.Pipeline;
 import dev.lockstep.backup.archive.Threads;
+import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.core.Pools;
 import dev.lockstep.dataflow.output.OutputChecksum;
 import dev.lockstep.log.BlobId;
 import dev.lockstep.log.BlobKind;
 import dev.lockstep.sequencer.ArchiveStatus;
+import dev.lockstep.sequencer.ClusterStatus;
 import dev.lockstep.sequencer.SequencerClient;
 import dev.lockstep.sequencer.WorkerState;
 import dev.lockstep.sequencer.protocol.ArchiveProtocol;
@@ -29,6 +32,7 @@ import dev.lockstep.transport.Environment;
 import dev.lockstep.transport.Lane;
 import dev.lockstep.transport.rpc.Messenger;
 import dev.lockstep.transport.rpc.RpcType;
+import dev.lockstep.worker.coordinator.CoordinatorClient;
 import dev.lockstep.worker.coordinator.StoredTopology;
 import dev.lockstep.worker.history.HistoryRequest;
 import dev.lockstep.worker.output.ViewSelection;
@@ -44,6 +48,7 @@ import java.util.Deque;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.SplittableRandom;
@@ -72,6 +77,7 @@ public final class ClusterConnection {
 
     private final Environment environment;
     private final SequencerClient sequencers;
+    private final CoordinatorClient coordinator;
     private final ReplicaCaller replicas;
     private final Threads threads;
     private final String owner;
@@ -91,6 +97,7 @@ public final class ClusterConnection {
             Messenger messenger, List<Address> seeds, String owner, Supplier<@Nullable ArchiveStatus> statusSource) {
         this.environment = messenger.getEnvironment();
         this.sequencers = new SequencerClient(messenger, seeds);
+        this.coordinator = new CoordinatorClient(messenger, sequencers);
         this.replicas = new ReplicaCaller(messenger);
         this.threads = Threads.create(environment, "archive-transfer");
         this.owner = owner;
@@ -108,14 +115,26 @@ public final class ClusterConnection {
         return await(this::sendReport);
     }
 
+    ClusterStatus fetchStatus() {
+        return await(sequencers::getClusterStatus);
+    }
+
+    /** Makes all cursors so far expire. */
+    void discardOutput() {
+        long knownTimestamp = fetchTopology(Pools.DEFAULT).getSeal().discardedTimestamp();
+        await(() -> coordinator.discardOutput(knownTimestamp));
+    }
+
     String getOwner() {
         return owner;
     }
 
+    Map<String, WorkerState> fetchWorkerStates() {
+        return callLeader(ArchiveProtocol.EXPORT_RECORDS, Long.MAX_VALUE).workerStates();
+    }
+
     Topology fetchTopology(String pool) {
-        WorkerState state = callLeader(ArchiveProtocol.EXPORT_RECORDS, Long.MAX_VALUE)
-                .workerStates()
-                .get(pool);
+        WorkerState state = fetchWorkerStates().get(pool);
         return StoredTopology.fromState(pool, requireNonNull(state)).topology();
     }
 
@@ -186,7 +205,11 @@ public final class ClusterConnection {
 
     /** Lets the log nodes store blobs that were created up to {@code uptimeMillis}. */
     void reserveUptime(long uptimeMillis) {
-        repeatUntilAvailable(() -> callLeader(ArchiveProtocol.RESERVE_UPTIME, new Command.ReserveUptime(uptimeMillis)));
+        if (!repeatUntilAvailable(
+                () -> callLeader(ArchiveProtocol.RESERVE_UPTIME, new Command.ReserveUptime(uptimeMillis)))) {
+            throw new LockstepException(
+                    ErrorCode.INVALID_REQUEST, "the cluster has become a primary during the import");
+        }
     }
 
     /** Copies to the log nodes those blobs of the packs for which {@code kindSelector} returns a kind. */
@@ -219,6 +242,10 @@ public final class ClusterConnection {
     RandomGenerator createRandom() {
         return new SplittableRandom(
                 await(() -> completedFuture(environment.getRandom().nextLong())));
+    }
+
+    long getWallMillis() {
+        return environment.getClock().getWallMillis();
     }
 
     long getMonotonicMillis() {

@@ -8,17 +8,20 @@ import dev.lockstep.dataflow.control.ViewFailure;
 import dev.lockstep.dataflow.output.OutputChecksum;
 import dev.lockstep.sequencer.LogExcerpt;
 import dev.lockstep.sequencer.WorkerState;
+import dev.lockstep.sequencer.protocol.ArchiveProtocol;
 import dev.lockstep.sequencer.state.Command;
 import dev.lockstep.sequencer.state.SequencerState;
 import dev.lockstep.worker.coordinator.ControlCodec;
 import dev.lockstep.worker.coordinator.StoredTopology;
 import dev.lockstep.worker.coordinator.WorkerLeases;
 import dev.lockstep.worker.topology.Checkpoint;
+import dev.lockstep.worker.topology.Layout;
 import dev.lockstep.worker.topology.OutputSeal;
 import dev.lockstep.worker.topology.Topology;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -92,6 +95,42 @@ final class PoolHistory {
                     pool, current.version(), new WorkerState(version, value, current.replayFloorTimestamp())));
         }
         seals.values().forEach(state::applyCommand);
+    }
+
+    Optional<OutputSeal> findSeal(String pool) {
+        return Optional.ofNullable(seals.get(pool)).map(seal -> OutputSeal.decode(seal.value()));
+    }
+
+    /** Adds the failures to a running standby whose log ends at {@code latestTimestamp}. Returns false after a concurrent change. */
+    boolean importFailures(ClusterConnection cluster, long latestTimestamp) {
+        return failuresByPoolAndId.isEmpty()
+                || cluster.fetchWorkerStates().entrySet().stream()
+                        .allMatch(state -> importFailures(cluster, state.getKey(), state.getValue(), latestTimestamp));
+    }
+
+    private boolean importFailures(ClusterConnection cluster, String pool, WorkerState current, long latestTimestamp) {
+        StoredTopology stored = StoredTopology.fromState(pool, current);
+        List<ViewFailure> failures = failuresByPoolAndId.row(pool).values().stream()
+                .filter(failure -> failure.cause().timestamp() <= endTimestamp || failure.isDeferred())
+                .map(failure -> failure.cause().timestamp() <= latestTimestamp ? failure.toRetroactive() : failure)
+                .toList();
+        Topology next = stored.topology().withImportedFailures(failures);
+        if (next.viewFailures().equals(stored.topology().viewFailures())) {
+            return true;
+        }
+        long version = next.version() + 1;
+        Layout serving = next.serving();
+        if (serving != null
+                && failures.stream().anyMatch(failure -> Topology.getGeneration(failure) >= serving.generation())) {
+            // A shard ignores a failure whose id is below a logged one, so the standby's own need a later generation.
+            next = next.withLayouts(new Layout(version, serving.shardsPerGroup(), serving.groups()), null, null);
+        }
+        byte[] value =
+                StoredTopology.encode(next.withVersion(version), stored.replayBases(), stored.outageAllowanceBytes());
+        return cluster.callLeader(
+                ArchiveProtocol.IMPORT_POOL_STATE,
+                new Command.ImportPoolState(
+                        pool, current.version(), new WorkerState(version, value, current.replayFloorTimestamp())));
     }
 
     /** A deferred failure takes effect at its control record, so it need not be known earlier. */

@@ -156,7 +156,7 @@ public final class RestorePoint {
     private Set<BlobId> listInputBlobs() {
         Set<BlobId> blobs = new HashSet<>();
         for (long timestamp = state.getTruncatedTimestamp(); timestamp < getTimestamp(); ) {
-            LogExcerpt excerpt = state.exportRecords(timestamp);
+            LogExcerpt excerpt = state.exportRecords(timestamp, false);
             blobs.addAll(excerpt.listInputBlobs());
             timestamp = excerpt.records().getLast().getTimestamp();
         }

@@ -50,6 +50,19 @@ final class SegmentAppender {
         return lastSegment == null ? 0 : lastSegment.endTimestamp();
     }
 
+    /** Appends at least the records that the cluster has at this call. */
+    void appendAllRecords() {
+        appendThrough(cluster.fetchState().latestTimestamp());
+    }
+
+    /** Appends at least once, and until the archive has {@code timestamp}. Returns the last segment. */
+    LogSegment appendThrough(long timestamp) {
+        do {
+            appendRecords();
+        } while (lastSegment == null || getEndTimestamp() < timestamp);
+        return lastSegment;
+    }
+
     /** Appends the next records, if there are any, and returns whether those were the newest. */
     boolean appendRecords() {
         if (cluster.getMonotonicMillis() - lastSegmentMillis > MAX_IDLE_MILLIS) {
@@ -116,7 +129,7 @@ final class SegmentAppender {
     }
 
     private void checkOwnership(ClusterHistory history, long latestTimestamp) {
-        if (history.incarnationId() != incarnationId) {
+        if (history.getArchivedIncarnationId() != incarnationId) {
             throw new LockstepException(
                     ErrorCode.UNAVAILABLE, "the cluster has begun a new incarnation during the backup");
         }

@@ -66,6 +66,11 @@ public final class ConnectorSupervisor {
     }
 
     private void tryReconcileTasks() {
+        if (cluster.gateway().getHistory().isStandby()) {
+            tasksById.values().forEach(ConnectorTask::stop);
+            tasksById.clear();
+            return;
+        }
         Catalog catalog = cluster.gateway().getCachedCatalog();
         if (catalog.getVersion() == idleCatalogVersion
                 || catalog.findRelation(ConnectorTable.STATUS.getTableName()) == null) {

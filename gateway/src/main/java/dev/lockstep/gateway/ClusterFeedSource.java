@@ -110,4 +110,9 @@ public record ClusterFeedSource(
                                 .toList(),
                         result.next() == null ? null : () -> readPage(request, result.next())));
     }
+
+    @Override
+    public boolean mayImport(long timestamp) {
+        return history.get().mayImport(timestamp);
+    }
 }

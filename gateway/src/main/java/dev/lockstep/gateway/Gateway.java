@@ -11,6 +11,7 @@ import dev.lockstep.dataflow.ShardStatistics;
 import dev.lockstep.dataflow.control.FailureCause;
 import dev.lockstep.dataflow.read.ReadRequest;
 import dev.lockstep.dataflow.write.WriteOutcome;
+import dev.lockstep.gateway.access.AdministratorPassword;
 import dev.lockstep.gateway.ingest.IngestService;
 import dev.lockstep.gateway.ingest.SqlTransactionWriter;
 import dev.lockstep.gateway.pool.PoolFeeds;
@@ -184,9 +185,11 @@ public final class Gateway implements Backend {
         return timeline.getPublishedTimestamp();
     }
 
-    /** Returns the time since a timestamp was last published. */
+    /** Returns the time since a timestamp was last published. A standby that has published all it has is not stalled. */
     public long getStallMillis() {
-        return timeline.getStallMillis();
+        return getHistory().isStandby() && getPublishedTimestamp() == getSeenTimestamp()
+                ? 0
+                : timeline.getStallMillis();
     }
 
     /**
@@ -403,6 +406,11 @@ public final class Gateway implements Backend {
     @Override
     public SecretCipher getSecretCipher() {
         return secretCipher;
+    }
+
+    /** Sets the administrator's password for as long as the cluster is a standby. Call it in the same task as the constructor. */
+    public void setStandbyPassword(String password) {
+        catalogs.setStandbyEditor(new AdministratorPassword(password)::applyTo);
     }
 
     /** Sets the cipher that all gateways share. It must precede the first session. */

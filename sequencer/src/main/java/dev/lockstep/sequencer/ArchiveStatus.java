@@ -16,4 +16,9 @@ public record ArchiveStatus(
         @Nullable String error) {
     /** The archive lacks the timestamps after {@code startTimestamp} through {@code endTimestamp}. */
     public record Gap(long startTimestamp, long endTimestamp) {}
+
+    /** Keeps the present error if {@code newError} is null. */
+    public ArchiveStatus withError(@Nullable String newError) {
+        return newError == null ? this : new ArchiveStatus(location, archivedTimestamp, gap, newError);
+    }
 }

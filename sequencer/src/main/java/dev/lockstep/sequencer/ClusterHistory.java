@@ -228,6 +228,16 @@ public record ClusterHistory(
         return standby != null;
     }
 
+    /** Returns whether timestamp, which a read has found to be in the future, may have been imported since, or may yet be. */
+    public boolean mayImport(long timestamp) {
+        return isStandby() || (!epochs.isEmpty() && timestamp <= epochs.getLast().previousTimestamp);
+    }
+
+    /** Returns the incarnation under which this cluster has issued its timestamps. */
+    public long getArchivedIncarnationId() {
+        return standby != null && standby.closedIncarnationId() != null ? standby.closedIncarnationId() : incarnationId;
+    }
+
     /** Returns the next version, with another mode and incarnation. */
     public ClusterHistory withStandby(@Nullable Standby newStandby, long newIncarnationId) {
         return new ClusterHistory(

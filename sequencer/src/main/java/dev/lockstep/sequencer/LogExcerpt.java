@@ -13,6 +13,7 @@ import java.util.Map;
  * @param seals those that were committed among the records, as far as the leader remembers them
  * @param workerStates by pool; like the following components, as of {@code latestTimestamp}
  * @param sealedTimestamp that of the default pool
+ * @param isSynchronous whether no timestamp after the records reaches a client before it is archived
  */
 public record LogExcerpt(
         List<LoggedRecord> records,
@@ -21,7 +22,8 @@ public record LogExcerpt(
         Map<String, WorkerState> workerStates,
         ClusterHistory history,
         long sealedTimestamp,
-        long latestTimestamp) {
+        long latestTimestamp,
+        boolean isSynchronous) {
     /** A record, with its catalog's bytes, and the cluster uptime at its commit. */
     public record LoggedRecord(TimestampRecord record, long uptimeMillis) {
         public long getTimestamp() {
@@ -31,6 +33,11 @@ public record LogExcerpt(
 
     /** A prefix of producer ids that was retired while {@code timestamp} was the latest. */
     public record Retirement(long timestamp, String prefix) {}
+
+    public LogExcerpt withoutRecords() {
+        return new LogExcerpt(
+                List.of(), retirements, seals, workerStates, history, sealedTimestamp, latestTimestamp, false);
+    }
 
     public List<BlobId> listInputBlobs() {
         return records.stream()

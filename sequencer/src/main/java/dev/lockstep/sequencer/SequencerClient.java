@@ -66,6 +66,7 @@ public final class SequencerClient {
     private long sealedTimestamp;
     private volatile long seenTimestamp;
     private volatile long catchUpMillis;
+    private boolean awaitsArchive;
     private volatile @Nullable Long wallOffsetMillis;
     private volatile ClusterHistory history = ClusterHistory.EMPTY;
 
@@ -128,6 +129,11 @@ public final class SequencerClient {
     /** Returns the sequencers' wall clock if timestamps lagged behind it at the last strict read, and otherwise 0. Thread-safe. */
     public long getCatchUpMillis() {
         return catchUpMillis;
+    }
+
+    /** Returns whether clients may see the last strict timestamp only once it is sealed, because the archive is synchronous. */
+    public boolean awaitsArchive() {
+        return awaitsArchive;
     }
 
     /** Makes each {@link SequencerProtocol.LeaderProbe} describe a log node's directory. */
@@ -418,6 +424,7 @@ public final class SequencerClient {
                 .thenApply(response -> {
                     applyLogEnd(response.logEnd());
                     sealedTimestamp = response.sealedTimestamp();
+                    awaitsArchive = response.awaitsArchive();
                     if (response.wallMillis() != 0) {
                         wallOffsetMillis = response.wallMillis() - sentMillis;
                     }

@@ -55,6 +55,15 @@ public final class SequencerNode {
     /** A pool retains input for at most this multiple of the retention. */
     private static final int POOL_RETENTION_FACTOR = 6;
 
+    /** A client learns from these responses that a transaction is saved. Reads and feeds wait for the seal instead. */
+    private static final List<RpcType<?, ?>> COMMIT_REVEALING_TYPES = List.of(
+            SequencerProtocol.SUBMIT,
+            SequencerProtocol.CHANGE_CATALOG,
+            SequencerProtocol.GET_CATALOG,
+            SequencerProtocol.GET_PRODUCER,
+            SequencerProtocol.LIST_PRODUCERS,
+            SequencerProtocol.OPEN_PRODUCER_EPOCH);
+
     private final Messenger messenger;
     private final SequencerConfiguration configuration;
     private final SequencerState state = new SequencerState();
@@ -64,6 +73,7 @@ public final class SequencerNode {
     private final ReachableNodes reachableNodes;
     private @Nullable RaftReplica replica;
     private @Nullable Leadership leadership;
+    private boolean hasSynchronousArchive;
     private byte[] initialControl = new byte[0];
 
     /** Starts the member. A new group forms by itself once all configured members run with empty disks. */
@@ -108,6 +118,19 @@ public final class SequencerNode {
     /** Makes a new cluster begin as {@code standby}, unless that is null. Call it in the same task as the constructor. */
     public void setInitialStandby(@Nullable Standby standby) {
         guard.setInitialStandby(standby);
+    }
+
+    /** Selects the synchronous mode of the archive. Call it in the same task as the constructor. */
+    public void setSynchronousArchive(boolean isSynchronous) {
+        hasSynchronousArchive = isSynchronous;
+    }
+
+    /** Completes once clients may see {@code timestamp}; see {@link dev.lockstep.sequencer.leader.ArchiveBarrier}. Only on the leader. */
+    public CompletableFuture<?> awaitArchive(long timestamp) {
+        Leadership leader = getLeadership();
+        return leader == null
+                ? new CompletableFuture<>()
+                : leader.getArchiveBarrier().awaitTimestamp(timestamp);
     }
 
     /** Returns false in a standby that has no state yet, whose workers must not start. */
@@ -278,6 +301,7 @@ public final class SequencerNode {
                     replica.getLeaderTerm(),
                     state.getLatestTimestamp());
             leadership = new Leadership(messenger, configuration, replica, state, followers, client.getLogClient());
+            leadership.getArchiveBarrier().setConfigured(hasSynchronousArchive);
             leadership.getIssuer().setInitialControl(initialControl);
         }
         return leadership;
@@ -312,13 +336,13 @@ public final class SequencerNode {
         serve(SequencerProtocol.OPEN_WRITER, Leadership::openWriter);
         serve(SequencerProtocol.RELEASE_BLOBS, Leadership::releaseBlobs);
         serve(SequencerProtocol.UPDATE_LEASES, Leadership::updateLeases);
-        serve(
+        serveOnPrimary(
                 SequencerProtocol.OPEN_PRODUCER_EPOCH,
                 (leader, opening) ->
                         leader.commitCommand(opening).thenApply(_ -> state.readOpenedProducer(opening.producer())));
-        serve(SequencerProtocol.MATCH_SEQUENCES, Leadership::commitCommand);
-        serve(SequencerProtocol.END_PRODUCER_EPOCH, Leadership::commitCommand);
-        serve(
+        serveOnPrimary(SequencerProtocol.MATCH_SEQUENCES, Leadership::commitCommand);
+        serveOnPrimary(SequencerProtocol.END_PRODUCER_EPOCH, Leadership::commitCommand);
+        serveOnPrimary(
                 SequencerProtocol.RETIRE_PRODUCERS,
                 (leader, request) -> leader.commitCommand(new Command.RetireProducers(request.prefix())));
         serve(
@@ -327,7 +351,7 @@ public final class SequencerNode {
         serve(
                 SequencerProtocol.CHANGE_CATALOG,
                 (leader, change) -> leader.getIssuer().changeCatalog(change));
-        serve(
+        serveOnPrimary(
                 SequencerProtocol.PAUSE_INPUT,
                 (leader, pause) ->
                         leader.getIssuer().pauseInput(pause.pauseId()).thenApply(_ -> new Empty()));
@@ -360,7 +384,8 @@ public final class SequencerNode {
                                 state.getCatalogs().getNewest().version()),
                         leader.describeLogEnd(known.version()),
                         requireNonNull(replica).getMedianWallMillis(),
-                        state.getSealedTimestamp())));
+                        state.getSealedTimestamp(),
+                        leader.getArchiveBarrier().isActive())));
         serveUnlessRestoring(
                 SequencerProtocol.GET_CATALOG,
                 (leader, request) ->
@@ -378,8 +403,7 @@ public final class SequencerNode {
                 (leader, request) -> leader.readLinearizably(() -> state.getRemovedTables(request.afterTimestamp())));
         serve(
                 SequencerProtocol.GET_PRODUCER,
-                (leader, request) -> leader.readLinearizably(
-                        () -> state.readProducer(request.producer(), request.fromSequence(), request.toSequence())));
+                (leader, request) -> leader.readLinearizably(() -> readProducer(request)));
         serve(
                 SequencerProtocol.LIST_PRODUCERS,
                 (leader, request) -> leader.readLinearizably(() -> state.listProducers(request.prefix())));
@@ -394,14 +418,22 @@ public final class SequencerNode {
         serve(SequencerProtocol.GET_STATUS, (leader, _) -> completedFuture(leader.getClusterStatus()));
     }
 
+    /** A standby cannot tell whether the primary has applied a transaction, so it reports only the last sequence number. */
+    private ProducerHistory readProducer(SequencerProtocol.ProducerRequest request) {
+        if (state.getHistory().isStandby() && request.toSequence() > 0) {
+            throw Standby.createWriteRefusal();
+        }
+        return state.readProducer(request.producer(), request.fromSequence(), request.toSequence());
+    }
+
     private void registerArchiveHandlers() {
-        serve(
-                ArchiveProtocol.REPORT,
-                (leader, report) ->
-                        leader.readLinearizably(() -> leader.getArchiveExport().handleReport(report)));
+        serve(ArchiveProtocol.REPORT, (leader, report) -> {
+            leader.getArchiveBarrier().recordProgress(report.status());
+            return leader.readLinearizably(() -> leader.getArchiveExport().handleReport(report));
+        });
         serve(
                 ArchiveProtocol.EXPORT_RECORDS,
-                (_, afterTimestamp) -> completedFuture(state.exportRecords(afterTimestamp)));
+                (_, afterTimestamp) -> completedFuture(state.exportRecords(afterTimestamp, hasSynchronousArchive)));
         serve(
                 ArchiveProtocol.EXPORT_SNAPSHOT,
                 (leader, request) -> completedFuture(leader.getArchiveExport().readSnapshot(request)));
@@ -414,6 +446,8 @@ public final class SequencerNode {
         serve(
                 ArchiveProtocol.PROMOTE,
                 (leader, promotion) -> leader.getArchiveImport().promoteCluster(promotion));
+        serve(ArchiveProtocol.DEMOTE, (leader, command) -> leader.getIssuer().demoteCluster(command));
+        serveCommand(ArchiveProtocol.IMPORT_POOL_STATE);
         serveCommand(ArchiveProtocol.RETAIN_INPUT);
         serveCommand(ArchiveProtocol.IMPORT_SNAPSHOT);
         serveCommand(ArchiveProtocol.RESERVE_UPTIME);
@@ -439,7 +473,17 @@ public final class SequencerNode {
     }
 
     private <Q, R> void serve(RpcType<Q, R> type, BiFunction<Leadership, Q, CompletableFuture<R>> handler) {
-        messenger.register(type, (source, request) -> callLeader(source, leader -> handler.apply(leader, request)));
+        boolean revealsCommits = COMMIT_REVEALING_TYPES.contains(type);
+        messenger.register(
+                type,
+                (source, request) -> callLeader(source, leader -> {
+                    CompletableFuture<R> response = handler.apply(leader, request);
+                    return revealsCommits
+                            ? response.thenCompose(value -> leader.getArchiveBarrier()
+                                    .awaitTimestamp(state.getLatestTimestamp())
+                                    .thenApply(_ -> value))
+                            : response;
+                }));
     }
 
     private <Q extends Command> void serveCommand(RpcType<Q, Boolean> type) {
@@ -447,6 +491,14 @@ public final class SequencerNode {
                 type,
                 (leader, command) ->
                         leader.commitCommand(command).thenApply(SequencerProtocol.CommandResponse::isApplied));
+    }
+
+    private <Q, R> void serveOnPrimary(RpcType<Q, R> type, BiFunction<Leadership, Q, CompletableFuture<R>> handler) {
+        serve(
+                type,
+                (leader, request) -> state.getHistory().isStandby()
+                        ? failedFuture(Standby.createWriteRefusal())
+                        : handler.apply(leader, request));
     }
 
     /** Without these requests a gateway has no catalog, and so serves no client. */

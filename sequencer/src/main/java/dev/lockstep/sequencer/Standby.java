@@ -19,4 +19,12 @@ public record Standby(boolean isServing, @Nullable Long closedIncarnationId) {
                 ErrorCode.READ_ONLY_TRANSACTION,
                 "this cluster is a standby; write to the primary, or run 'lockstep cluster promote'");
     }
+
+    public static LockstepException createLagError(long timestamp, long latestTimestamp) {
+        return LockstepException.format(
+                ErrorCode.UNAVAILABLE,
+                "this standby has not imported timestamp=%d yet; its newest is %d",
+                timestamp,
+                latestTimestamp);
+    }
 }

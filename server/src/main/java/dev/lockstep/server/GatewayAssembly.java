@@ -48,8 +48,12 @@ final class GatewayAssembly {
                     Messenger messenger = NodeMetrics.createMessenger(environment, metrics);
                     SequencerClient sequencer = new SequencerClient(messenger, sequencers, descriptor);
                     WorkerClient workers = new WorkerClient(messenger, sequencer);
+                    Gateway core = new Gateway(environment, sequencer, workers, settings.initialPassword());
+                    if (settings.usesPasswordAsStandby()) {
+                        core.setStandbyPassword(settings.initialPassword());
+                    }
                     return new Components(
-                            new Gateway(environment, sequencer, workers, settings.initialPassword()),
+                            core,
                             workers,
                             new NodeMetrics(messenger, sequencer, metrics),
                             new RequestTickets(messenger, sequencer));

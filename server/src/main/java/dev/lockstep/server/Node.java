@@ -51,6 +51,7 @@ public final class Node {
                             SequencerNode sequencer = new SequencerNode(messenger, role.sequencer(), descriptor);
                             sequencer.setDiscardAfterTimestamp(role.discardAfterTimestamp());
                             sequencer.setInitialStandby(role.initialStandby());
+                            sequencer.setSynchronousArchive(role.hasSynchronousArchive());
                             var _ = sequencer.setDirectoryOrigin(origin).thenRunAsync(identity::saveIdentity);
                             return new WorkerCoordinator(messenger, sequencer, role.coordinator());
                         })

@@ -15,14 +15,15 @@ public sealed interface RoleSettings {
             SequencerConfiguration sequencer,
             CoordinatorConfiguration coordinator,
             long discardAfterTimestamp,
-            @Nullable Standby initialStandby)
+            @Nullable Standby initialStandby,
+            boolean hasSynchronousArchive)
             implements RoleSettings {}
 
     record Log(@Nullable ArchiveSettings archive) implements RoleSettings {}
 
     record Worker(WorkerConfiguration worker) implements RoleSettings {}
 
-    /** {@code initialPassword} is the administrator's, and is used only if the cluster is new. */
+    /** {@code initialPassword} is the administrator's, and is used if the cluster is new, or with {@code usesPasswordAsStandby} a standby. */
     record Gateway(
             int sqlPort,
             int httpPort,
@@ -30,6 +31,7 @@ public sealed interface RoleSettings {
             int threadCount,
             int maxConnectionCount,
             String initialPassword,
+            boolean usesPasswordAsStandby,
             List<String> allowedOrigins)
             implements RoleSettings {
         /** Omits the password. */

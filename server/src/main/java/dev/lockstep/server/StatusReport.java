@@ -86,6 +86,7 @@ public final class StatusReport {
             clusterFields.put("latest_timestamp", status.latestTimestamp());
             clusterFields.put("completed_timestamp", status.completedTimestamp());
             clusterFields.put("catalog_version", status.catalogVersion());
+            clusterFields.put("is_standby", status.isStandby());
             if (status.archive() != null) {
                 clusterFields.put("archive", describeArchive(status.archive(), status.archiveLagMillis()));
             }

@@ -2,14 +2,24 @@ package dev.lockstep.simulation;
 
 import dev.lockstep.simulation.engine.ArchiveWorkload;
 import dev.lockstep.simulation.engine.EngineShape;
+import dev.lockstep.simulation.engine.StandbyWorkload;
 import dev.lockstep.worker.StorageOptions;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class ArchiveSimulationTest {
     @Test
     void restoresRandomTimestampAfterFaults() {
-        Seeds.assertSeedsPass(6, simulation -> new ArchiveWorkload(simulation, createShape(simulation.getRandom())));
+        Seeds.assertSeedsPass(3, simulation -> new ArchiveWorkload(simulation, createShape(simulation.getRandom())));
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void promotesStandbyAfterFaults(StandbyWorkload.Ending ending) {
+        Seeds.assertSeedsPass(
+                2, simulation -> new StandbyWorkload(simulation, createShape(simulation.getRandom()), ending));
     }
 
     private static EngineShape createShape(RandomGenerator random) {

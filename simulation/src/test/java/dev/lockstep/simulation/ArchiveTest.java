@@ -9,6 +9,7 @@ import dev.lockstep.backup.Backup;
 import dev.lockstep.backup.Restore;
 import dev.lockstep.backup.RestorePoint;
 import dev.lockstep.backup.SealCheck;
+import dev.lockstep.backup.Switchover;
 import dev.lockstep.backup.archive.Base;
 import dev.lockstep.backup.archive.LogSegment;
 import dev.lockstep.backup.archive.ObjectSeries;
@@ -63,8 +64,10 @@ class ArchiveTest {
             64 << 20,
             EngineShape.Resizing.NONE,
             new StorageOptions(1_024, Long.MAX_VALUE));
-    private final SimulatedCluster cluster =
-            new EngineWorkload(simulation, EnvironmentDecorator.NONE, shape).getCluster();
+    private boolean isSynchronous;
+    private final EngineWorkload workload = new EngineWorkload(
+            simulation, EnvironmentDecorator.NONE, shape, new SimulatedCluster.Site("", null, () -> isSynchronous));
+    private final SimulatedCluster cluster = workload.getCluster();
     private final BackupTools tools = new BackupTools(cluster, store);
 
     @BeforeEach
@@ -174,7 +177,7 @@ class ArchiveTest {
         Map<String, byte[]> objects = new TreeMap<>(store.getObjects());
         EngineCluster restored = startEmptyCluster();
         restoreCluster(restored, null);
-        EngineCluster foreign = new EngineCluster(simulation, shape, new SimulatedCluster.Site("foreign-", null));
+        EngineCluster foreign = workload.getEngine().startSuccessor(shape, new SimulatedCluster.Site("foreign-", null));
 
         assertThatThrownBy(() -> writeBackup(new BackupTools(restored.getCluster(), store), Duration.ZERO))
                 .hasMessageContaining("belongs to another history");
@@ -195,6 +198,90 @@ class ArchiveTest {
         assertThatThrownBy(() -> restoreCluster(restored, null)).hasMessageContaining("contradict the checksum");
         simulation.runFor(Duration.ofSeconds(5));
         assertThat(restored.pickGateway().getCachedCatalog().getVersion()).isZero();
+    }
+
+    @Test
+    void neitherFollowsNorFencesAfterStandbyContradictsSeal() {
+        tools.startAgents(ARCHIVE_RETENTION, Duration.ofHours(1));
+        BackupTools standby = startPausedStandby();
+        long number = tools.openArchive().getSegments().findLastNumber() + 2;
+        simulation.runFor(Duration.ofSeconds(5));
+        removeInput(tools.openArchive().getSegments().readObject(number));
+
+        assertThatThrownBy(() -> promoteStandby(standby, 0L)).hasMessageContaining("contradict the checksum");
+        waitUntilArchived();
+    }
+
+    @Test
+    void refusesToPromoteStandbyBehindRetentionExceptWithoutArchive() {
+        tools.startAgents(Duration.ZERO, Duration.ofSeconds(5));
+        BackupTools standby = startPausedStandby();
+        long timestamp = standby.cluster().getSequencers().getFirst().getLatestTimestamp();
+        simulation.runFor(Duration.ofSeconds(2));
+        waitUntilWorkersReleaseInput();
+
+        assertThatThrownBy(() -> promoteStandby(standby, timestamp)).hasMessageContaining("lacks the timestamps");
+        assertThatThrownBy(() -> promoteWithoutArchive(standby, timestamp + 1))
+                .hasMessageEndingWith("--discard-after " + timestamp);
+        assertThat(promoteWithoutArchive(standby, timestamp)).isEqualTo(timestamp);
+    }
+
+    @Test
+    void staysSynchronousUntilArchiveKnowsOtherwise() {
+        tools.startAgents(ARCHIVE_RETENTION, Duration.ofHours(1));
+        restartSequencer(true);
+        store.setFailureProbability(1);
+        restartSequencer(false);
+        assertThat(isArchiveSynchronous()).isTrue();
+        assertThat(workload.getSeenTimestamp()).isLessThanOrEqualTo(tools.findArchivedTimestamp());
+
+        store.setFailureProbability(0);
+        simulation.runFor(Duration.ofSeconds(15));
+        store.setFailureProbability(1);
+        assertThat(isArchiveSynchronous()).isFalse();
+        long timestamp = simulation.getWallMillis();
+        simulation.runUntil(() -> workload.getSeenTimestamp() > timestamp, TIMEOUT);
+    }
+
+    private void restartSequencer(boolean withSynchronousArchive) {
+        isSynchronous = withSynchronousArchive;
+        SimulatedNode sequencer = cluster.getNodes(NodeRole.SEQUENCER).getFirst();
+        sequencer.kill();
+        sequencer.start();
+        simulation.runFor(Duration.ofSeconds(10));
+    }
+
+    private boolean isArchiveSynchronous() {
+        return tools.openArchive()
+                .getSegments()
+                .findLastObject()
+                .orElseThrow()
+                .excerpt()
+                .isSynchronous();
+    }
+
+    /** Returns a standby that has followed the archive, and whose agents are dead. */
+    private BackupTools startPausedStandby() {
+        BackupTools standby = new BackupTools(
+                workload.getEngine()
+                        .startSuccessor(shape, new SimulatedCluster.Site("standby-", Standby.FOLLOWING))
+                        .getCluster(),
+                store);
+        List<SimulatedNode> agents = standby.startAgents(ARCHIVE_RETENTION, Duration.ofHours(1));
+        simulation.runFor(Duration.ofSeconds(12));
+        agents.forEach(SimulatedNode::kill);
+        simulation.runFor(Duration.ofSeconds(1));
+        return standby;
+    }
+
+    private static void promoteStandby(BackupTools standby, Long discardAfterTimestamp) {
+        standby.runCommand((connection, archive) -> new Switchover(connection, archive)
+                .promoteStandby(discardAfterTimestamp, false, UnaryOperator.identity()));
+    }
+
+    private static long promoteWithoutArchive(BackupTools standby, long discardAfterTimestamp) {
+        return standby.runCommand((connection, _) ->
+                Switchover.promoteWithoutArchive(connection, discardAfterTimestamp, UnaryOperator.identity()));
     }
 
     /** Replaces {@code segment} by an intact object whose records have no transactions. */
@@ -246,7 +333,7 @@ class ArchiveTest {
     }
 
     private EngineCluster startEmptyCluster() {
-        return new EngineCluster(simulation, shape, new SimulatedCluster.Site("restored-", Standby.RESTORING));
+        return workload.getEngine().startSuccessor(shape, new SimulatedCluster.Site("restored-", Standby.RESTORING));
     }
 
     private Restore.Result restoreCluster(EngineCluster target, Long timestamp) {

@@ -124,6 +124,18 @@ public final class Archive {
                 });
     }
 
+    /** Returns up to {@code maxCount} of the segments that follow {@code number}, and none only if there is none. */
+    public List<LogSegment> readSegmentsAfter(long number, int maxCount) {
+        long lastNumber = Math.min(segments.findHeadNumber(), number + maxCount);
+        if (lastNumber <= number) {
+            return segments.findObject(number + 1).stream().toList();
+        }
+        List<LogSegment> found = new ArrayList<>();
+        threads.transferAll(
+                LongStream.rangeClosed(number + 1, lastNumber).iterator(), segments::readObject, found::add);
+        return found;
+    }
+
     public void checkLink(LogSegment previous, LogSegment next) {
         if (next.previousId() != previous.id()) {
             throw createForeignError(segments.formatName(next.number()), segments.formatName(previous.number()));

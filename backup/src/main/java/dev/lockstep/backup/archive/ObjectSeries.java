@@ -46,6 +46,15 @@ public final class ObjectSeries<T> {
         return decodeObject(store.readObject(formatName(number)));
     }
 
+    Optional<T> findObject(long number) {
+        return store.findObject(formatName(number)).map(this::decodeObject);
+    }
+
+    /** Returns a recent number, or -1. */
+    public long findHeadNumber() {
+        return store.findObject(getHeadName()).map(ByteReader::readVarint).orElse(-1L);
+    }
+
     /** Returns false if {@code number} exists. */
     public boolean createObject(long number, T value) {
         boolean isCreated = store.createObject(
@@ -59,8 +68,7 @@ public final class ObjectSeries<T> {
 
     /** Returns -1 if the series is empty. */
     public long findLastNumber() {
-        long headNumber =
-                store.findObject(getHeadName()).map(ByteReader::readVarint).orElse(-1L);
+        long headNumber = findHeadNumber();
         List<Long> numbers = listNumbers(headNumber, NUMBER_LIMIT);
         if (numbers.isEmpty() && headNumber >= 0) {
             throw store.createDamageError(

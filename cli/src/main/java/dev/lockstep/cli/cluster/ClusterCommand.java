@@ -1,5 +1,8 @@
 package dev.lockstep.cli.cluster;
 
+import dev.lockstep.cli.backup.DemoteCommand;
+import dev.lockstep.cli.backup.PromoteCommand;
+import dev.lockstep.cli.backup.StandbyOptions;
 import dev.lockstep.cli.options.ClusterTarget;
 import dev.lockstep.cli.options.JsonPrinter;
 import dev.lockstep.cli.options.LocalClusterOptions;
@@ -21,16 +24,21 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code lockstep cluster}. */
-@Command(name = "cluster", description = "Start, inspect, drain and stop clusters.")
+@Command(
+        name = "cluster",
+        description = "Start, inspect, drain, promote and stop clusters.",
+        subcommands = {PromoteCommand.class, DemoteCommand.class})
 public final class ClusterCommand {
     private static final Duration DRAIN_POLL_INTERVAL = Duration.ofMillis(500);
 
     @Command(name = "start", description = "Start a local cluster, or those of its nodes that are not running.")
     void startCluster(
             @Option(names = "--data-directory", paramLabel = "DIRECTORY", required = true) Path dataDirectory,
-            @Mixin LocalClusterOptions options)
+            @Mixin LocalClusterOptions options,
+            @Mixin StandbyOptions standby)
             throws IOException, InterruptedException {
         LocalCluster cluster = new LocalCluster(dataDirectory);
+        standby.prepareCluster(cluster, options);
         options.startCluster(cluster);
         System.out.printf(
                 "The cluster is serving, with %d nodes.%n", cluster.getNodes().size());

@@ -1,10 +1,15 @@
 package dev.lockstep.cli.node;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import dev.lockstep.backup.ArchiveSettings;
 import dev.lockstep.sequencer.Standby;
 import dev.lockstep.server.RoleSettings;
 import dev.lockstep.storage.archive.ArchiveLocation;
 import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
@@ -36,15 +41,61 @@ final class ArchiveOptions {
             description = "Sequencer: a new cluster serves nothing until 'lockstep restore' has filled it.")
     private boolean awaitsRestore;
 
+    @Option(
+            names = "--standby-of",
+            paramLabel = "LOCATION",
+            description =
+                    "Sequencer and log: a new cluster follows this archive, and continues it after its promotion.")
+    private @Nullable String primaryLocation;
+
+    @Option(
+            names = "--standby-password",
+            description =
+                    "Gateway: while the cluster is a standby, the administrator has the password of --password-file.")
+    private boolean usesPasswordAsStandby;
+
+    @Option(
+            names = "--archive-synchronous",
+            description =
+                    "Sequencer: acknowledge and publish only what is archived, so that a promotion loses nothing.")
+    private boolean isSynchronous;
+
+    /**
+     * The mode is off by default, because it adds over 100 ms to each commit and stops the cluster while the archive is unreachable.
+     * Turn it on if the loss of a region must lose no acknowledged transaction; see journal/standby.md.
+     */
+    boolean isSynchronous() {
+        checkArgument(
+                !isSynchronous || location != null || primaryLocation != null,
+                "archive-synchronous needs archive or standby-of");
+        return isSynchronous;
+    }
+
+    boolean usesPasswordAsStandby() {
+        return usesPasswordAsStandby;
+    }
+
     RoleSettings.Log createLogSettings() {
+        List<ArchiveLocation> locations = Stream.of(location, primaryLocation)
+                .filter(Objects::nonNull)
+                .map(ArchiveLocation::parseLocation)
+                .distinct()
+                .toList();
+        checkArgument(
+                locations.size() < 2,
+                "archive and standby-of name different locations, %s; a cluster has one archive",
+                locations);
+
         return new RoleSettings.Log(
-                location == null
-                        ? null
-                        : new ArchiveSettings(ArchiveLocation.parseLocation(location), retention, baseInterval));
+                locations.isEmpty() ? null : new ArchiveSettings(locations.getFirst(), retention, baseInterval));
     }
 
     @Nullable
     Standby getInitialStandby() {
+        if (primaryLocation != null) {
+            checkArgument(!awaitsRestore, "a standby fills itself, so standby-of excludes a restore");
+            return Standby.FOLLOWING;
+        }
         return awaitsRestore ? Standby.RESTORING : null;
     }
 }

@@ -155,6 +155,7 @@ final class RoleOptions {
                         getThreadCount(),
                         maxConnectionCount,
                         access.readSecret(passwordFile, Secrets.PASSWORD_FILE, "--password-file"),
+                        archiveOptions.usesPasswordAsStandby(),
                         allowedOrigins);
         };
     }
@@ -178,7 +179,8 @@ final class RoleOptions {
                 timestampInterval == null ? sequencer : sequencer.withTimestampInterval(timestampInterval),
                 checkpointInterval == null ? coordinator : coordinator.withCheckpointInterval(checkpointInterval),
                 discardAfterTimestamp,
-                archiveOptions.getInitialStandby());
+                archiveOptions.getInitialStandby(),
+                archiveOptions.isSynchronous());
     }
 
     private int getThreadCount() {

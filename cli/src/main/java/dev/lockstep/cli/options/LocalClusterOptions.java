@@ -10,8 +10,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
@@ -57,6 +59,11 @@ public final class LocalClusterOptions {
         nodeOptions.put(name, value);
     }
 
+    /** Gives two workers to each of {@code pools} that the command line does not name. */
+    public void addPools(List<String> pools) {
+        pools.forEach(pool -> poolSizes.putIfAbsent(pool, 2));
+    }
+
     public @Nullable ArchiveLocation findArchiveLocation() {
         String text = nodeOptions.getOrDefault(ARCHIVE_OPTION, "");
         return text.isEmpty() ? null : ArchiveLocation.parseLocation(text);
@@ -66,7 +73,9 @@ public final class LocalClusterOptions {
         // A later start may have another working directory.
         Optional.ofNullable(findArchiveLocation())
                 .ifPresent(location -> addNodeOption(ARCHIVE_OPTION, location.formatLocation()));
-        NodeCommand.checkSharedOptions(Maps.filterValues(nodeOptions, value -> !value.isEmpty()));
+        Map<String, String> allOptions = new TreeMap<>(cluster.readNodeOptions());
+        allOptions.putAll(nodeOptions);
+        NodeCommand.checkSharedOptions(Maps.filterValues(allOptions, value -> !value.isEmpty()));
         Map<NodeRole, Integer> counts = new EnumMap<>(NodeRole.class);
         counts.compute(NodeRole.WORKER, (_, _) -> poolSizes.getOrDefault(Pools.DEFAULT, workerCount));
         counts.compute(NodeRole.GATEWAY, (_, _) -> gatewayCount);

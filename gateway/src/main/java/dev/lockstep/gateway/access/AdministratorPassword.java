@@ -18,12 +18,20 @@ public final class AdministratorPassword {
     public Catalog applyTo(Catalog catalog) {
         CatalogUser user = Objects.requireNonNullElseGet(
                 catalog.findUser(Gateway.SUPERUSER_NAME), () -> CatalogUser.createWithNonce(Gateway.SUPERUSER_NAME));
-        if (user.verifier() == null || !user.verifier().matchesPassword(password)) {
-            user = user.withVerifier(ScramVerifier.fromPassword(password));
-        }
-        return catalog.buildNextVersion()
-                .putUser(user.withSuperuser(true))
-                .build()
-                .withVersion(catalog.getVersion());
+        // Keeping the salt and the nonces gives all gateways of a standby the same verifier, on which tokens depend.
+        ScramVerifier archived = user.verifier();
+        ScramVerifier verifier = archived == null
+                ? ScramVerifier.fromPassword(password)
+                : ScramVerifier.derive(password, archived.salt(), archived.iterationCount());
+        CatalogUser administrator = new CatalogUser(
+                user.name(),
+                verifier,
+                true,
+                user.grants(),
+                user.revokedTokens(),
+                user.nonce(),
+                user.passwordNonce(),
+                user.revocationCount());
+        return catalog.buildNextVersion().putUser(administrator).build().withVersion(catalog.getVersion());
     }
 }

@@ -16,6 +16,7 @@ import dev.lockstep.query.ViewRebuilds;
 import dev.lockstep.query.feed.FeedEvent;
 import dev.lockstep.query.feed.FeedRequest;
 import dev.lockstep.query.feed.FeedView;
+import dev.lockstep.sequencer.Standby;
 import dev.lockstep.worker.output.ViewSelection;
 import dev.lockstep.worker.rpc.Futures;
 import java.util.ArrayList;
@@ -90,7 +91,7 @@ final class Admission {
                 });
     }
 
-    private static void checkRequest(Subscriber subscriber, Snapshot snapshot) {
+    private void checkRequest(Subscriber subscriber, Snapshot snapshot) {
         FeedRequest request = subscriber.request;
         if (request.views().isEmpty() || request.views().size() > MAX_VIEW_COUNT) {
             throw LockstepException.format(
@@ -117,7 +118,9 @@ final class Admission {
                     cursor);
         }
         if (cursor != null && (cursor.timestamp() < 0 || cursor.timestamp() > snapshot.timestamp())) {
-            throw CursorValidator.createForeignCursorError(cursor);
+            throw cursor.timestamp() > 0 && source.mayImport(cursor.timestamp())
+                    ? Standby.createLagError(cursor.timestamp(), snapshot.timestamp())
+                    : CursorValidator.createForeignCursorError(cursor);
         }
         checkAccess(subscriber, snapshot.catalog());
         ViewRebuilds.checkUpgraded(

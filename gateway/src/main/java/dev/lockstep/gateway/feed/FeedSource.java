@@ -49,4 +49,9 @@ public interface FeedSource {
     default CompletableFuture<Void> checkPlacement(Catalog catalog, List<FeedView> views, long timestamp) {
         return CompletableFuture.completedFuture(null);
     }
+
+    /** See {@link dev.lockstep.sequencer.ClusterHistory#mayImport}. */
+    default boolean mayImport(long timestamp) {
+        return false;
+    }
 }

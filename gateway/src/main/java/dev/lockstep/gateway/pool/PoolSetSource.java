@@ -123,6 +123,11 @@ final class PoolSetSource implements FeedSource {
     }
 
     @Override
+    public boolean mayImport(long timestamp) {
+        return feeds.getDefaultSource().mayImport(timestamp);
+    }
+
+    @Override
     public long getLineageId(long timestamp) {
         return feeds.getDefaultSource().getLineageId(timestamp);
     }

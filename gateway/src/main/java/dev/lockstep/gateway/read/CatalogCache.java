@@ -20,6 +20,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +40,7 @@ public final class CatalogCache {
     private final Scheduler scheduler;
     private final Clock clock;
     private final CatalogLease lease;
+    private volatile UnaryOperator<Catalog> standbyEditor = UnaryOperator.identity();
     private volatile Catalog catalog = Catalog.EMPTY;
     private @Nullable CompletableFuture<Void> load;
     private CompletableFuture<?> upgrade = CompletableFuture.completedFuture(null);
@@ -57,6 +59,11 @@ public final class CatalogCache {
         this.responseMillis = confirmationMillis;
         this.lease = new CatalogLease(
                 environment, () -> EventLoopCalls.callOnEventLoop(environment, this::acquireStrictSnapshot));
+    }
+
+    /** Sets an idempotent change that this gateway makes to each catalog that it loads while the cluster is a standby. */
+    public void setStandbyEditor(UnaryOperator<Catalog> editor) {
+        standbyEditor = editor;
     }
 
     public CatalogLease getLease() {
@@ -202,11 +209,12 @@ public final class CatalogCache {
     }
 
     /** Returns the newest of the versions that update makes of base, by timestamp. */
-    private static Map<Long, Catalog> applyUpdate(Catalog base, CatalogUpdate update) {
+    private Map<Long, Catalog> applyUpdate(Catalog base, CatalogUpdate update) {
         NavigableMap<Long, Catalog> versions = new TreeMap<>();
         Catalog current = update.isWhole() ? Catalog.EMPTY : base;
         for (StoredCatalog difference : update.differences()) {
             current = CatalogCodec.applyDifference(current, difference.bytes());
+            current = sequencer.getHistory().isStandby() ? standbyEditor.apply(current) : current;
             addVersion(versions, difference.timestamp(), current);
         }
         return versions;

@@ -1,11 +1,14 @@
 package dev.lockstep.gateway.read;
 
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
 import dev.lockstep.core.Cursor;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.query.ReadOptions;
 import dev.lockstep.query.Snapshot;
 import dev.lockstep.sequencer.SequencerClient;
+import dev.lockstep.sequencer.Standby;
 import dev.lockstep.transport.Environment;
 import java.time.Duration;
 import java.util.Objects;
@@ -82,6 +85,14 @@ public final class SnapshotChooser {
     }
 
     public CompletableFuture<Snapshot> acquireSnapshot(ReadOptions options) {
+        long requiredTimestamp =
+                Math.max(options.minTimestamp(), Objects.requireNonNullElse(options.asOfTimestamp(), 0L));
+        if (sequencer.getHistory().isStandby() && requiredTimestamp > sequencer.getSeenTimestamp()) {
+            return catalogs.acquireStrictSnapshot()
+                    .thenCompose(strict -> requiredTimestamp > strict.timestamp()
+                            ? failedFuture(Standby.createLagError(requiredTimestamp, strict.timestamp()))
+                            : acquireSnapshot(options));
+        }
         if (options.minCursor() != null) {
             return acquireInLineage(options, options.minCursor());
         }
@@ -132,14 +143,21 @@ public final class SnapshotChooser {
 
     private CompletableFuture<Snapshot> chooseSnapshot(ReadOptions options) {
         if (options.asOfTimestamp() != null) {
-            return acquireEarlier(options.asOfTimestamp());
+            return acquireEarlier(options.asOfTimestamp()).thenCompose(this::awaitArchive);
         }
         if (options.maxStalenessMillis() != null) {
             return acquireBounded(options.maxStalenessMillis(), options.minTimestamp(), options.pools());
         }
         return acquireStrict()
                 .thenApply(snapshot -> checkNotInFuture("min_timestamp", options.minTimestamp(), snapshot))
-                .thenCompose(snapshot -> pools.advanceSnapshot(snapshot, options.pools()));
+                .thenCompose(snapshot -> pools.advanceSnapshot(snapshot, options.pools()))
+                .thenCompose(this::awaitArchive);
+    }
+
+    /** A scan of a table does not wait for the seal by itself. */
+    private CompletableFuture<Snapshot> awaitArchive(Snapshot snapshot) {
+        return timeline.awaitTimestamp(sequencer.awaitsArchive() ? snapshot.timestamp() : 0)
+                .thenApply(_ -> snapshot);
     }
 
     /**

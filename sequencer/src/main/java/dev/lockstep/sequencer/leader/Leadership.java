@@ -51,6 +51,7 @@ public final class Leadership {
     private final LogMembership logMembership;
     private final ArchiveExport archiveExport;
     private final ArchiveImport archiveImport;
+    private final ArchiveBarrier archiveBarrier;
     private final Cancellable membershipTimer;
     private long gatewayCount;
     private CompletableFuture<Boolean> viewUpdate = completedFuture(true);
@@ -75,6 +76,7 @@ public final class Leadership {
         Pacer pacer = new Pacer(environment.getClock(), configuration.timestampInterval(), directory::getNodeCount);
         this.issuer = new TimestampIssuer(messenger, configuration, replica, state, followers, pacer);
         this.archiveExport = new ArchiveExport(environment, state);
+        this.archiveBarrier = new ArchiveBarrier(environment.getClock(), state);
         this.archiveImport = new ArchiveImport(this, replica, state, followers, configuration.retention());
         this.membershipTimer = environment.getScheduler().scheduleRepeating(MEMBERSHIP_INTERVAL, this::updateMembers);
         environment.getScheduler().execute(issuer::issueWhenDue);
@@ -94,6 +96,10 @@ public final class Leadership {
 
     public ArchiveExport getArchiveExport() {
         return archiveExport;
+    }
+
+    public ArchiveBarrier getArchiveBarrier() {
+        return archiveBarrier;
     }
 
     public ArchiveImport getArchiveImport() {
@@ -210,6 +216,7 @@ public final class Leadership {
 
     private void updateMembers() {
         registry.updateNodes();
+        archiveBarrier.updateMode().ifPresent(this::commitCommand);
         List<String> endedLeases = archiveExport.selectEndedLeases(directory.getNodes());
         if (!endedLeases.isEmpty()) {
             var _ = updateLeases(LeaseUpdate.forRemoval(endedLeases));

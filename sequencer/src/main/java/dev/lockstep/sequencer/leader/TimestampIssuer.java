@@ -1,10 +1,14 @@
 package dev.lockstep.sequencer.leader;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
 import com.google.common.primitives.Longs;
 import dev.lockstep.core.CatalogDifference;
 import dev.lockstep.core.Pools;
 import dev.lockstep.sequencer.InputEntry;
 import dev.lockstep.sequencer.SequencerConfiguration;
+import dev.lockstep.sequencer.Standby;
 import dev.lockstep.sequencer.TimestampRecord;
 import dev.lockstep.sequencer.protocol.CatalogChange;
 import dev.lockstep.sequencer.protocol.SequencerProtocol;
@@ -74,6 +78,7 @@ public final class TimestampIssuer {
     private byte[] nextControl = NO_CONTROL;
     private boolean isCheckpointRequested;
     private boolean isCommitting;
+    private CompletableFuture<Boolean> demotion = completedFuture(true);
     private boolean hasDeferredChange;
 
     private long issueNanos;
@@ -104,6 +109,9 @@ public final class TimestampIssuer {
     }
 
     public CompletableFuture<SubmissionResponse> submitInput(Submission submission) {
+        if (state.getHistory().isStandby() && state.getSessions().getOutcomes(submission) == null) {
+            return refuseWrite();
+        }
         CompletableFuture<SubmissionResponse> result = submissions.addSubmission(submission);
         issueWhenDue();
         return result;
@@ -116,6 +124,9 @@ public final class TimestampIssuer {
 
     /** Catalog changes bypass the backlog limit, so that a view that stalls the workers can be dropped. */
     public CompletableFuture<CatalogChangeResponse> changeCatalog(CatalogChange change) {
+        if (state.getHistory().isStandby() && state.getCatalogs().findTimestamp(change) == null) {
+            return refuseWrite();
+        }
         // A malformed difference must fail this request, not every member that applies it.
         CatalogDifference difference = CatalogDifference.decode(change.bytes());
         PendingChange pending = catalogChanges.computeIfAbsent(
@@ -129,6 +140,15 @@ public final class TimestampIssuer {
         completeCatalogChanges();
         issueWhenDue();
         return pending.result();
+    }
+
+    /** Commits {@code command}, which no timestamp may follow in the log. */
+    public CompletableFuture<Boolean> demoteCluster(Command.BeginStandby command) {
+        if (demotion.isDone()) {
+            demotion = replica.replicateCommand(Command.CODEC.encode(command));
+            environment.whenComplete(demotion, _ -> issueWhenDue(), _ -> issueWhenDue());
+        }
+        return demotion;
     }
 
     /** Completes once no input is admitted; see {@link InputPauses}. */
@@ -194,7 +214,7 @@ public final class TimestampIssuer {
     public void issueWhenDue() {
         pacer.recordProgress(followers.getReadyTimestamp());
         pacer.setComputeMicros(followers.getComputeMicros());
-        if (isCommitting || state.getHistory().isStandby() || replica.getLeaderTerm() != term) {
+        if (isCommitting || !demotion.isDone() || state.getHistory().isStandby() || replica.getLeaderTerm() != term) {
             return;
         }
         long nowMillis = getNowMillis();
@@ -266,6 +286,11 @@ public final class TimestampIssuer {
         } else if (wakeMillis < timerDueMillis) {
             setTimer(wakeMillis);
         }
+    }
+
+    /** A deposed leader must not refuse a write that the cluster has accepted after its promotion. */
+    private <R> CompletableFuture<R> refuseWrite() {
+        return replica.confirmLeadership().thenCompose(_ -> failedFuture(Standby.createWriteRefusal()));
     }
 
     private long chooseTimestamp(long wallMillis, long nowMillis) {

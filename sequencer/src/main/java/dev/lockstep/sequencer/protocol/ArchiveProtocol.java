@@ -75,6 +75,10 @@ public final class ArchiveProtocol {
             RpcType.of(707, Lane.LIVE, Promotion.class, Boolean.class);
     public static final RpcType<Command.ReserveUptime, Boolean> RESERVE_UPTIME =
             RpcType.of(708, Lane.LIVE, Command.ReserveUptime.class, Boolean.class);
+    public static final RpcType<Command.ImportPoolState, Boolean> IMPORT_POOL_STATE =
+            RpcType.of(709, Lane.LIVE, Command.ImportPoolState.class, Boolean.class);
+    public static final RpcType<Command.BeginStandby, Boolean> DEMOTE =
+            RpcType.of(710, Lane.LIVE, Command.BeginStandby.class, Boolean.class);
 
     private static final int MAX_PAGE_BYTES = 1 << 20;
 

@@ -6,7 +6,9 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** What the sequencers keep only for copying their log to and from an archive. */
 final class ArchiveState {
@@ -19,6 +21,19 @@ final class ArchiveState {
     private final NavigableMap<Long, List<Command.UpdatePoolSeal>> recentSeals = new TreeMap<>();
 
     private long transferId;
+
+    /** Unless null, no later timestamp reaches a client before it is archived. */
+    private @Nullable Long synchronousAfterTimestamp;
+
+    boolean setSynchronous(boolean isSynchronous, long latestTimestamp) {
+        synchronousAfterTimestamp =
+                isSynchronous ? Objects.requireNonNullElse(synchronousAfterTimestamp, latestTimestamp) : null;
+        return true;
+    }
+
+    boolean isSynchronousAfter(long timestamp) {
+        return synchronousAfterTimestamp != null && synchronousAfterTimestamp <= timestamp;
+    }
 
     void addRetirement(long latestTimestamp, String prefix) {
         retirements.add(new LogExcerpt.Retirement(latestTimestamp, prefix));
@@ -65,12 +80,14 @@ final class ArchiveState {
     }
 
     SnapshotPart.Archive takeSnapshot() {
-        return new SnapshotPart.Archive(List.copyOf(retirements), transferId, List.copyOf(stagedChunks));
+        return new SnapshotPart.Archive(
+                List.copyOf(retirements), transferId, List.copyOf(stagedChunks), synchronousAfterTimestamp);
     }
 
     void installSnapshot(SnapshotPart.Archive part) {
         retirements.addAll(part.retirements());
         transferId = part.transferId();
+        synchronousAfterTimestamp = part.synchronousAfterTimestamp();
         stagedChunks.addAll(part.stagedChunks());
     }
 }

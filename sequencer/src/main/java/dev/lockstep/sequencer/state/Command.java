@@ -198,4 +198,8 @@ public sealed interface Command {
     /** Raises a standby's uptime before it stores imported blobs, because a log node with a newer blob counts as foreign. */
     @Tag(336)
     record ReserveUptime(long uptimeMillis) implements Command {}
+
+    /** See {@link dev.lockstep.sequencer.leader.ArchiveBarrier}. */
+    @Tag(337)
+    record SetSynchronous(boolean isSynchronous) implements Command {}
 }

@@ -211,8 +211,8 @@ public final class SequencerState implements ReplicatedStateMachine {
         return result;
     }
 
-    /** Returns the first records after {@code afterTimestamp}, with a bounded size of input. */
-    public LogExcerpt exportRecords(long afterTimestamp) {
+    /** Returns the first records after {@code afterTimestamp}, with a bounded size of input. {@code staysSynchronous} is the leader's configuration. */
+    public LogExcerpt exportRecords(long afterTimestamp, boolean staysSynchronous) {
         List<LogExcerpt.LoggedRecord> exported = new ArrayList<>();
         Iterator<TimestampRecord> following =
                 readRecords(afterTimestamp, MAX_EXPORTED_RECORD_COUNT).iterator();
@@ -234,7 +234,12 @@ public final class SequencerState implements ReplicatedStateMachine {
                 Maps.toMap(getPools(), this::getWorkerState),
                 history,
                 pools.getRegister(Pools.DEFAULT).sealTimestamp(),
-                getLatestTimestamp());
+                getLatestTimestamp(),
+                staysSynchronous && archive.isSynchronousAfter(endTimestamp));
+    }
+
+    public boolean isSynchronous() {
+        return archive.isSynchronousAfter(getLatestTimestamp());
     }
 
     /** Returns the timestamp of the newest record that is no longer retained, or 0. */
@@ -339,6 +344,7 @@ public final class SequencerState implements ReplicatedStateMachine {
                 history.isStandby() && batch.previousTimestamp() == previous.latestTimestamp() && importRecords(batch);
             case Command.ImportPoolState update -> importPoolState(update);
             case Command.ReserveUptime _ -> history.isStandby();
+            case Command.SetSynchronous mode -> archive.setSynchronous(mode.isSynchronous(), getLatestTimestamp());
             case Command.Promote promotion -> promoteCluster(promotion, previous.latestTimestamp());
         };
     }
@@ -504,6 +510,7 @@ public final class SequencerState implements ReplicatedStateMachine {
             List<KnownNode> ownNodes = List.copyOf(knownNodes.values());
             installSnapshot(archive.takeSnapshot().stagedChunks());
             history = ownHistory.withImportedEpochs(history, getLatestTimestamp());
+            archive.setSynchronous(false, 0);
             logSummary = logSummary.withNodesOf(ownSummary);
             knownNodes.clear();
             updateNodes(ownNodes, List.of());
@@ -545,6 +552,7 @@ public final class SequencerState implements ReplicatedStateMachine {
         batch.retirements().stream()
                 .filter(retirement -> retirement.timestamp() <= getLatestTimestamp())
                 .forEach(retirement -> producers.importRetirement(retirement.prefix()));
+        archive.setSynchronous(false, 0);
         history = history.withImportedEpochs(batch.history(), getLatestTimestamp());
         truncateLog();
         return true;

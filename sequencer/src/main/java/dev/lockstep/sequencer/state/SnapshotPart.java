@@ -89,6 +89,10 @@ sealed interface SnapshotPart {
 
     /** See {@link ArchiveState}. */
     @Tag(330)
-    record Archive(List<LogExcerpt.Retirement> retirements, long transferId, List<byte[]> stagedChunks)
+    record Archive(
+            List<LogExcerpt.Retirement> retirements,
+            long transferId,
+            List<byte[]> stagedChunks,
+            @Nullable Long synchronousAfterTimestamp)
             implements SnapshotPart {}
 }

@@ -78,7 +78,7 @@ class IncarnationTest {
         submitTransaction(1);
         Cursor discardedCursor = state.getHistory().createCursor(state.getLatestTimestamp());
         applyCommand(new Command.RetireProducers(PRODUCER));
-        LogExcerpt excerpt = state.exportRecords(baseSummary.latestTimestamp());
+        LogExcerpt excerpt = state.exportRecords(baseSummary.latestTimestamp(), false);
 
         state = new SequencerState();
         applyCommand(new Command.BeginStandby(0, 99, Standby.RESTORING));

@@ -137,7 +137,7 @@ public final class LocalCluster {
             try (var _ = directory.createAndLock()) {
                 directory.writeLayout(directory.readLayout().withoutOption(RESTORE_OPTION));
             }
-            waitUntilServing(Map.of());
+            waitUntilServing();
             return true;
         });
         Thread.ofPlatform().daemon().start(task);
@@ -157,6 +157,15 @@ public final class LocalCluster {
             stop();
             throw LockstepException.from(task.exceptionNow());
         }
+    }
+
+    public void waitUntilServing() throws IOException, InterruptedException {
+        waitUntilServing(Map.of());
+    }
+
+    /** Returns the remembered options of the nodes, or none if the directory holds no cluster. */
+    public Map<String, String> readNodeOptions() throws IOException {
+        return directory.hasLayout() ? directory.readLayout().nodeOptions() : Map.of();
     }
 
     /** Kills every node. A node keeps nothing in memory that it has promised to keep, so none needs a shutdown. */
@@ -244,7 +253,7 @@ public final class LocalCluster {
     }
 
     private boolean isAwaitingRestore() throws IOException {
-        return directory.hasLayout() && directory.readLayout().nodeOptions().containsKey(RESTORE_OPTION);
+        return readNodeOptions().containsKey(RESTORE_OPTION);
     }
 
     private String getCredentials() throws IOException {

@@ -80,6 +80,7 @@ record LocalSettings(ClusterDirectory directory, ClusterLayout layout, boolean h
         GatewayPorts ports = node.gatewayPorts();
         if (ports != null) {
             options.put("password-file", directory.getPasswordFile().toString());
+            options.put("standby-password", "true");
             options.put("sql-port", Integer.toString(ports.sql()));
             options.put("http-port", Integer.toString(ports.http()));
             options.put("client-port", Integer.toString(ports.client()));

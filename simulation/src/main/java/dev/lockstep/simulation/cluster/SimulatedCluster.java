@@ -24,6 +24,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -43,8 +44,12 @@ public final class SimulatedCluster implements AutoCloseable {
             int snapshotEntryCount) {}
 
     /** Distinguishes the clusters of one simulation. */
-    public record Site(String hostPrefix, @Nullable Standby initialStandby) {
+    public record Site(String hostPrefix, @Nullable Standby initialStandby, BooleanSupplier hasSynchronousArchive) {
         public static final Site PRIMARY = new Site("", null);
+
+        public Site(String hostPrefix, @Nullable Standby initialStandby) {
+            this(hostPrefix, initialStandby, () -> false);
+        }
     }
 
     private static final int PORT = 7_000;
@@ -208,6 +213,7 @@ public final class SimulatedCluster implements AutoCloseable {
                 settings.snapshotEntryCount());
         SequencerNode sequencer = new SequencerNode(process.messenger(), configuration, process.descriptor());
         sequencer.setInitialStandby(site.initialStandby);
+        sequencer.setSynchronousArchive(site.hasSynchronousArchive.getAsBoolean());
         sequencers.put(address, sequencer);
         sequencerListener.accept(process, sequencer);
     }

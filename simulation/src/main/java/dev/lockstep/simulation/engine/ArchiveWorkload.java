@@ -14,12 +14,14 @@ import dev.lockstep.simulation.cluster.BackupTools;
 import dev.lockstep.simulation.cluster.EnvironmentDecorator;
 import dev.lockstep.simulation.cluster.SimulatedArchiveStore;
 import dev.lockstep.simulation.cluster.SimulatedCluster;
+import dev.lockstep.simulation.fault.ArchiveFaults;
 import dev.lockstep.simulation.fault.FaultInjector;
 import dev.lockstep.transport.simulation.SimulatedNode;
 import dev.lockstep.transport.simulation.Simulation;
 import java.time.Duration;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -39,9 +41,11 @@ public final class ArchiveWorkload implements Workload {
     private final Duration retention;
     private final List<SimulatedNode> agents;
     private final EngineShape shape;
+    private final Optional<PoolOperator> pools;
+    private long minRestoredTimestamp;
     private final BankSubscriber subscriber;
     private final NavigableMap<Long, BankSubscriber.Position> positions = new TreeMap<>();
-    private boolean hasArchiveFaults = true;
+    private final ArchiveFaults faults;
 
     public ArchiveWorkload(Simulation simulation, EngineShape shape) {
         simulation.allowBlockingTasks();
@@ -49,10 +53,12 @@ public final class ArchiveWorkload implements Workload {
         this.random = simulation.getRandom();
         this.shape = shape;
         this.original = new EngineWorkload(simulation, EnvironmentDecorator.NONE, shape);
+        this.pools = random.nextInt(3) == 0 ? Optional.of(original.addPools()) : Optional.empty();
         this.store = new SimulatedArchiveStore(simulation);
         this.tools = new BackupTools(original.getCluster(), store);
         this.retention = Duration.ofSeconds(random.nextInt(5, 60));
         this.agents = tools.startAgents(retention, Duration.ofSeconds(random.nextInt(1, 15)));
+        this.faults = new ArchiveFaults(simulation, store, agents);
         this.subscriber = new BankSubscriber(simulation, original.getOracle(), original.getEngine()::pickGateway, 0);
         subscriber.start();
     }
@@ -70,16 +76,18 @@ public final class ArchiveWorkload implements Workload {
     @Override
     public void prepareFaults() {
         waitUntilArchived();
+        minRestoredTimestamp = pools.map(operator -> operator.startOperationsAndAwaitBase(tools.openArchive()))
+                .orElse(original.getOracle().getFirstSeenTimestamp());
         original.prepareFaults();
-        injectArchiveFault();
+        faults.injectFaults();
+        savePositions();
     }
 
     @Override
     public void checkHistory() {
+        pools.ifPresent(PoolOperator::stopOperations);
         original.checkHistory();
-        hasArchiveFaults = false;
-        store.setFailureProbability(0);
-        agents.forEach(ArchiveWorkload::recoverAgent);
+        faults.endFaults();
         if (random.nextBoolean()) {
             tools.runCommand((cluster, archive) -> new Backup(cluster, archive).writeBackup(null));
         }
@@ -106,8 +114,7 @@ public final class ArchiveWorkload implements Workload {
         checkRestore(
                 random.nextInt(4) == 0
                         ? endTimestamp
-                        : random.nextLong(
-                                Math.max(firstTimestamp, original.getOracle().getFirstSeenTimestamp()), endTimestamp));
+                        : random.nextLong(Math.max(firstTimestamp, minRestoredTimestamp), endTimestamp));
     }
 
     private long waitUntilArchived() {
@@ -117,37 +124,19 @@ public final class ArchiveWorkload implements Workload {
         return timestamp;
     }
 
-    private static void recoverAgent(SimulatedNode agent) {
-        agent.resume();
-        if (!agent.isRunning()) {
-            agent.start();
-        }
-    }
-
-    private void injectArchiveFault() {
-        if (!hasArchiveFaults) {
-            return;
-        }
+    private void savePositions() {
         subscriber
                 .savePosition()
-                .ifPresent(position -> positions.put(position.cursor().timestamp(), position));
-        for (SimulatedNode agent : agents) {
-            switch (random.nextInt(10)) {
-                case 0, 1, 2 -> recoverAgent(agent);
-                case 3 -> agent.pause();
-                case 4 -> agent.kill();
-                default -> {}
-            }
-        }
-        store.setFailureProbability(List.of(0.0, 0.0, 0.05, 1.0).get(random.nextInt(4)));
-        simulation.schedule(Duration.ofMillis(random.nextInt(2_000)), this::injectArchiveFault);
+                .ifPresent(position -> positions.putIfAbsent(position.cursor().timestamp(), position));
+        simulation.schedule(Duration.ofMillis(random.nextInt(2_000)), this::savePositions);
     }
 
     private void checkRestore(long timestamp) {
-        EngineCluster restored = new EngineCluster(
-                simulation,
-                EngineShape.createRandom(random).withStorage(shape.storage()),
-                new SimulatedCluster.Site("restored-", Standby.RESTORING));
+        EngineCluster restored = original.getEngine()
+                .startSuccessor(
+                        EngineShape.createRandom(random).withStorage(shape.storage()),
+                        new SimulatedCluster.Site("restored-", Standby.RESTORING));
+        pools.ifPresent(operator -> operator.addWorkersTo(restored.getCluster()));
         BackupTools restoreTools = new BackupTools(restored.getCluster(), store);
         CompletableFuture<Restore.Result> restore = restoreTools.startCommand(
                 (cluster, archive) -> new Restore(cluster, RestorePoint.read(archive, timestamp))

@@ -3,6 +3,7 @@ package dev.lockstep.simulation.engine;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.gateway.Gateway;
+import dev.lockstep.sequencer.Standby;
 import dev.lockstep.transport.simulation.Simulation;
 import java.time.Duration;
 import java.util.Collection;
@@ -43,6 +44,9 @@ abstract class BankClient {
     abstract void act(Gateway currentGateway);
 
     final void start() {
+        if (oracle.isClosed()) {
+            return;
+        }
         if (simulation.getNanos() - lastResponseNanos > SILENCE_TIMEOUT_NANOS) {
             disconnect();
         }
@@ -88,10 +92,12 @@ abstract class BankClient {
         }));
     }
 
-    /** Fails the run unless a retry can fix {@code failure} or its code is one of {@code expectedCodes}. */
+    /** Fails the run unless a retry, if need be on the new primary, can fix {@code failure} or its code is one of {@code expectedCodes}. */
     static void checkFailure(Throwable failure, Collection<ErrorCode> expectedCodes) {
         LockstepException exception = LockstepException.from(failure);
-        if (!exception.getCode().isRetryable() && !expectedCodes.contains(exception.getCode())) {
+        boolean isDemoted =
+                exception.getMessage().equals(Standby.createWriteRefusal().getMessage());
+        if (!exception.getCode().isRetryable() && !isDemoted && !expectedCodes.contains(exception.getCode())) {
             throw new AssertionError(
                     "a client got code=%s: %s".formatted(exception.getCode(), exception.getMessage()), failure);
         }

@@ -34,13 +34,15 @@ final class BankOracle {
 
     final PoolOracle pools = new PoolOracle();
     private final Simulation simulation;
-    private final Map<TransactionId, List<BankChange>> transactions = new HashMap<>();
-    private final Map<String, SqlTransaction> sqlTransactions = new HashMap<>();
+    private Map<TransactionId, List<BankChange>> transactions = new HashMap<>();
+    private Map<String, SqlTransaction> sqlTransactions = new HashMap<>();
     private final Map<String, SqlTransaction.Outcome> sqlOutcomes = new HashMap<>();
     private final Map<TransactionId, Position> positions = new HashMap<>();
     private final NavigableMap<Long, BankState> states = new TreeMap<>(Map.of(0L, new BankState()));
     private final NavigableMap<Long, List<Runnable>> pendingChecks = new TreeMap<>();
     private final NavigableMap<Long, Long> seenTimestampsByNanos = new TreeMap<>(Map.of(Long.MIN_VALUE, 0L));
+
+    private boolean isClosed;
 
     BankOracle(Simulation simulation) {
         this.simulation = simulation;
@@ -55,9 +57,10 @@ final class BankOracle {
                                 sequencers.fetchRecords(states.lastKey(), 1_000),
                                 records -> records.forEach(this::applyRecord),
                                 failure -> {
-                                    if (!LockstepException.from(failure)
-                                            .getCode()
-                                            .isRetryable()) {
+                                    if (!isClosed
+                                            && !LockstepException.from(failure)
+                                                    .getCode()
+                                                    .isRetryable()) {
                                         environment.halt(failure);
                                     }
                                 }));
@@ -66,10 +69,41 @@ final class BankOracle {
     /** Returns the oracle of a cluster whose log equals this one's through {@code timestamp}, and then diverges. */
     BankOracle forkAt(long timestamp) {
         BankOracle fork = new BankOracle(simulation);
+        fork.pools.copyPrefix(pools, timestamp);
         fork.states.putAll(states.headMap(timestamp, true));
         fork.positions.putAll(Maps.filterValues(positions, position -> position.timestamp <= timestamp));
         fork.seenTimestampsByNanos.put(simulation.getNanos(), fork.getCheckedTimestamp());
         return fork;
+    }
+
+    /** Returns the oracle of a standby, which knows this one's submissions until {@link #detachSubmissions}. */
+    BankOracle createFollower() {
+        BankOracle follower = forkAt(getCheckedTimestamp());
+        follower.transactions = transactions;
+        follower.sqlTransactions = sqlTransactions;
+        return follower;
+    }
+
+    /** Ends this oracle and its clients, because another cluster continues the log. */
+    void closeLog() {
+        isClosed = true;
+    }
+
+    boolean isClosed() {
+        return isClosed;
+    }
+
+    void detachSubmissions() {
+        transactions = new HashMap<>(transactions);
+    }
+
+    /** Returns whether both logs have {@code timestamp}, and the same transactions up to it. */
+    boolean agreesWith(BankOracle other, long timestamp) {
+        return states.containsKey(timestamp)
+                && states.headMap(timestamp, true)
+                        .keySet()
+                        .equals(other.states.headMap(timestamp, true).keySet())
+                && forkAt(timestamp).positions.equals(other.forkAt(timestamp).positions);
     }
 
     /** Returns the number of the producer's transactions that are known to be in the log. */
@@ -180,7 +214,7 @@ final class BankOracle {
     }
 
     private void applyRecord(TimestampRecord record) {
-        if (record.previousTimestamp() != states.lastKey()) {
+        if (isClosed || record.previousTimestamp() != states.lastKey()) {
             return;
         }
         BankState previous = states.lastEntry().getValue();

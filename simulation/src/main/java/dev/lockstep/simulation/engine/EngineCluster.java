@@ -42,15 +42,20 @@ public final class EngineCluster {
         this(simulation, decorator, shape, SimulatedCluster.Site.PRIMARY);
     }
 
-    public EngineCluster(Simulation simulation, EngineShape shape, SimulatedCluster.Site site) {
-        this(simulation, EnvironmentDecorator.NONE, shape, site);
+    EngineCluster(
+            Simulation simulation, EnvironmentDecorator decorator, EngineShape shape, SimulatedCluster.Site site) {
+        this(simulation, decorator, shape, site, 16 << simulation.getRandom().nextInt(10));
     }
 
     private EngineCluster(
-            Simulation simulation, EnvironmentDecorator decorator, EngineShape shape, SimulatedCluster.Site site) {
+            Simulation simulation,
+            EnvironmentDecorator decorator,
+            EngineShape shape,
+            SimulatedCluster.Site site,
+            int backfillRowsPerStep) {
         this.simulation = simulation;
         this.shape = shape;
-        this.backfillRowsPerStep = 16 << simulation.getRandom().nextInt(10);
+        this.backfillRowsPerStep = backfillRowsPerStep;
         this.workerLimits = new WorkerLimits(
                 simulation, shape.coordinator().stragglerTimeout().multipliedBy(2));
         this.cluster = new SimulatedCluster(
@@ -62,6 +67,11 @@ public final class EngineCluster {
                 (process, sequencer) -> new WorkerCoordinator(process.messenger(), sequencer, shape.coordinator()));
         cluster.addNodes(NodeRole.WORKER, shape.workerCount(), this::startWorker);
         cluster.addNodes(NodeRole.GATEWAY, shape.gatewayCount(), this::startGateway);
+    }
+
+    /** Starts another cluster that can continue this one's log; see {@link DataflowOptions#backfillRowsPerStep}. */
+    public EngineCluster startSuccessor(EngineShape successorShape, SimulatedCluster.Site site) {
+        return new EngineCluster(simulation, EnvironmentDecorator.NONE, successorShape, site, backfillRowsPerStep);
     }
 
     public SimulatedCluster getCluster() {

@@ -37,10 +37,15 @@ public final class EngineWorkload implements Workload {
     }
 
     public EngineWorkload(Simulation simulation, EnvironmentDecorator decorator, EngineShape shape) {
+        this(simulation, decorator, shape, SimulatedCluster.Site.PRIMARY);
+    }
+
+    public EngineWorkload(
+            Simulation simulation, EnvironmentDecorator decorator, EngineShape shape, SimulatedCluster.Site site) {
         this.simulation = simulation;
         this.shape = shape;
         this.oracle = new BankOracle(simulation);
-        this.engine = new EngineCluster(simulation, decorator, shape);
+        this.engine = new EngineCluster(simulation, decorator, shape, site);
         this.cluster = engine.getCluster();
         this.operator = startObserver();
         this.reader = new BankReader(simulation, oracle, engine::pickGateway);
@@ -126,11 +131,16 @@ public final class EngineWorkload implements Workload {
         operator.waitUntilLogNodesDrained();
     }
 
+    /** Returns the newest timestamp that any client has seen. */
+    public long getSeenTimestamp() {
+        return oracle.getSeenTimestamp(Duration.ZERO);
+    }
+
     BankOracle getOracle() {
         return oracle;
     }
 
-    EngineCluster getEngine() {
+    public EngineCluster getEngine() {
         return engine;
     }
 

@@ -1,5 +1,6 @@
 package dev.lockstep.simulation.engine;
 
+import dev.lockstep.backup.archive.Archive;
 import dev.lockstep.core.Pools;
 import dev.lockstep.gateway.Gateway;
 import dev.lockstep.plan.catalog.Catalog;
@@ -7,6 +8,7 @@ import dev.lockstep.query.ReadOptions;
 import dev.lockstep.sequencer.NodeRole;
 import dev.lockstep.simulation.Invariant;
 import dev.lockstep.simulation.Scenario;
+import dev.lockstep.simulation.cluster.SimulatedCluster;
 import dev.lockstep.state.StateStore;
 import dev.lockstep.transport.simulation.SimulatedNode;
 import dev.lockstep.transport.simulation.Simulation;
@@ -48,6 +50,26 @@ final class PoolOperator {
                     () -> IntStream.range(0, workerCount)
                             .forEach(_ -> engine.getCluster().addNode(NodeRole.WORKER, pool)));
         }
+    }
+
+    /** Gives another cluster workers for the same pools. */
+    void addWorkersTo(SimulatedCluster successor) {
+        POOLS.forEach(pool ->
+                IntStream.range(0, random.nextInt(1, 4)).forEach(_ -> successor.addNode(NodeRole.WORKER, pool)));
+    }
+
+    /** Starts the operations, and returns the timestamp of a base that has a checkpoint of each pool. */
+    long startOperationsAndAwaitBase(Archive archive) {
+        startOperations(random.nextBoolean());
+        Scenario.waitUntil(
+                simulation,
+                Invariant.RECOVERY,
+                "a base with all pools",
+                () -> archive.getBases()
+                        .findLastObject()
+                        .filter(base -> base.poolLineages().keySet().containsAll(POOLS))
+                        .isPresent());
+        return archive.findBase(Long.MAX_VALUE).timestamp();
     }
 
     String choosePool() {

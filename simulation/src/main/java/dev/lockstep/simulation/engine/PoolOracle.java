@@ -31,6 +31,13 @@ final class PoolOracle {
         }
     }
 
+    /** Adds what {@code other} knows through {@code timestamp}. */
+    void copyPrefix(PoolOracle other, long timestamp) {
+        poolsByTimestamp.putAll(other.poolsByTimestamp.headMap(timestamp, true));
+        catalogs.putAll(other.catalogs.headMap(timestamp, true));
+        builtTimestamp = other.builtTimestamp;
+    }
+
     /** Sets a timestamp from which no pool is being built or rebuilt. */
     void setBuiltTimestamp(long timestamp) {
         builtTimestamp = timestamp;

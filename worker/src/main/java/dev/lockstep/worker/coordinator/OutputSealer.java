@@ -38,7 +38,10 @@ final class OutputSealer {
     }
 
     CompletableFuture<CoordinatorClient.SealResult> handleSeal(OutputSeal seal) {
+        // The seal of output with an unknown checksum has no timestamp.
+        long timestamp = seal.timestamp() == 0 ? sequencer.getLatestTimestamp() : seal.timestamp();
         return sealOutput(seal)
+                .thenCompose(isSealed -> sequencer.awaitArchive(timestamp).thenApply(_ -> isSealed))
                 .thenApply(isSealed -> new CoordinatorClient.SealResult(isSealed, sequencer.getEpochId()));
     }
 

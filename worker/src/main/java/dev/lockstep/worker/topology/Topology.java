@@ -190,7 +190,7 @@ public record Topology(
         return copyWith(draft -> draft.viewFailures.add(proposed.withId(id)));
     }
 
-    private static long getGeneration(ViewFailure failure) {
+    public static long getGeneration(ViewFailure failure) {
         return failure.cause().id() >> FAILURE_VERSION_BITS;
     }
 

@@ -1,0 +1,98 @@
+package dev.lockstep.cli;
+
+import static dev.lockstep.cli.Database.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.lockstep.testing.PostgresServer;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class StandbyIT {
+    private static final LockstepCommand COMMAND =
+            new LockstepCommand(LockstepCommand.CHECKOUT.launcher(), "-Xmx512m -XX:TieredStopAtLevel=1");
+    private static final String TOTAL_QUERY = "SELECT amount FROM total";
+
+    @TempDir
+    private Path directory;
+
+    @AfterEach
+    void stopClusters() throws Exception {
+        RunningCluster.stopClustersIn(directory);
+    }
+
+    @Test
+    void switchesOverWithoutLossAndThenFencesRunningPrimary() throws Exception {
+        Database first = startCluster("first", "--node-option archive=").getDatabase();
+        PostgresServer server = PostgresServer.getShared();
+        String databaseName = server.createDatabase();
+        Database sinkTarget = new Database(() -> server.connect(databaseName));
+        first.execute("""
+                CREATE TABLE postings (amount int PRIMARY KEY);
+                CREATE MATERIALIZED VIEW total AS SELECT sum(amount) AS amount FROM postings""");
+        first.execute(
+                "CREATE SINK reports FROM total INTO postgres WITH (host = '127.0.0.1', port = %d, database = '%s', user = postgres)"
+                        .formatted(server.getPort(), databaseName));
+        insertPosting(first, 1);
+        waitUntil(() -> COMMAND.run("backup --verify " + directory.resolve("archive")));
+        RunningCluster secondCluster = startCluster("second", "--standby-of ");
+        Database second = secondCluster.getDatabase();
+
+        insertPosting(first, 2);
+        second.waitForRows(TOTAL_QUERY, List.of("3"));
+        assertRefusesWrites(second);
+        assertThat(COMMAND.runExpectingFailure(formatCommand("promote", "second")))
+                .contains("cluster demote");
+
+        insertPosting(first, 4);
+        String cursor = first.queryCursor(TOTAL_QUERY);
+        COMMAND.run(formatCommand("demote", "first"));
+        assertRefusesWrites(first);
+        COMMAND.run(formatCommand("promote", "second"));
+        assertThat(second.queryLong(TOTAL_QUERY)).isEqualTo(7);
+        second.execute(
+                "BEGIN; DECLARE feed CURSOR FOR SUBSCRIBE total AFTER '%s'; FETCH 1 FROM feed".formatted(cursor));
+        insertPosting(second, 8);
+        sinkTarget.waitForRows(TOTAL_QUERY, List.of("15"));
+        first.waitForRows(TOTAL_QUERY, List.of("15"));
+
+        String refusal = COMMAND.runExpectingFailure(formatCommand("promote", "first"));
+        COMMAND.run(formatCommand("promote", "first") + " "
+                + refusal.substring(refusal.indexOf("--discard-after")).strip());
+        insertPosting(first, 16);
+        sinkTarget.waitForRows(TOTAL_QUERY, List.of("31"));
+        insertPosting(second, 1_000);
+        second.waitForRows("SELECT state FROM lockstep.connectors", List.of("paused"));
+        waitUntil(() -> assertThat(
+                        secondCluster.fetchStatus().at("/archive/error").asText())
+                .contains("another history"));
+        assertThat(sinkTarget.queryLong(TOTAL_QUERY))
+                .isEqualTo(first.queryLong(TOTAL_QUERY))
+                .isEqualTo(31);
+    }
+
+    private RunningCluster startCluster(String name, String archiveOption) throws Exception {
+        COMMAND.run(formatCommand("start", name) + " --sequencers 1 --log-nodes 1 --workers 1 --gateways 1 "
+                + archiveOption + directory.resolve("archive"));
+        return RunningCluster.attach(directory.resolve(name), COMMAND);
+    }
+
+    private String formatCommand(String verb, String clusterName) {
+        return "cluster %s --data-directory %s".formatted(verb, directory.resolve(clusterName));
+    }
+
+    private static void insertPosting(Database database, int amount) throws InterruptedException {
+        waitUntil(() -> database.execute("INSERT INTO postings VALUES (%d) ON CONFLICT DO NOTHING".formatted(amount)));
+    }
+
+    private static void assertRefusesWrites(Database standby) throws InterruptedException {
+        for (String sql : List.of("INSERT INTO postings VALUES (500)", "CREATE TABLE other (id int)")) {
+            waitUntil(() -> assertThatThrownBy(() -> standby.execute(sql))
+                    .hasMessageContaining("this cluster is a standby")
+                    .hasFieldOrPropertyWithValue("SQLState", "25006"));
+        }
+    }
+}
