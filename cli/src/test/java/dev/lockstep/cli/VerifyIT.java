@@ -12,8 +12,8 @@ import org.junit.jupiter.api.Timeout;
 final class VerifyIT {
     @Test
     void keepsEveryPromiseUnderFaults() throws IOException, InterruptedException {
-        JsonNode report =
-                CHECKOUT.runForJson("verify --duration 60s --rate 2000 --clients 3 --workers 4 --node-option threads=1"
+        JsonNode report = CHECKOUT.runForJson(
+                "verify --duration 60s --rate 2000 --clients 3 --workers 4 --pool risk=1 --node-option threads=1"
                         + " --faults kill,pause,old_disk,group_loss,full_restart,restore");
 
         assertThat(report.get("violations")).isEmpty();
@@ -27,6 +27,7 @@ final class VerifyIT {
                         "oracle_nonempty_views",
                         "http_producer_probes",
                         "java_producer_probes",
+                        "view_moves",
                         "faults_restore")
                 .anyMatch(name -> name.startsWith("faults_") && !name.equals("faults_restore"));
     }

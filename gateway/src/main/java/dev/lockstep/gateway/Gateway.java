@@ -47,6 +47,7 @@ import dev.lockstep.query.feed.FeedService;
 import dev.lockstep.query.read.PointQueries;
 import dev.lockstep.sequencer.ClusterHistory;
 import dev.lockstep.sequencer.SequencerClient;
+import dev.lockstep.sql.system.PoolStatus;
 import dev.lockstep.transport.Environment;
 import dev.lockstep.worker.client.WorkerClient;
 import dev.lockstep.worker.output.CompletedTimestamp;
@@ -283,9 +284,8 @@ public final class Gateway implements Backend {
     }
 
     @Override
-    public CompletableFuture<Set<String>> fetchPools() {
-        return EventLoopCalls.callOnEventLoop(environment, workers.getCoordinator()::getPoolStatuses)
-                .thenApply(Map::keySet);
+    public CompletableFuture<List<PoolStatus>> fetchPools() {
+        return statusReporter.fetchPools();
     }
 
     @Override

@@ -46,8 +46,7 @@ class PoolsTest {
         WORKERS_BY_POOL.put(
                 "small",
                 cluster.startWorker("small", new DataflowOptions(limits, 256, SemanticsVersion.CURRENT, "small")));
-        TestCluster.waitUntil(
-                () -> cluster.gateways.getFirst().fetchPools().join().containsAll(WORKERS_BY_POOL.keySet()));
+        TestCluster.waitUntil(() -> client.query("SELECT * FROM lockstep.pools").getRowCount() == 3);
     }
 
     @BeforeEach
@@ -157,6 +156,18 @@ class PoolsTest {
         assertThatThrownBy(() -> execute("ALTER MATERIALIZED VIEW %2$s SET (pool = 'a/b')"))
                 .hasMessageContaining("must be a lowercase letter");
         assertThatThrownBy(() -> execute("CREATE VIEW plain WITH (pool = 'risk') AS SELECT 1"))
+                .hasMessageContaining("not supported");
+    }
+
+    @Test
+    void listsPoolsWithTheirViewsAndCurrentTimestamps() {
+        assertThat(queryValue("SELECT string_agg(name, ',') FROM lockstep.pools WHERE '%2$s' = ANY (views)"))
+                .isEqualTo("risk");
+        long startTimestamp = cluster.gateways.getFirst().getPublishedTimestamp();
+        TestCluster.waitUntil(() -> queryValue("SELECT completed_timestamp FROM lockstep.pools WHERE name = 'risk'")
+                        instanceof Long timestamp
+                && timestamp > startTimestamp);
+        assertThatThrownBy(() -> execute("CREATE VIEW frozen AS SELECT * FROM lockstep.pools"))
                 .hasMessageContaining("not supported");
     }
 

@@ -1,7 +1,6 @@
 package dev.lockstep.query;
 
 import dev.lockstep.core.Cursor;
-import dev.lockstep.core.Pools;
 import dev.lockstep.dataflow.ShardStatistics;
 import dev.lockstep.dataflow.control.FailureCause;
 import dev.lockstep.dataflow.read.ReadRequest;
@@ -9,6 +8,7 @@ import dev.lockstep.dataflow.write.WriteOutcome;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.Grant;
 import dev.lockstep.plan.catalog.SecretCipher;
+import dev.lockstep.sql.system.PoolStatus;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -81,9 +81,9 @@ public interface Backend {
                 snapshot.timestamp());
     }
 
-    /** Returns the pools that have workers or views. */
-    default CompletableFuture<Set<String>> fetchPools() {
-        return CompletableFuture.completedFuture(Set.of(Pools.DEFAULT));
+    /** Returns the pools that have workers or views. Only a cluster has any. */
+    default CompletableFuture<List<PoolStatus>> fetchPools() {
+        return CompletableFuture.completedFuture(List.of());
     }
 
     /** Returns the active catalog version if later ones have long been waiting for a backfill. */

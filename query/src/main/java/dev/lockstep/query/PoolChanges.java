@@ -4,6 +4,7 @@ import com.google.common.collect.Sets;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.sql.system.PoolStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -15,7 +16,9 @@ final class PoolChanges {
     /** Throws UNDEFINED_OBJECT if {@code next} places the first view in a pool that has no workers. */
     static void checkPools(Backend backend, Waiter waiter, Catalog base, Catalog next) {
         for (String pool : Sets.difference(next.listPools(), base.listPools())) {
-            if (!waiter.await(backend.fetchPools()).contains(pool)) {
+            if (waiter.await(backend.fetchPools()).stream()
+                    .map(PoolStatus::name)
+                    .noneMatch(pool::equals)) {
                 throw LockstepException.format(
                         ErrorCode.UNDEFINED_OBJECT,
                         "pool \"%s\" does not exist; start its workers with 'lockstep node --role worker --pool %s' or 'lockstep cluster start --pool %s=2'",

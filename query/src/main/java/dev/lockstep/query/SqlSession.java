@@ -35,6 +35,7 @@ import dev.lockstep.sql.statement.Statement;
 import dev.lockstep.sql.statement.Statement.Select;
 import dev.lockstep.sql.statement.StatementDescription;
 import dev.lockstep.sql.syntax.StatementSyntax;
+import dev.lockstep.sql.system.LiveTables;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -414,8 +415,13 @@ public final class SqlSession {
         try {
             return waiter.runStatement(() -> ScopedValue.where(
                             PlanEvaluator.CURRENT, new ConstantEvaluator(backend, waiter))
+
                     .where(TransactionTime.CURRENT, () -> openTransaction().getNowTimestamp())
-                    .call(() -> SessionVariables.runWithValues(this::getVariables, action)));
+                    
+                    .call(() -> SessionVariables.runWithValues(
+                            this::getVariables,
+                            () -> LiveTables.runWithSource(() -> waiter.await(backend.fetchPools()), action))));
+
         } catch (RuntimeException failure) {
             throw abort(failure);
         }

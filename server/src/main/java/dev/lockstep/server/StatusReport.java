@@ -112,8 +112,7 @@ public final class StatusReport {
                 Map<String, @Nullable Object> poolFields = new LinkedHashMap<>(Map.of("name", pool));
                 addWorkerStatus(pool, workerStatus, Pools.isDefault(pool) ? clusterFields : poolFields);
                 if (!Pools.isDefault(pool)) {
-                    long timestamp = workerStatus.getCompletedTimestamp();
-                    poolFields.put("lag_ms", timestamp == 0 ? null : Math.max(0, status.latestTimestamp() - timestamp));
+                    poolFields.put("lag_ms", workerStatus.findLagMillis(status.latestTimestamp()));
                     pools.add(poolFields);
                     clusterFields.put("pools", pools);
                 }

@@ -1,12 +1,14 @@
 package dev.lockstep.verifier;
 
 import dev.lockstep.verifier.actor.Context;
+import dev.lockstep.verifier.model.Selection;
 import dev.lockstep.verifier.model.Table;
 import dev.lockstep.verifier.model.View;
 import dev.lockstep.verifier.protocol.Gateway;
 import dev.lockstep.verifier.protocol.SqlConnection;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -28,6 +30,16 @@ final class SchemaInstaller {
     void createRelations() throws IOException, InterruptedException, TimeoutException {
         dropTables(name -> name.startsWith("verify_"));
         executeStatement(String.join(";\n", context.schema().statements()));
+        List<String> pools = context.pools();
+        if (pools.size() > 1) {
+            executeStatement(context.schema().views().stream()
+                    .map(view -> "CREATE MATERIALIZED VIEW IF NOT EXISTS %s WITH (pool = '%s') AS SELECT * FROM %s"
+                            .formatted(
+                                    Selection.selectAll(view).toPooled().relationName(),
+                                    pools.get(view.index() % pools.size()),
+                                    view.name()))
+                    .collect(Collectors.joining(";\n")));
+        }
     }
 
     void dropRelations() throws IOException, InterruptedException, TimeoutException {
@@ -39,7 +51,7 @@ final class SchemaInstaller {
                 .map(Table::name)
                 .filter(isSelected)
                 .collect(Collectors.joining(", "));
-        executeStatement("DROP TABLE IF EXISTS %s CASCADE; DROP MATERIALIZED VIEW IF EXISTS %s"
+        executeStatement("DROP TABLE IF EXISTS %s CASCADE; DROP MATERIALIZED VIEW IF EXISTS %s CASCADE"
                 .formatted(
                         names,
                         context.schema()

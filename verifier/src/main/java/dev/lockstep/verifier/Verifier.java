@@ -15,6 +15,7 @@ import dev.lockstep.verifier.actor.SqlWriter;
 import dev.lockstep.verifier.actor.StreamProbe;
 import dev.lockstep.verifier.actor.Subscriber;
 import dev.lockstep.verifier.actor.ViewDefiner;
+import dev.lockstep.verifier.actor.ViewMover;
 import dev.lockstep.verifier.check.CheckerLoop;
 import dev.lockstep.verifier.check.HistoryChecker;
 import dev.lockstep.verifier.fault.ClusterRestore;
@@ -78,7 +79,8 @@ public final class Verifier {
             List<Gateway> gateways,
             Optional<LocalCluster> cluster,
             Optional<JavaClient.Factory> javaClients,
-            Consumer<String> log) {
+            Consumer<String> log)
+            throws IOException, InterruptedException {
         this.javaClients = javaClients;
         this.settings = settings;
         this.workload = workload;
@@ -94,7 +96,8 @@ public final class Verifier {
                 history,
                 timing,
                 findings,
-                checker::getTableRowCount);
+                checker::getTableRowCount,
+                cluster.isPresent() ? cluster.get().listPools() : List.of());
         this.seeds = new Random(settings.seed());
         this.reference = new ReferenceSubscriber(context, new Random(seeds.nextLong()));
         this.monitor = new ProgressMonitor(context, cluster, settings.reportInterval());
@@ -213,6 +216,9 @@ public final class Verifier {
         writers.startActor(new StreamProbe(context, createRandom(), javaClients));
         observers.startActor(new EndpointProbe(context, createRandom()));
         writers.startActor(new ViewDefiner(context, createRandom()));
+        if (context.pools().size() > 1) {
+            writers.startActor(new ViewMover(context, createRandom()));
+        }
     }
 
     private void finishHistory(ActorGroup observers, ActorGroup writers, CheckerLoop loop)

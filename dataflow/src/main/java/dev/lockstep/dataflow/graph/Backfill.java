@@ -104,9 +104,12 @@ final class Backfill {
         });
     }
 
-    BackfillPacer createPacer(int maxRowCount) {
+    BackfillPacer createPacer(int maxRowCount, boolean isCoalescing) {
         return new BackfillPacer(
-                maxRowCount, expensiveCalls, tableSources.values().stream().anyMatch(TableSource::isInInsertionOrder));
+                maxRowCount,
+                expensiveCalls,
+                tableSources.values().stream().anyMatch(TableSource::isInInsertionOrder),
+                isCoalescing);
     }
 
     boolean hasExpensiveCalls() {

@@ -20,9 +20,14 @@ final class BackfillPacer {
     private static final long MAX_TARGET_NANOS = 250_000_000;
     private static final int MAX_GROWTH_FACTOR = 4;
 
+    /** A pool that skips timestamps takes steps of this multiple of the time and the rows. */
+    private static final int COALESCING_FACTOR = 8;
+
+    private final long minTargetNanos;
+    private final long maxTargetNanos;
     private final int initialRowCount;
     private final int maxRowCount;
-    private long targetNanos = TARGET_NANOS;
+    private long targetNanos;
     private long rowCount;
 
     /** The first of the latest measurements above the target; 0 rows if there is none. */
@@ -30,14 +35,22 @@ final class BackfillPacer {
 
     private long slowNanos;
 
-    /** @param readsInsertionOrder whether a source is not read in hash order, so that its earlier rows are no sample of its later ones */
-    BackfillPacer(int maxRowCount, ExpensiveCalls calls, boolean readsInsertionOrder) {
+    /**
+     * @param readsInsertionOrder whether a source is not read in hash order, so that its earlier rows are no sample of its later ones
+     * @param isCoalescing whether the pool skips timestamps. The live changes of its steps may take any time, so the target has no bound.
+     */
+    BackfillPacer(int maxRowCount, ExpensiveCalls calls, boolean readsInsertionOrder, boolean isCoalescing) {
+        int factor = isCoalescing ? COALESCING_FACTOR : 1;
+        this.minTargetNanos = factor * TARGET_NANOS;
+        this.maxTargetNanos = isCoalescing ? Long.MAX_VALUE : MAX_TARGET_NANOS;
+        this.targetNanos = minTargetNanos;
+
         // A text function is cheap for most values, so all of them together count as one call.
         int expensiveCallCount = calls.numericCount() + Integer.signum(calls.totalCount() - calls.numericCount());
         this.initialRowCount = expensiveCallCount > 0 ? 1 : INITIAL_ROW_COUNT;
         this.maxRowCount = expensiveCallCount > 0 && readsInsertionOrder
                 ? Math.min(maxRowCount, Math.max(INITIAL_ROW_COUNT, MAX_CALLS_PER_STEP / expensiveCallCount))
-                : maxRowCount;
+                : factor * maxRowCount;
         this.rowCount = initialRowCount;
     }
 
@@ -53,10 +66,10 @@ final class BackfillPacer {
         boolean isWithinTarget = nanos <= targetNanos;
         if (isWithinTarget) {
             slowRowCount = 0;
-            targetNanos = Math.max(TARGET_NANOS, targetNanos - targetNanos / 64);
+            targetNanos = Math.max(minTargetNanos, targetNanos - targetNanos / 64);
         } else if (slowRowCount == 0 || 2 * measuredRowCount <= slowRowCount || measuredRowCount == 1) {
             if (slowRowCount > 0 && 4 * nanos > 3 * slowNanos) {
-                targetNanos = Math.min(MAX_TARGET_NANOS, 2 * Math.min(nanos, slowNanos));
+                targetNanos = Math.min(maxTargetNanos, 2 * Math.min(nanos, slowNanos));
             }
             slowRowCount = measuredRowCount;
             slowNanos = nanos;

@@ -3,6 +3,7 @@ package dev.lockstep.dataflow.graph;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.core.ByteReader;
+import dev.lockstep.core.Pools;
 import dev.lockstep.dataflow.control.BackfillStep;
 import dev.lockstep.dataflow.control.SemanticsVersion;
 import dev.lockstep.dataflow.exchange.Outbox;
@@ -70,7 +71,7 @@ public final class BackfillScheduler {
                 .anyMatch(view -> timestamp - view.getValue().timestamp() < FAILURE_PAUSE_MILLIS
                         && plans.isPendingView(view.getKey()));
         if (pacer == null || isFirstTimestamp) {
-            pacer = backfill.createPacer(maxRowCount);
+            pacer = backfill.createPacer(maxRowCount, !Pools.isDefault(plans.getPool()));
         }
         immediateRowCount =
                 semantics.hasRevision(3) && backfill.hasExpensiveCalls() ? 0 : maxRowCount / IMMEDIATE_DIVISOR;

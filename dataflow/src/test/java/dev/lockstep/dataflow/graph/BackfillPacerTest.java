@@ -21,7 +21,7 @@ class BackfillPacerTest {
 
     @Test
     void takesLargeStepsWithManyCheapTextCalls() {
-        BackfillPacer pacer = new BackfillPacer(DEFAULT_BACKFILL_ROWS_PER_STEP, new ExpensiveCalls(20, 0), true);
+        BackfillPacer pacer = new BackfillPacer(DEFAULT_BACKFILL_ROWS_PER_STEP, new ExpensiveCalls(20, 0), true, false);
 
         for (int count = 0; count < 10; count++) {
             pacer.addMeasurement(pacer.getRowCount(), 1_000L * pacer.getRowCount());
@@ -33,7 +33,7 @@ class BackfillPacerTest {
     /** Each step has 20 ms of live work, which leaves 5 ms of the target for rows of 60 microseconds. */
     @Test
     void growsFromOneRowBesideLiveWorkBelowTheTarget() {
-        BackfillPacer pacer = new BackfillPacer(DEFAULT_BACKFILL_ROWS_PER_STEP, new ExpensiveCalls(1, 1), false);
+        BackfillPacer pacer = new BackfillPacer(DEFAULT_BACKFILL_ROWS_PER_STEP, new ExpensiveCalls(1, 1), false, false);
 
         for (int count = 0; count < 50; count++) {
             pacer.addMeasurement(pacer.getRowCount(), 20_000_000 + 60_000L * pacer.getRowCount());
@@ -42,9 +42,22 @@ class BackfillPacerTest {
         assertThat(pacer.getRowCount()).isBetween(80, 90);
     }
 
+    /** Each step revalues the rows that have been read, at 200 ns each. */
+    @Test
+    void finishesInPoolWhoseLiveWorkGrowsToSeconds() {
+        BackfillPacer pacer = new BackfillPacer(DEFAULT_BACKFILL_ROWS_PER_STEP, new ExpensiveCalls(0, 0), false, true);
+        long readCount = 0;
+        for (int count = 0; count < 100; count++) {
+            int rowCount = pacer.getRowCount();
+            pacer.addMeasurement(rowCount, 200 * readCount + 500L * rowCount);
+            readCount += rowCount;
+        }
+        assertThat(readCount).isGreaterThan(10_000_000);
+    }
+
     /** 500,000 rows take 100 ns each, and the next 60,000 take 200 microseconds, which the {@link WorkLimiter} allows. */
     private static void verifyStepsAreShort(ExpensiveCalls calls) {
-        BackfillPacer pacer = new BackfillPacer(DEFAULT_BACKFILL_ROWS_PER_STEP, calls, true);
+        BackfillPacer pacer = new BackfillPacer(DEFAULT_BACKFILL_ROWS_PER_STEP, calls, true, false);
         long maxStepNanos = 0;
         for (int index = 0; index < 560_000; ) {
             int rowCount = pacer.getRowCount();

@@ -11,6 +11,7 @@ import dev.lockstep.sequencer.ClusterStatus;
 import dev.lockstep.sequencer.NodeRole;
 import dev.lockstep.sequencer.NodeStatus;
 import dev.lockstep.sequencer.SequencerClient;
+import dev.lockstep.sql.system.PoolStatus;
 import dev.lockstep.transport.Environment;
 import dev.lockstep.worker.client.WorkerClient;
 import dev.lockstep.worker.coordinator.WorkerClusterStatus;
@@ -113,6 +114,34 @@ public final class StatusReporter {
                 () -> sequencer
                         .getClusterStatus()
                         .thenCombine(workers.getCoordinator().getPoolStatuses(), this::createReport));
+    }
+
+    /** Thread-safe. */
+    public CompletableFuture<List<PoolStatus>> fetchPools() {
+        return EventLoopCalls.callOnEventLoop(
+                environment,
+                () -> workers.getCoordinator()
+                        .getPoolStatuses()
+                        .thenCombine(
+                                sequencer.getStrictTimestamp(),
+                                (pools, strict) -> pools.entrySet().stream()
+                                        .map(pool -> describePool(pool.getKey(), pool.getValue(), strict.timestamp()))
+                                        .toList()));
+    }
+
+    private static PoolStatus describePool(String name, WorkerClusterStatus status, long latestTimestamp) {
+        long timestamp = status.getCompletedTimestamp();
+        return new PoolStatus(
+                name,
+                status.isServing(),
+                status.workers().size(),
+                status.groupCount(),
+                timestamp == 0 ? null : timestamp,
+                status.findLagMillis(latestTimestamp),
+                status.checkpointTimestamp(),
+                status.workers().stream()
+                        .mapToLong(worker -> worker.memory().stateBytes())
+                        .sum());
     }
 
     private Report createReport(ClusterStatus cluster, Map<String, WorkerClusterStatus> pools) {

@@ -544,6 +544,7 @@ public final class SequencerState implements ReplicatedStateMachine {
             }
             if (record.catalog() != null) {
                 catalogs.addVersion(new CatalogVersion(0, record.catalog()));
+                catalogs.recordBarrier(record.previousTimestamp());
                 record = record.withCatalog(record.catalog().withBytes(new byte[0]));
             }
             records.appendRecord(record, logged.uptimeMillis());

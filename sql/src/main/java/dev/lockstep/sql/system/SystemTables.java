@@ -17,6 +17,7 @@ import dev.lockstep.plan.catalog.CatalogUser;
 import dev.lockstep.plan.catalog.CatalogView;
 import dev.lockstep.plan.catalog.Grant;
 import dev.lockstep.plan.catalog.Privilege;
+import dev.lockstep.plan.catalog.ViewPlacement;
 import dev.lockstep.plan.logical.LogicalPlan;
 import dev.lockstep.sql.parser.QueryText;
 import dev.lockstep.sql.query.BoundQuery;
@@ -140,6 +141,33 @@ final class SystemTables {
 
     private SystemTables() {}
 
+    private static List<Field<PoolStatus>> listPoolFields(Catalog catalog) {
+        return List.of(
+                new Field<>("name", DataType.TEXT, PoolStatus::name),
+                new Field<>("is_serving", DataType.BOOLEAN, PoolStatus::isServing),
+                new Field<>("worker_count", DataType.INTEGER, PoolStatus::workerCount),
+                new Field<>("replica_group_count", DataType.INTEGER, PoolStatus::replicaGroupCount),
+                new Field<>("completed_timestamp", DataType.BIGINT, PoolStatus::timestamp),
+                new Field<>("lag_ms", DataType.BIGINT, PoolStatus::lagMillis),
+                new Field<>("checkpoint_timestamp", DataType.BIGINT, PoolStatus::checkpointTimestamp),
+                new Field<>("state_bytes", DataType.BIGINT, PoolStatus::stateBytes),
+                new Field<>(
+                        "views",
+                        DataType.arrayOf(DataType.TEXT),
+                        pool -> formatViewNames(catalog, pool, ViewPlacement::pool)),
+                new Field<>(
+                        "incoming_views",
+                        DataType.arrayOf(DataType.TEXT),
+                        pool -> formatViewNames(catalog, pool, ViewPlacement::targetPool)));
+    }
+
+    private static @Nullable Object formatViewNames(
+            Catalog catalog, PoolStatus pool, Function<ViewPlacement, @Nullable String> poolGetter) {
+        return formatArray(catalog.getMaterializedViews().stream()
+                .filter(view -> pool.name().equals(poolGetter.apply(catalog.getPlacement(view.id()))))
+                .map(CatalogView::name));
+    }
+
     /** The definitions are valid under the session's {@code search_path}. */
     private static List<Field<CatalogView>> listDefinitionFields(Catalog catalog) {
         UnaryOperator<String> qualifier =
@@ -183,6 +211,7 @@ final class SystemTables {
                         catalog.getViews().stream()
                                 .flatMap(view -> view.dependencyIds().stream().map(id -> Map.entry(view.id(), id))));
             case "lockstep.settings" -> createTable(SETTING_FIELDS, SessionVariables.getValues().entrySet().stream());
+            case "lockstep.pools" -> createTable(listPoolFields(catalog), LiveTables.getSource().fetchPools().stream());
             case "lockstep.users" -> createTable(USER_FIELDS, catalog.getUsers().stream());
             case "lockstep.types" -> createTable(TYPE_FIELDS, Arrays.stream(PostgresType.values()));
             default -> null;

@@ -25,6 +25,7 @@ import java.util.stream.Stream;
  *
  * @param gateways thread-safe, because a fault may add one
  * @param tableRowCount the current size of all tables
+ * @param pools all pools; if there are several, each view has a copy that moves among them
  */
 public record Context(
         Schema schema,
@@ -32,7 +33,8 @@ public record Context(
         History history,
         Timing timing,
         Findings findings,
-        LongSupplier tableRowCount) {
+        LongSupplier tableRowCount,
+        List<String> pools) {
     static final Duration RETRY_DELAY = Duration.ofMillis(100);
     static final Duration READ_TIMEOUT = HttpConnection.READ_TIMEOUT;
 
@@ -63,6 +65,7 @@ public record Context(
                 .limit(random.nextInt(1, 5))
                 .distinct()
                 .map(view -> new Selection(view, view.name(), random.nextInt(3) == 0))
+                .map(selection -> pools.size() > 1 && random.nextInt(3) == 0 ? selection.toPooled() : selection)
                 .toList();
     }
 

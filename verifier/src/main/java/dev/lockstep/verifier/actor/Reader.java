@@ -150,7 +150,10 @@ public final class Reader implements Actor {
 
     private void recordRefusal(String source, ReadRequest request, long lowerTimestamp, RequestException failure)
             throws IOException, InterruptedException {
-        if (mode == ReadRequest.Mode.AS_OF && COMPACTED_CODES.contains(failure.getCode())) {
+        if (request.selections().stream().anyMatch(Selection::isPooled)
+                && String.valueOf(failure.getMessage()).contains("may break ties")) {
+            context.findings().incrementCount("refused_reads_of_skipped_timestamps");
+        } else if (mode == ReadRequest.Mode.AS_OF && COMPACTED_CODES.contains(failure.getCode())) {
             context.recordExpiry(
                     source + " (" + failure.getMessage() + ")", Retention.READS, request.timestamp(), random);
         } else if (DATA_ERROR_CODE.matcher(failure.getCode()).matches()) {

@@ -7,6 +7,7 @@ import dev.lockstep.verifier.history.FeedState;
 import dev.lockstep.verifier.history.Observation;
 import dev.lockstep.verifier.history.Promise;
 import dev.lockstep.verifier.history.Retention;
+import dev.lockstep.verifier.model.Selection;
 import dev.lockstep.verifier.protocol.Feed;
 import dev.lockstep.verifier.protocol.FeedRequest;
 import dev.lockstep.verifier.protocol.Gateway;
@@ -136,6 +137,13 @@ public final class Subscriber implements Actor {
                 context.findings().incrementCount("refused_non_resumable_cursors");
                 return;
             }
+            if (String.valueOf(failure.getMessage()).contains("changed its pool")
+                    && request.selections().stream()
+                            .anyMatch(selection ->
+                                    context.history().hasFailed(selection.view().name()))) {
+                context.findings().incrementCount("feeds_ended_by_moves_during_errors");
+                return;
+            }
             context.recordExpiry(
                     source + " (" + failure.getMessage() + ")", Retention.CURSORS, current.timestamp(), random);
         }
@@ -155,7 +163,9 @@ public final class Subscriber implements Actor {
         if (!previous.hasSnapshot() && !event.failedRelations().isEmpty()) {
             context.findings().incrementCount("feed_snapshots_of_failed_views");
         }
-        if (previous.hasSnapshot() && minIntervalMillis == 0) {
+        if (previous.hasSnapshot()
+                && minIntervalMillis == 0
+                && next.digests().keySet().stream().noneMatch(Selection::isPooled)) {
             context.history()
                     .recordObservation(new Observation.Succession(source, previous.timestamp(), event.timestamp()));
         }

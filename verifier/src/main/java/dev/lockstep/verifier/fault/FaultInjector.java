@@ -93,7 +93,7 @@ public final class FaultInjector {
         switch (step.fault()) {
             case KILL, PAUSE, EMPTY_DISK, OLD_DISK, CORRUPT_DISK ->
                 nodeFaults.injectFault(step.fault(), List.of(pickNode(step.role())));
-            case GROUP_LOSS -> nodeFaults.injectFault(Fault.EMPTY_DISK, pickReplicaGroup());
+            case GROUP_LOSS -> nodeFaults.injectFault(Fault.EMPTY_DISK, pickReplicaGroup(_ -> true));
             case DOUBLE -> injectDoubleFault();
             case DURING_CHECKPOINT -> killDuringCheckpoint();
             case DURING_RECOVERY -> killDuringRecovery();
@@ -155,7 +155,7 @@ public final class FaultInjector {
         long secondTimestamp = waitForCheckpoint();
         long targetTimestamp = 2 * secondTimestamp - firstTimestamp + random.nextInt(MAX_CHECKPOINT_OFFSET_MILLIS);
         Thread.sleep(Math.max(0, targetTimestamp - context.history().getKnownTimestamp()));
-        List<Node> nodes = new ArrayList<>(pickReplicaGroup());
+        List<Node> nodes = new ArrayList<>(pickReplicaGroup(_ -> true));
         nodes.add(pickNode(random.nextBoolean() ? Node.Role.LOG : Node.Role.SEQUENCER));
         nodeFaults.injectFault(Fault.KILL, nodes);
     }
@@ -170,7 +170,8 @@ public final class FaultInjector {
     }
 
     private void killDuringRecovery() throws IOException, InterruptedException {
-        Set<String> groupIds = pickReplicaGroup().stream().map(Node::getId).collect(Collectors.toSet());
+        Set<String> groupIds =
+                pickReplicaGroup(_ -> true).stream().map(Node::getId).collect(Collectors.toSet());
         Predicate<Node> isInGroup = node -> groupIds.contains(node.getId());
         cluster.killNodes(status.getNodes().stream().filter(isInGroup).toList());
         try (ExecutorService executor = Executors.newSingleThreadExecutor()) {
@@ -205,7 +206,7 @@ public final class FaultInjector {
                 "the cluster had grown");
         drainNode(pickNode(Node.Role.LOG), recoveryTimeout);
 
-        for (Node worker : pickReplicaGroup()) {
+        for (Node worker : pickReplicaGroup(Node::isInDefaultPool)) {
             drainNode(worker, WORKER_DRAIN_TIMEOUT);
         }
         waitForStatus(
@@ -229,7 +230,9 @@ public final class FaultInjector {
     }
 
     private long countNodes(Node.Role role) {
-        return status.getNodes().stream().filter(node -> node.getRole() == role).count();
+        return status.getNodes().stream()
+                .filter(node -> node.getRole() == role && node.isInDefaultPool())
+                .count();
     }
 
     private Node pickAnyNode() {
@@ -245,12 +248,15 @@ public final class FaultInjector {
                 : node;
     }
 
-    private List<Node> pickReplicaGroup() {
+    private List<Node> pickReplicaGroup(Predicate<Node> filter) {
         List<Node> workers = status.getActiveNodes(Node.Role.WORKER).stream()
-                .filter(node -> node.getReplicaGroup() >= 0)
+                .filter(node -> node.getReplicaGroup() >= 0 && filter.test(node))
                 .toList();
-        int group = pickElement(workers).getReplicaGroup();
-        return workers.stream().filter(node -> node.getReplicaGroup() == group).toList();
+        Node member = pickElement(workers);
+        return workers.stream()
+                .filter(node ->
+                        node.getPool().equals(member.getPool()) && node.getReplicaGroup() == member.getReplicaGroup())
+                .toList();
     }
 
     private <T> T pickElement(List<T> elements) {

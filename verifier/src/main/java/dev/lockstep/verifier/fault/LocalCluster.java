@@ -36,16 +36,20 @@ public final class LocalCluster {
         boolean isHealthy() {
             return fields.path("is_serving").asBoolean()
                     && getNodes().stream().allMatch(Node::isHealthy)
-                    && hasEqualGroups();
+                    && getActiveNodes(Node.Role.WORKER).stream()
+                            .collect(Collectors.groupingBy(Node::getPool))
+                            .values()
+                            .stream()
+                            .allMatch(Status::hasEqualGroups);
         }
 
         /** A group that lacks a replica has not recovered, even if every worker is serving or spare. */
-        private boolean hasEqualGroups() {
-            Map<Integer, Long> replicaCounts = getNodes().stream()
+        private static boolean hasEqualGroups(List<Node> workers) {
+            Map<Integer, Long> replicaCounts = workers.stream()
                     .filter(node -> node.getReplicaGroup() >= 0)
                     .collect(Collectors.groupingBy(Node::getReplicaGroup, Collectors.counting()));
             return Set.copyOf(replicaCounts.values()).size() == 1
-                    || getActiveNodes(Node.Role.WORKER).stream().allMatch(node -> node.getReplicaGroup() >= 0);
+                    || workers.stream().allMatch(node -> node.getReplicaGroup() >= 0);
         }
 
         boolean isResizing() {
@@ -98,6 +102,14 @@ public final class LocalCluster {
                 .map(node -> node.fields().path("client_url").asText())
                 .reduce((joined, url) -> joined + "," + url.substring(url.indexOf('@') + 1))
                 .orElseThrow();
+    }
+
+    /** Returns the pools of the cluster's workers. */
+    public List<String> listPools() throws IOException, InterruptedException {
+        return getStatus().getActiveNodes(Node.Role.WORKER).stream()
+                .map(Node::getPool)
+                .distinct()
+                .toList();
     }
 
     Status getStatus() throws IOException, InterruptedException {

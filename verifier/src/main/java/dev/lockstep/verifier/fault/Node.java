@@ -43,6 +43,15 @@ record Node(JsonNode fields) {
         return fields.path("replica_group").asInt(-1);
     }
 
+    /** Returns "default" for a node that is not a worker. */
+    String getPool() {
+        return fields.path("pool").asText("default");
+    }
+
+    boolean isInDefaultPool() {
+        return getPool().equals("default");
+    }
+
     boolean isDrained() {
         return getHealth().equals("drained") || fields.path("drained").asBoolean();
     }

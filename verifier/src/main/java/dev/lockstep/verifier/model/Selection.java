@@ -10,14 +10,23 @@ public record Selection(View view, String relationName, boolean isFiltered) {
         return new Selection(view, view.name(), false);
     }
 
+    /** Returns the same rows from the view's copy, which moves among the pools. */
+    public Selection toPooled() {
+        return new Selection(view, "verify_pooled_" + view.index(), isFiltered);
+    }
+
+    public boolean isPooled() {
+        return equals(toPooled());
+    }
+
     /** Returns the same rows from the view's query, evaluated ad hoc. */
     public Selection toAdHoc() {
         return new Selection(view, "(" + view.query() + ") AS ad_hoc", isFiltered);
     }
 
-    /** A filter on a query, unlike one on a view, may reject the offending row before it causes an error. */
+    /** A filter on a query, unlike one on a view, may reject the offending row before it causes an error. A timestamp that a pool has skipped is read by a query. */
     public boolean canAvoidError() {
-        return isFiltered && equals(toAdHoc());
+        return isFiltered && (equals(toAdHoc()) || isPooled());
     }
 
     public String getQuery() {

@@ -84,6 +84,12 @@ public record WorkerClusterStatus(
         return timestampsByGroup.isEmpty() ? 0 : Collections.min(timestampsByGroup.values());
     }
 
+    /** Returns by how much the pool trails {@code latestTimestamp}, or null while a group is down. */
+    public @Nullable Long findLagMillis(long latestTimestamp) {
+        long timestamp = getCompletedTimestamp();
+        return timestamp == 0 ? null : Math.max(0, latestTimestamp - timestamp);
+    }
+
     /** Returns whether the drain of the worker at {@code address} waits because all others in its group are undersized. */
     public boolean isDrainBlocked(Address address) {
         Worker worker = findWorker(address);

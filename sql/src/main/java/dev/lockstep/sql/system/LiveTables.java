@@ -1,0 +1,25 @@
+package dev.lockstep.sql.system;
+
+import dev.lockstep.sql.SqlErrors;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** Gives the binder the rows of the system tables that describe the running cluster. They are fetched only if a statement names such a table. */
+public final class LiveTables {
+    /** Methods may block. */
+    public interface Source {
+        List<PoolStatus> fetchPools();
+    }
+
+    private static final ScopedValue<Source> SOURCE = ScopedValue.newInstance();
+
+    private LiveTables() {}
+
+    public static <T> T runWithSource(Source source, Supplier<T> action) {
+        return ScopedValue.where(SOURCE, source).call(action::get);
+    }
+
+    static Source getSource() {
+        return SOURCE.orElseThrow(() -> SqlErrors.createUnsupported("the cluster's status in this context"));
+    }
+}
