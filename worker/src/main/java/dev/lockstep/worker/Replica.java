@@ -61,6 +61,9 @@ final class Replica implements ReplicaSupervisor.Listener {
     private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
 
     private static final long OVERLOADED_STEP_MICROS = 250_000;
+    /** A pool with longer steps asks for gaps during a scan, which would otherwise get one page for each step. */
+    private static final long LONG_STEP_MICROS = 50_000;
+
     private static final int YIELD_DIVISOR = 4;
     private static final long BACKLOG_LAG_MILLIS = 500;
 
@@ -444,7 +447,11 @@ final class Replica implements ReplicaSupervisor.Listener {
         hasOtherSemantics = !steps.getFirst().semantics().equals(supervisor.getSemantics());
         supervisor.completeStep(completedTimestamp, steps.getFirst());
         if (!Pools.isDefault(topology.pool()) && GroupTree.isRoot(groupIndex)) {
-            context.coordinator().reportStep(layout.generation(), completedTimestamp);
+            context.coordinator()
+                    .reportStep(
+                            layout.generation(),
+                            completedTimestamp,
+                            reads.takeScanFlag() && driver.getActiveMicros() > LONG_STEP_MICROS);
         }
         CompletedTimestamp output = CompletedTimestamp.fromShards(
                 previousTimestamp,

@@ -53,7 +53,7 @@ public final class PoolSchedule {
     /**
      * Notes that {@code pool} runs, and has computed {@code completedTimestamp}.
      *
-     * @param needsSlack whether a replica is catching up, which it can do only if the steps have gaps
+     * @param needsSlack whether the steps must have gaps, in which a replica catches up or a scan runs
      */
     public void recordProgress(String pool, long completedTimestamp, boolean needsSlack) {
         Entry entry = entries.computeIfAbsent(pool, _ -> new Entry());

@@ -40,7 +40,7 @@ public final class CoordinatorClient {
 
     record PoolTimestamp(String pool, long timestamp) {}
 
-    record StepReport(long generation, long timestamp) {}
+    record StepReport(long generation, long timestamp, boolean needsGap) {}
 
     record PoolStatuses(Map<String, WorkerClusterStatus> statusesByPool) {}
 
@@ -105,9 +105,9 @@ public final class CoordinatorClient {
         return callLeader(GET_POOL_STATUSES, new Empty()).thenApply(PoolStatuses::statusesByPool);
     }
 
-    /** Reports that a pool other than the default one has computed {@code timestamp}, and is ready for another. */
-    public void reportStep(long generation, long timestamp) {
-        messenger.multicast(sequencers.getSequencers(), REPORT_STEP, new StepReport(generation, timestamp));
+    /** Reports that a pool other than the default one has computed {@code timestamp}, and is ready for another, with {@code needsGap} after a gap for reads. */
+    public void reportStep(long generation, long timestamp, boolean needsGap) {
+        messenger.multicast(sequencers.getSequencers(), REPORT_STEP, new StepReport(generation, timestamp, needsGap));
     }
 
     /** Returns the topology if it is newer than {@code knownVersion}, and offers {@code published} as the next seal. */

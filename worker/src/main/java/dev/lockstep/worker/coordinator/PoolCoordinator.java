@@ -73,6 +73,7 @@ final class PoolCoordinator {
     private OutputSeal reportedSeal = OutputSeal.NONE;
     private long proposalTimestamp;
     private boolean isCommitting;
+    private boolean needsReadGap;
 
     /** Commands and the maintenance of layouts alternate, so that neither starves the other. */
     private boolean isMaintenanceDue;
@@ -173,11 +174,16 @@ final class PoolCoordinator {
         return commands.getLast().result;
     }
 
+    void recordStep(CoordinatorClient.StepReport report) {
+        needsReadGap = report.needsGap();
+        recordProgress(report.generation(), report.timestamp());
+    }
+
     /** Lets a pool other than the default one have its next timestamp. */
-    void recordProgress(long generation, long completedTimestamp) {
+    private void recordProgress(long generation, long completedTimestamp) {
         if (!Pools.isDefault(pool) && topology.isServing(generation)) {
-            sequencer.updatePoolSchedule(schedule ->
-                    schedule.recordProgress(pool, completedTimestamp, health.hasRecoveringReplica(topology)));
+            sequencer.updatePoolSchedule(schedule -> schedule.recordProgress(
+                    pool, completedTimestamp, needsReadGap || health.hasRecoveringReplica(topology)));
         }
     }
 

@@ -111,7 +111,7 @@ public final class WorkerCoordinator {
                 (_, proposal) -> getPool(proposal.generation()).appendControl(proposal));
         messenger.register(
                 CoordinatorClient.REPORT_STEP,
-                (_, report) -> getPool(report.generation()).recordProgress(report.generation(), report.timestamp()));
+                (_, report) -> getPool(report.generation()).recordStep(report));
         messenger.register(
                 CoordinatorClient.PROPOSE_FAILURE,
                 (source, request) ->

@@ -33,6 +33,7 @@ public final class ReadService {
     private final TreeMap<Long, CompletableFuture<Long>> awaitedTimestamps = new TreeMap<>();
     private final List<ReadBacklog> backlogs;
     private long completedTimestamp;
+    private boolean hasScans;
     private @Nullable CompletableFuture<GroupStatistics> statistics;
 
     public ReadService(Clock clock, List<ShardThread> threads, long startTimestamp) {
@@ -55,7 +56,15 @@ public final class ReadService {
         return submitRead(read, true, LOOKUP_EXPIRY_MILLIS);
     }
 
+    /** Returns whether a page of a scan has been requested since the last call. */
+    public boolean takeScanFlag() {
+        boolean flag = hasScans;
+        hasScans = false;
+        return flag;
+    }
+
     public CompletableFuture<ReadPage> scan(ShardRead read) {
+        hasScans = true;
         return submitRead(read, false, SCAN_EXPIRY_MILLIS);
     }
 
