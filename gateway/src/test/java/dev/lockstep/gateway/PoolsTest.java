@@ -171,6 +171,18 @@ class PoolsTest {
                 .hasMessageContaining("not supported");
     }
 
+    @Test
+    void followsChangesOfTableAtSkippedTimestamps() {
+        runWhilePaused(() -> {
+            execute("UPDATE %1$s SET balance = 20");
+            execute("ALTER TABLE %1$s ADD COLUMN bonus int DEFAULT 3");
+            execute("UPDATE %1$s SET balance = balance + bonus");
+            execute("ALTER TABLE %1$s DROP COLUMN note");
+            execute("INSERT INTO %1$s VALUES (101, 7, 0)");
+        });
+        assertThat(queryValue("SELECT * FROM %2$s")).isEqualTo(2307L);
+    }
+
     /** Runs {@code action} at timestamps that the pool {@code risk} skips. */
     private void runWhilePaused(Runnable action) {
         CompletableFuture<Void> pause = new CompletableFuture<>();

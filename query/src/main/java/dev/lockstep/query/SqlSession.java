@@ -415,9 +415,7 @@ public final class SqlSession {
         try {
             return waiter.runStatement(() -> ScopedValue.where(
                             PlanEvaluator.CURRENT, new ConstantEvaluator(backend, waiter))
-
                     .where(TransactionTime.CURRENT, () -> openTransaction().getNowTimestamp())
-                    
                     .call(() -> SessionVariables.runWithValues(
                             this::getVariables,
                             () -> LiveTables.runWithSource(() -> waiter.await(backend.fetchPools()), action))));

@@ -133,8 +133,8 @@ final class RewindingScan implements RowScan {
     private void checkNotFailed(CompletedTimestamp completed) {
         if (completed.errors().stream().anyMatch(error -> error.viewId() == view.id() && MovingViews.isMarker(error))) {
             throw LockstepException.format(
-                    ErrorCode.TIMESTAMP_COMPACTED,
-                    "view \"%s\" changed its pool at timestamp=%d",
+                    ErrorCode.UNAVAILABLE,
+                    "view \"%s\" changed its pool at timestamp=%d; repeat the read",
                     view.name(),
                     completed.timestamp());
         }
