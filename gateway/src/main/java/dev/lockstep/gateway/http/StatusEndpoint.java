@@ -95,7 +95,7 @@ record StatusEndpoint(Gateway gateway) {
         for (CatalogView view : catalog.getMaterializedViews()) {
             if (user.hasGrant(new Grant(Privilege.READ, view.id()))) {
                 String pool = catalog.getPlacement(view.id()).pool();
-                ObjectNode fields = views.addObject().put("name", view.name()).put("pool", pool);
+                ObjectNode fields = views.addObject().put("pool", pool).put("name", view.name());
                 Long lagMillis = sourceLags.get(view.id());
                 if (lagMillis != null && lagMillis == ConnectorMonitor.UNKNOWN_LAG) {
                     fields.put("is_source_lag_unknown", true);
