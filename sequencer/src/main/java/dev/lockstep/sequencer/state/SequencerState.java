@@ -543,8 +543,7 @@ public final class SequencerState implements ReplicatedStateMachine {
                 }
             }
             if (record.catalog() != null) {
-                catalogs.addVersion(new CatalogVersion(0, record.catalog()));
-                catalogs.recordBarrier(record.previousTimestamp());
+                commitCatalogVersion(0, record.catalog(), record.previousTimestamp());
                 record = record.withCatalog(record.catalog().withBytes(new byte[0]));
             }
             records.appendRecord(record, logged.uptimeMillis());
@@ -585,12 +584,18 @@ public final class SequencerState implements ReplicatedStateMachine {
             return null;
         }
         long version = change.expectedVersion() + 1;
-        catalogs.addVersion(new CatalogVersion(
+        commitCatalogVersion(
                 change.requestId(),
-                new StoredCatalog(version, timestamp, getWorkerState().version(), change.bytes())));
-        catalogs.recordBarrier(previousTimestamp);
+                new StoredCatalog(version, timestamp, getWorkerState().version(), change.bytes()),
+                previousTimestamp);
         requiredCatalogVersion = change.invalidatesInput() ? version : requiredCatalogVersion;
         return new StoredCatalog(version, timestamp, getWorkerState().version(), new byte[0]);
+    }
+
+    /** Makes all changes that follow from a new catalog version, whether it is issued or imported. */
+    private void commitCatalogVersion(long requestId, StoredCatalog catalog, long previousTimestamp) {
+        catalogs.addVersion(new CatalogVersion(requestId, catalog));
+        catalogs.recordBarrier(previousTimestamp);
     }
 
     private boolean mayHaveInputAfter(long timestamp) {

@@ -3,15 +3,20 @@ package dev.lockstep.sequencer.state;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.lockstep.core.CatalogDifference;
 import dev.lockstep.core.Cursor;
 import dev.lockstep.log.BlobId;
 import dev.lockstep.log.BlobSlice;
+import dev.lockstep.sequencer.BarrierTimestamp;
 import dev.lockstep.sequencer.ClusterHistory;
 import dev.lockstep.sequencer.InputEntry;
 import dev.lockstep.sequencer.LogExcerpt;
 import dev.lockstep.sequencer.Standby;
+import dev.lockstep.sequencer.protocol.CatalogChange;
 import dev.lockstep.sequencer.protocol.Submission;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -100,6 +105,24 @@ class IncarnationTest {
         assertThat(state.applyCommand(excerpt.createImport(restoredCursor.timestamp(), Long.MAX_VALUE)))
                 .isFalse();
         assertThat(submitTransaction(1)).isFalse();
+    }
+
+    @Test
+    void derivesTheSameCatalogStateFromImportedRecords() {
+        SequencerState standby = new SequencerState();
+        standby.applyCommand(new Command.BeginStandby(0, 99, Standby.FOLLOWING));
+        standby.applyCommand(new Command.ImportSnapshot(1, 0, state.takeSnapshot(), state.getLogSummary()));
+        long timestamp = state.getLatestTimestamp();
+        byte[] barrier =
+                new CatalogDifference(new TreeMap<>(Map.of(CatalogDifference.POOL_BARRIER_KEY, new byte[1]))).encode();
+        CatalogChange change = new CatalogChange(0, 0, barrier, false, null, 0, false);
+        applyCommand(new Command.CommitTimestamp(timestamp + 1, List.of(), change, false, 600_000, new byte[0], 1L, 0));
+
+        standby.applyCommand(state.exportRecords(timestamp, false).createImport(timestamp, Long.MAX_VALUE));
+
+        assertThat(standby.getCatalogs().findBarrier(1)).isEqualTo(new BarrierTimestamp(timestamp, true));
+        assertThat(standby.getCatalogs().takeSnapshot())
+                .containsExactlyElementsOf(state.getCatalogs().takeSnapshot());
     }
 
     /** Begins an epoch, and passes the state through a snapshot. */
