@@ -55,3 +55,27 @@ test, with the column dropped, tells whether a view uses a column.
 | Compare both sinks at the switch (efaaa075) | It stalls all views for 469 to 501 ms at 2M rows. |
 | Difference operators in the plan | The old query would be computed twice, and their state checkpointed. |
 | **Scan both sinks as of one timestamp in slices, and add their later deltas** | Chosen. The sum does not depend on when it starts, so replicas need not agree, and a restore simply starts again. The switch costs only the rows that do not cancel on their shard. |
+
+## Rewrites and copies
+
+A primary key moves rows between shards, and a larger scale changes their words. Converting words in place would also need versions in the undo log,
+in open checkpoints, in runs and their bounds, and in the segments of old producers, so it was not built. Both copy the rows into a new table in one transaction, which
+commits only if the old table is unchanged. The views move as a replacement, so their cursors stay. That suits a restored dump, but not a busy table.
+
+## Figures
+
+One local cluster with two workers on 8 shared cores, at a load average of 41 to 51 on 32; a table of 8M rows; three runs. The stall is the longest
+autocommit `UPDATE` of 200 rows on another connection, which is 35 to 57 ms without DDL.
+
+| Statement | Duration | Stall, ms |
+|---|---|---|
+| `ADD COLUMN` with a default | 0.12 to 0.16 s | 56 to 92 |
+| `SET NOT NULL` | 1.6 to 2.4 s | 37 to 97 |
+| Replacing a plain view with 25 dependent aggregates | 4.7 to 5.4 s | 169 to 246 |
+| Replacing a view of 2M groups, of which 2,000 to 4,000 change | 4.1 to 5.2 s | 103 to 263 |
+
+## What the tests found
+
+- Reserving ids for a prepared plan made a transaction take its own new table for a committed one. One of 24 seeds of `RandomMigrationTest` found it.
+- Whether a backfill runs had been the same on all shards, so `LocalEngine` asked only the first. The readiness of a prepared plan is not.
+- A row that was inserted into a new table before `ADD COLUMN` in the same transaction got the column's last default, not its initial value. Review found that.

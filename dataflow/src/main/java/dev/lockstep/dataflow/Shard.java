@@ -154,6 +154,9 @@ public final class Shard implements AutoCloseable {
                 ? UnavailableTables.addNewMirrors(input, getLatestCatalog())
                 : input.segments();
         control.beginStep(input);
+        if (input.catalog() != null) {
+            tables.beginCreatedTables(previousCatalog, input.catalog());
+        }
         if (!control.isReplayingRelease()) {
             tables.getMissedUpdates().beginStep(previousCatalog, getLatestCatalog(), wasReplayingRelease);
         }

@@ -85,6 +85,7 @@ public final class TableReplay implements AutoCloseable {
         if (catalogDifference != null) {
             Catalog catalog = CatalogCodec.applyDifference(latestCatalog, catalogDifference);
             applyCatalog(catalog);
+            getTables().beginCreatedTables(latestCatalog, catalog);
             addSegments(
                     UnavailableTables.addNewMirrors(new StepInput(timestamp, List.of(), catalog), latestCatalog),
                     Map.of());

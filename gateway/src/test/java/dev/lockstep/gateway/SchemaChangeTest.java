@@ -247,7 +247,8 @@ class SchemaChangeTest {
         String replace =
                 "CREATE TABLE @_next (id bigint PRIMARY KEY); INSERT INTO @_next VALUES (7); CREATE OR REPLACE MATERIALIZED VIEW @_rows AS SELECT id, id AS balance FROM @_next;";
         assertThatThrownBy(() -> execute(replace + "TABLE @_rows")).hasMessageContaining("commit first");
-        execute(replace + "DROP TABLE @");
+        execute("CREATE TABLE @_versions (id bigint PRIMARY KEY)");
+        execute(replace + "DROP TABLE @; INSERT INTO @_versions VALUES (1)");
         assertThat(query("TABLE @_rows")).containsExactly(List.of(7L, 7L));
     }
 

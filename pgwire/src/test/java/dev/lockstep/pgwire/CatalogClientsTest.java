@@ -119,8 +119,7 @@ final class CatalogClientsTest {
                 "SELECT count(*), unnest(ARRAY[5, 6]) FROM accounts",
                 "SELECT '{{1},{2}}'::int[]",
                 "SELECT ARRAY[1] @> ARRAY[1]",
-                "CREATE TABLE keyless (id int); COMMIT; ALTER TABLE keyless ADD PRIMARY KEY (id)",
-                "BEGIN; CREATE TABLE keyless (id int); INSERT INTO keyless VALUES (1), (1); ALTER TABLE keyless ADD PRIMARY KEY (id)",
+                "CREATE TABLE keyless (id int); COMMIT; INSERT INTO keyless VALUES (1); ALTER TABLE keyless ADD PRIMARY KEY (id)",
                 "CREATE MATERIALIZED VIEW ids AS SELECT array_agg(id) FROM accounts",
                 "CREATE VIEW caller AS SELECT current_user",
                 "BEGIN; DELETE FROM accounts; SAVEPOINT late; INSERT INTO accounts VALUES (7); ROLLBACK TO late"
@@ -129,6 +128,26 @@ final class CatalogClientsTest {
         createAccounts();
 
         assertThatThrownBy(() -> server.queryRows(statement)).hasFieldOrPropertyWithValue("SQLState", "0A000");
+    }
+
+    @Test
+    void keepsCommentsThroughARewrite() throws SQLException {
+        try (Connection connection = server.connect("");
+                Statement statement = connection.createStatement()) {
+            statement.execute("""
+            CREATE TABLE notes (id int, dropped int, body text);
+            COMMENT ON TABLE notes IS 'All notes';
+            COMMENT ON COLUMN notes.id IS 'Removed';
+            COMMENT ON COLUMN notes.dropped IS 'Dropped';
+            COMMENT ON COLUMN public.notes.body IS 'The text'""");
+            statement.execute(
+                    "COMMENT ON COLUMN notes.id IS NULL; ALTER TABLE notes DROP dropped, ADD PRIMARY KEY (id)");
+        }
+
+        assertThat(server.queryRows("""
+            SELECT concat_ws(', ', obj_description(oid, 'pg_class'), col_description(oid, 3),
+                (SELECT count(*) FROM pg_description WHERE objoid = pg_class.oid))
+            FROM pg_class WHERE relname = 'notes'""")).asString().contains("All notes, The text, 2");
     }
 
     @ParameterizedTest

@@ -1,5 +1,7 @@
 package dev.lockstep.query;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
@@ -11,6 +13,7 @@ import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.plan.logical.LogicalPlan;
 import dev.lockstep.query.read.QueryRunner;
+import dev.lockstep.query.write.PendingStatement;
 import dev.lockstep.query.write.PendingWrites;
 import dev.lockstep.query.write.WriteTranslator;
 import dev.lockstep.sql.statement.Statement;
@@ -51,7 +54,10 @@ final class NotNullChecks {
                     boolean mayBeNull = index < before.columns().size()
                             ? before.columns().get(index).nullable()
                             : CatalogTable.isNull(after.getInitialValue(index));
-                    if (mayBeNull && !after.columns().get(index).nullable()) {
+                    // The statement that checks a written table also finds the duplicates of a new key.
+                    boolean isNewKey = !before.definition().hasPrimaryKey()
+                            && after.definition().primaryKey().contains(index);
+                    if ((mayBeNull || isNewKey) && !after.columns().get(index).nullable()) {
                         columns.add(new TableColumn(id, index));
                     }
                 }
@@ -60,17 +66,16 @@ final class NotNullChecks {
         return columns;
     }
 
-    /** Adds a statement to {@code writes} that fails if a row has NULL in the column after the earlier statements. */
+    /** Throws if a row has NULL in the column after {@code writes}, by a further statement whose row count must be 0 at the commit too. */
     void delegateColumn(TableColumn column, CatalogTable table, PendingWrites writes) {
         Expression value = new Expression.ColumnReference(
                 column.columnIndex, table.columns().get(column.columnIndex).type());
-        new WriteTranslator(writes, () -> 0)
-                .addUpdate(new Statement.Update(
-                        table,
-                        List.of(new Statement.Assignment(column.columnIndex, value)),
-                        Expressions.isNull(value),
-                        null));
+        PendingStatement check = new WriteTranslator(writes, () -> 0)
+                .addDelete(new Statement.Delete(table, Expressions.isNull(value), null));
         writes.resolveStatements();
+        if (requireNonNull(check.findRowCount()) > 0) {
+            throw createViolation(column, table);
+        }
         delegatedColumns.add(column);
     }
 
@@ -118,12 +123,16 @@ final class NotNullChecks {
         try (RowCursor cursor = new QueryRunner(backend, waiter, snapshot)
                 .run(new Statement.Select(rows, List.of(), List.of(), null))) {
             if (cursor.fetchBatch() != null) {
-                throw LockstepException.format(
-                        ErrorCode.NOT_NULL_VIOLATION,
-                        "column \"%s\" of relation \"%s\" contains null values",
-                        table.columns().get(column.columnIndex).name(),
-                        table.name());
+                throw createViolation(column, table);
             }
         }
+    }
+
+    private static LockstepException createViolation(TableColumn column, CatalogTable table) {
+        return LockstepException.format(
+                ErrorCode.NOT_NULL_VIOLATION,
+                "column \"%s\" of relation \"%s\" contains null values",
+                table.columns().get(column.columnIndex).name(),
+                table.name());
     }
 }

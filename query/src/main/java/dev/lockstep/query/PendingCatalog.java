@@ -20,10 +20,13 @@ import dev.lockstep.plan.catalog.DefinitionLimits;
 import dev.lockstep.plan.logical.LogicalPlan;
 import dev.lockstep.plan.logical.LogicalPlans;
 import dev.lockstep.query.write.PendingWrites;
+import dev.lockstep.sql.binder.TableReplacer;
 import dev.lockstep.sql.statement.Statement.ChangeCatalog;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -52,6 +55,10 @@ final class PendingCatalog {
     private final List<Function<Catalog, ChangeCatalog>> statements = new ArrayList<>();
     private final PlanPreparation preparation;
     private final NotNullChecks notNullChecks;
+
+    /** By the id of a rewritten table, the snapshot from which its rows were copied. */
+    private final Map<Integer, Snapshot> copySnapshots = new HashMap<>();
+
     private Catalog base;
     private Catalog catalog;
 
@@ -101,6 +108,7 @@ final class PendingCatalog {
     /** Must follow the rollback of the transaction's writes. */
     void forgetWrites() {
         notNullChecks.clearDelegations();
+        copySnapshots.clear();
     }
 
     /** Returns the catalog that the next statement follows. */
@@ -143,17 +151,10 @@ final class PendingCatalog {
         rebindStatements(base);
     }
 
-    /** Returns whether a table of {@code earlier} has another primary key in {@code later}. */
-    static boolean hasChangedKey(int tableId, Catalog earlier, Catalog later) {
-        return earlier.findRelation(tableId) instanceof CatalogTable before
-                && later.findRelation(tableId) instanceof CatalogTable after
-                && !before.definition().primaryKey().equals(after.definition().primaryKey());
-    }
-
-    static LockstepException createChangedKeyError() {
-        return new LockstepException(
-                ErrorCode.FEATURE_NOT_SUPPORTED,
-                "adding a primary key is supported only in the transaction that creates the table, before any write to it");
+    /** Makes the commit depend on the table's rows being those of {@code snapshot}. */
+    void recordCopy(int tableId, Snapshot snapshot) {
+        checkUnchanged(tableId, snapshot.catalog());
+        copySnapshots.put(tableId, snapshot);
     }
 
     boolean hasChanges() {
@@ -162,7 +163,7 @@ final class PendingCatalog {
 
     /** Returns whether the statements have assigned the id. In a committed catalog it then means another relation, or none. */
     boolean isUncommitted(int relationId) {
-        return relationId >= base.getNextId();
+        return relationId >= base.getNextId() || preparation.hasReservedId(base, relationId);
     }
 
     /** Throws a conflict unless {@code committed} defines a relation as the catalog does on which the statements are based. */
@@ -330,11 +331,21 @@ final class PendingCatalog {
             boolean readsExpiringRows,
             @Nullable Snapshot readSnapshot) {
         if (!writes.hasPreconditions(base)
+                && copySnapshots.isEmpty()
                 && notNullChecks.listColumns(base, next).isEmpty()) {
             writes.checkPreconditions(new Snapshot(0, base));
             return waiter.awaitCommit(prepared.commit(new CatalogCommit(next)));
         }
         return commitDuringPause(next, readsExpiringRows, (snapshot, commit) -> {
+            copySnapshots.forEach((tableId, source) -> {
+                if (!listNewerTables(Set.of(tableId), snapshot, TableStatistics::changeTimestamp, source)
+                        .isEmpty()) {
+                    throw WriteFailure.forConflict("table \"%s\" was written during its rewrite"
+                                    .formatted(
+                                            source.catalog().getTable(tableId).name()))
+                            .toException();
+                }
+            });
             // The vote cannot check the locks of single rows, because it must not abort.
             if (readSnapshot != null
                     && !listNewerTables(
@@ -421,11 +432,14 @@ final class PendingCatalog {
         ChangeCatalog change = statement.apply(catalog);
         if (change.catalog() != null) {
             Catalog next = change.catalog();
-            if (next.listChangedTableIds(catalog).stream().anyMatch(id -> hasChangedKey(id, base, next))) {
-                throw createChangedKeyError();
+            if (change.rewrite() != null) {
+                int id = change.rewrite().tableId();
+                next = base.findRelation(id) == null
+                        ? next.withTables(List.of(next.getTable(id).toNewTable(id)))
+                        : TableReplacer.replaceTable(next, id);
             }
-            DEFINITION_LIMITS.checkGrowth(catalog, change.catalog());
-            catalog = change.catalog();
+            DEFINITION_LIMITS.checkGrowth(catalog, next);
+            catalog = next;
         }
         return change;
     }

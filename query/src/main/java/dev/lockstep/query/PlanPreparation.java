@@ -63,6 +63,10 @@ public final class PlanPreparation {
                 .toList();
     }
 
+    boolean hasReservedId(Catalog base, int id) {
+        return isOwn(base.findPreparedPlan()) && id >= firstId && id < idLimit;
+    }
+
     /** Returns the catalog against which the transaction's statements are bound, given the newest one. */
     Catalog offerReservedIds(Catalog base) {
         return isOwn(base.findPreparedPlan()) ? base.withNextId(firstId) : base;

@@ -194,7 +194,8 @@ final class SessionBinder {
                             backend.getSecretCipher().encryptPasswords(change.catalog()),
                             backend.getIncarnationId(),
                             System.currentTimeMillis()),
-                    change.notices());
+                    change.notices(),
+                    change.rewrite());
         }
         return bound.statement();
     }

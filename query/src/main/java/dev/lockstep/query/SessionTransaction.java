@@ -6,6 +6,7 @@ import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.dataflow.write.WriteFailure;
+import dev.lockstep.expression.Expression;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.plan.catalog.CatalogUser;
@@ -13,8 +14,10 @@ import dev.lockstep.plan.catalog.CatalogView;
 import dev.lockstep.plan.catalog.Grant;
 import dev.lockstep.plan.logical.LogicalPlan;
 import dev.lockstep.plan.logical.LogicalPlans;
+import dev.lockstep.query.read.QueryRunner;
 import dev.lockstep.query.write.PendingWrites;
 import dev.lockstep.query.write.WriteContext;
+import dev.lockstep.query.write.WriteTranslator;
 import dev.lockstep.sql.SqlErrors;
 import dev.lockstep.sql.parser.ParsedStatement;
 import dev.lockstep.sql.statement.Statement;
@@ -140,17 +143,42 @@ final class SessionTransaction implements WriteContext {
             writes.holdChunks();
         }
         for (int tableId : writes.getWrittenTableIds()) {
-            if (PendingCatalog.hasChangedKey(tableId, previous, pendingCatalog.getCatalog())) {
-                throw PendingCatalog.createChangedKeyError();
-            } else if (pendingCatalog.getCatalog().findRelation(tableId) == null) {
+            if (pendingCatalog.getCatalog().findRelation(tableId) == null) {
                 throw new LockstepException(
                         ErrorCode.FEATURE_NOT_SUPPORTED,
-                        "dropping a table that this transaction has written is not supported; commit first");
+                        "rewriting or dropping a table that this transaction has written is not supported; commit first");
             }
+        }
+        if (change.rewrite() != null) {
+            rewriteTable(
+                    pendingCatalog,
+                    previous.getTable(change.rewrite().tableId()),
+                    change.rewrite().values());
         }
         redefineWrittenTables(pendingCatalog.getCatalog());
         pendingCatalog.checkNewConstraints(previous, writes.getWrittenTableIds(), this::openWrites);
         return change;
+    }
+
+    /** Copies the committed rows of {@code table} to the new table that has its name. One that this transaction has created has none. */
+    private void rewriteTable(PendingCatalog pending, CatalogTable table, List<Expression> values) {
+        if (pending.isUncommitted(table.id())) {
+            boolean keepsRows = table.evolution().initialValues().isEmpty()
+                    && values.equals(table.listColumnValues(table.columns().size()));
+            if (!keepsRows && writes.getWrittenTableIds().contains(table.id())) {
+                throw SqlErrors.createUnsupported("rewriting a table that this transaction has written");
+            }
+            return;
+        }
+        Snapshot source = acquireWriteSnapshot();
+        pending.recordCopy(table.id(), source);
+        TableDefinition target = pending.getCatalog().getTable(table.name()).definition();
+        LogicalPlan plan =
+                new LogicalPlan.Project(new LogicalPlan.TableScan(table.id(), table.getColumnTypes()), values);
+        Statement.Select query = toCommittedColumns(new Statement.Select(plan, target.columns(), List.of(), null));
+        new WriteTranslator(openWrites(), this::getNowTimestamp)
+                .addInsert(target, new QueryRunner(backend, waiter, source).run(query), null);
+        writes.resolveStatements();
     }
 
     private void redefineWrittenTables(Catalog catalog) {
@@ -223,11 +251,7 @@ final class SessionTransaction implements WriteContext {
     Statement.Select toCommittedColumns(Statement.Select query) {
         return pendingCatalog == null || !pendingCatalog.hasChanges()
                 ? query
-                : new Statement.Select(
-                        pendingCatalog.replaceUncommittedColumns(query.plan()),
-                        query.columns(),
-                        query.ordering(),
-                        query.asOfTimestamp());
+                : query.withPlan(pendingCatalog.replaceUncommittedColumns(query.plan()));
     }
 
     /** Notes a query that reads rows at the snapshot. */

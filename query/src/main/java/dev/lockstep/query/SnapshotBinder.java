@@ -183,12 +183,14 @@ record SnapshotBinder(
         }
     }
 
-    /** Returns the query of a SELECT, DECLARE or COPY TO. */
+    /** Returns the query of a statement, if it has one. */
     static @Nullable Select findQuery(Statement statement) {
         return switch (statement) {
             case Select select -> select;
             case Statement.DeclareCursor declare -> findQuery(declare.source());
             case Statement.CopyTo copy -> findQuery(copy.source());
+            case Statement.InsertSelect insert -> insert.query();
+            case Statement.CreateTableAs create -> create.query();
             default -> null;
         };
     }

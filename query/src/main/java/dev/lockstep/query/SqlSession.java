@@ -8,8 +8,11 @@ import dev.lockstep.core.DataType;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.WorkBudget;
+import dev.lockstep.dataflow.write.WriteFailure;
 import dev.lockstep.expression.Expression.Literal;
 import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.catalog.CatalogTable;
+import dev.lockstep.plan.logical.LogicalPlan;
 import dev.lockstep.plan.logical.LogicalPlans;
 import dev.lockstep.query.StatementResult.Command;
 import dev.lockstep.query.StatementResult.Rows;
@@ -441,8 +444,17 @@ public final class SqlSession {
             writes.resolveStatements();
         }
         if (SnapshotBinder.findQuery(statement) != null) {
+            boolean storesResult =
+                    statement instanceof Statement.InsertSelect || statement instanceof Statement.CreateTableAs;
+            Statement newest = statement;
             statement = snapshotBinder.rebindQuery(
-                    statement, settings.getReadOptions(seenTimestamp), current.findSnapshot() == null);
+                    statement,
+                    storesResult ? ReadOptions.STRICT : settings.getReadOptions(seenTimestamp),
+                    current.findSnapshot() == null);
+            if (newest instanceof Statement.InsertSelect insert
+                    && !insert.table().equals(((Statement.InsertSelect) statement).table())) {
+                throw WriteFailure.forCatalogConflict(insert.table().name()).toException();
+            }
             Snapshot snapshot = current.findSnapshot();
             if (snapshot != null && snapshot.hasRestoredRelations() && current.findPendingCatalog() == null) {
                 parameterCheck.accept(snapshot.catalog());
@@ -458,18 +470,16 @@ public final class SqlSession {
         return switch (statement) {
             case Select select -> runSelect(select, settings.getReadOptions(seenTimestamp));
             case Statement.Insert insert -> new Write(createTranslator().addInsert(insert));
+            case Statement.InsertSelect insert ->
+                new Write(insertResult(insert.table(), insert.query(), insert.onConflict()));
+            case Statement.CreateTableAs create -> createTableAs(create, parsed.text());
             case Statement.Update update -> new Write(createTranslator().addUpdate(update));
             case Statement.Delete delete -> new Write(createTranslator().addDelete(delete));
             case Statement.Truncate truncate -> new Command(createTranslator().addTruncate(truncate));
             case Statement.CopyFrom copy ->
                 new StatementResult.CopyIn(copy, new CopyWriter(copy, current.openWrites(), current::getNowTimestamp));
             case Statement.ChangeCatalog _ -> {
-                pendingDdlMemory.addBytes(
-                        DDL_BYTES_PER_CHARACTER * parsed.text().length() + WorkBudget.getCurrentRetainedBytes());
-                // The commit may bind the statement again, after the session has changed its zone.
-                var zone = settings.getTimeZone();
-                Statement.ChangeCatalog change =
-                        current.applyCatalogChange(catalog -> binder.bindChange(catalog, parsed, values, zone));
+                Statement.ChangeCatalog change = changeCatalog(parsed, values);
                 yield new Command(change.commandTag(), change.notices());
             }
             case Statement.ExplainQuery explain -> new Explainer(backend, waiter).explainQuery(explain);
@@ -505,6 +515,45 @@ public final class SqlSession {
             case Statement.ShowVariable show -> TextRows.create("SHOW", show.name(), List.of(getVariable(show.name())));
             default -> new StatementResult.Protocol(statement);
         };
+    }
+
+    private Statement.ChangeCatalog changeCatalog(ParsedStatement parsed, List<Literal> values) {
+        pendingDdlMemory.addBytes(
+                DDL_BYTES_PER_CHARACTER * parsed.text().length() + WorkBudget.getCurrentRetainedBytes());
+        // The commit may bind the statement again, after the session has changed its zone.
+        var zone = settings.getTimeZone();
+        return openTransaction().applyCatalogChange(catalog -> binder.bindChange(catalog, parsed, values, zone));
+    }
+
+    private PendingStatement insertResult(
+            CatalogTable table, Select query, Statement.@Nullable ConflictAction onConflict) {
+        WriteTranslator translator = createTranslator();
+        return translator.addInsert(table.definition(), openWriteSource(query), onConflict);
+    }
+
+    private RowCursor openWriteSource(Select query) {
+        LogicalPlan plan = LogicalPlans.transform(
+                query.plan(), node -> LogicalPlans.mapExpressions(node, TransactionTime::bindNow));
+        return runSelect(query.withPlan(plan), ReadOptions.STRICT).cursor();
+    }
+
+    private Command createTableAs(Statement.CreateTableAs create, String text) {
+        try (RowCursor rows = create.withData() ? openWriteSource(create.query()) : null) {
+            Statement.ChangeCatalog change =
+                    changeCatalog(new ParsedStatement(create.definition(), text, 0), List.of());
+            if (rows == null || change.catalog() == null) {
+                return new Command("CREATE TABLE AS", change.notices());
+            }
+            PendingStatement insert = createTranslator()
+                    .addInsert(
+                            change.catalog()
+                                    .getTable(create.definition().name())
+                                    .definition(),
+                            rows,
+                            null);
+            writes.resolveStatements();
+            return new Command("SELECT " + insert.findRowCount());
+        }
     }
 
     private Command endFailedBlock(ParsedStatement parsed) {

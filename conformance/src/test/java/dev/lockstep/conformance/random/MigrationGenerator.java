@@ -68,6 +68,7 @@ final class MigrationGenerator {
             case 4, 5, 6, 7 -> generateView();
             case 8 -> generateRename(pickRelation(""));
             case 9 -> generateColumnWithView(table);
+            case 10 -> generateCopy(table, pickRelation(""));
             default -> generateWrite(table);
         };
     }
@@ -88,6 +89,15 @@ final class MigrationGenerator {
             case 5 -> "ALTER %s SET NOT NULL".formatted(column);
             default -> "ALTER %s DROP NOT NULL".formatted(column);
         };
+    }
+
+    private String generateCopy(String table, String source) {
+        return choices.pickText(
+                        "INSERT INTO %1$s (id, %2$s) SELECT id + %5$d, max(%4$s::numeric) FROM %3$s GROUP BY id ORDER BY id LIMIT 3 ON CONFLICT DO NOTHING",
+                        "INSERT INTO %1$s (id, %2$s) SELECT id + 40, %4$s FROM %3$s WHERE id = %5$d",
+                        "CREATE TABLE t%5$d AS SELECT id, sum(%4$s::numeric(9,2)) AS a FROM %3$s GROUP BY id",
+                        "ALTER TABLE %1$s ADD PRIMARY KEY (id)")
+                .formatted(table, pickValueColumn(table), source, pickValueColumn(source), choices.pickNumber(0, 5));
     }
 
     private String generateRename(String relation) {

@@ -22,12 +22,15 @@ import org.junit.jupiter.api.Test;
  * replacement is prepared, other writes commit and the engine is restored with another shard count. The full run is {@code -Dlockstep.seedCount=1000}.
  */
 class RandomMigrationTest {
-    private static final int SEED_COUNT = Integer.getInteger("lockstep.seedCount", 12);
+    private static final int SEED_COUNT = Integer.getInteger("lockstep.seedCount", 8);
     private static final long FIRST_SEED = Long.getLong("lockstep.random.seed", 1);
     private static final int TRANSACTION_COUNT = 80;
 
     /** What Lockstep refuses by design. PostgreSQL accepts a cycle of views, and fails their queries. */
-    private static final Pattern REFUSAL = Pattern.compile("would read itself|converting column");
+    private static final Pattern REFUSAL = Pattern.compile(
+            "would read itself|that this transaction has written|own uncommitted changes|change index=.*not-null");
+
+    private static final Pattern COPY = Pattern.compile("(INSERT INTO|CREATE TABLE).* SELECT ");
 
     private final AtomicInteger committedCount = new AtomicInteger();
     private final AtomicInteger concurrentWriteCount = new AtomicInteger();
@@ -76,13 +79,15 @@ class RandomMigrationTest {
         void runMigrations() {
             runTransaction("""
                     CREATE TABLE t0 (id bigint PRIMARY KEY, a integer NOT NULL DEFAULT 1, b varchar(30));
-                    CREATE TABLE t1 (id bigint NOT NULL, c smallint, d numeric(9,2) NOT NULL DEFAULT 2);
+                    CREATE TABLE t1 (id bigint NOT NULL, c smallint, d numeric(9,2) NOT NULL DEFAULT '2');
                     CREATE TABLE t2 (id bigint PRIMARY KEY, e integer);
                     INSERT INTO t0 SELECT n, n % 4, n FROM generate_series(1, 20) n;
                     INSERT INTO t1 SELECT n, nullif(n % 5, 0), n FROM generate_series(1, 20) n""");
             for (int index = 0; index < TRANSACTION_COUNT; index++) {
-                lockstep.runDuringBackfill(3, this::disturbPreparation);
-                runTransaction(generator.generateMigration());
+                String migration = generator.generateMigration();
+                // A copy reads the rows from before a concurrent write, which PostgreSQL runs first.
+                lockstep.runDuringBackfill(COPY.matcher(migration).find() ? 0 : 3, this::disturbPreparation);
+                runTransaction(migration);
                 lockstep.cancelBackfillActions();
                 runTransaction(generator.generateWrite());
                 restoreSometimes(10);

@@ -144,6 +144,14 @@ public abstract sealed class BaseTable permits KeyedTable, KeylessTable {
                 .toArray();
     }
 
+    /** Must precede the changes of the table's creation, whose inserts lack an added column only if they preceded it. */
+    final void useInitialValues(CatalogTable table) {
+        defaults = Stream.concat(
+                        defaults.stream().limit(table.getOriginalColumnCount()),
+                        table.evolution().initialValues().stream())
+                .toList();
+    }
+
     /** Must follow the changes of the timestamp of {@link #setCatalogTable}. */
     final void adoptDefaults(CatalogTable table) {
         defaults = table.defaults();

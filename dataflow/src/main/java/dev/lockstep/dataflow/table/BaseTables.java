@@ -121,6 +121,16 @@ public final class BaseTables {
         }
     }
 
+    /** Must follow {@link #setCatalogs} at the timestamp at which {@code next} replaces {@code previous}. */
+    public void beginCreatedTables(Catalog previous, Catalog next) {
+        for (int tableId : next.listChangedTableIds(previous)) {
+            if (previous.findRelation(tableId) == null && tables.containsKey(tableId)) {
+                getTable(tableId).useInitialValues(next.getTable(tableId));
+                alteredTables.put(tableId, next.getTable(tableId));
+            }
+        }
+    }
+
     public MissedUpdates getMissedUpdates() {
         return missedUpdates;
     }

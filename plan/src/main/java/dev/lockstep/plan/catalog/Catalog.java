@@ -3,6 +3,7 @@ package dev.lockstep.plan.catalog;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
@@ -61,6 +62,9 @@ public final class Catalog {
     private final PersistentMap<Integer, ViewPlacement> plannedPlacements;
     private final Map<String, PhysicalPlan> plansByPool = new ConcurrentHashMap<>();
 
+    /** By relation id, the comments by column number, which starts at 1. That of the relation itself has the number 0. */
+    final PersistentMap<Integer, Map<Integer, String>> comments;
+
     /** Whether this version is stored as one value in format 2, all of which the next version must replace. */
     final boolean isStoredWhole;
 
@@ -108,6 +112,7 @@ public final class Catalog {
         tables = builder.tables;
         users = builder.users;
         connectors = builder.connectors;
+        comments = builder.comments;
         placements = builder.placements;
         plannedPlacements = builder.plannedPlacements;
         physicalPlan = builder.physicalPlan;
@@ -307,6 +312,11 @@ public final class Catalog {
 
     public List<CatalogView> getMaterializedViews() {
         return getViews().stream().filter(CatalogView::materialized).toList();
+    }
+
+    /** See {@link #comments}. */
+    public Map<Integer, String> getComments(int relationId) {
+        return comments.getOrDefault(relationId, Map.of());
     }
 
     public List<CatalogUser> getUsers() {
@@ -529,6 +539,7 @@ public final class Catalog {
         builder.plannedRelations = plannedRelations;
         builder.users = users;
         builder.connectors = connectors;
+        builder.comments = comments;
         builder.placements = placements;
         builder.plannedPlacements = plannedPlacements;
         builder.preparedPlan = preparedPlan;
@@ -561,6 +572,7 @@ public final class Catalog {
         private PersistentMap<String, CatalogConnector> connectors = PersistentMap.createEmpty();
         private PersistentMap<Integer, ViewPlacement> placements = PersistentMap.createEmpty();
         private PersistentMap<Integer, ViewPlacement> plannedPlacements = placements;
+        private PersistentMap<Integer, Map<Integer, String>> comments = PersistentMap.createEmpty();
         private long version;
         private int nextId = 1;
         private PhysicalPlan physicalPlan = PhysicalPlan.EMPTY;
@@ -621,7 +633,9 @@ public final class Catalog {
                     putUser(user.withGrants(grants));
                 }
             }
-            return setPlacement(id, ViewPlacement.DEFAULT).setRelation(id, null);
+            return setPlacement(id, ViewPlacement.DEFAULT)
+                    .setComments(id, Map.of())
+                    .setRelation(id, null);
         }
 
         public Builder setPlacement(int viewId, ViewPlacement placement) {
@@ -629,6 +643,11 @@ public final class Catalog {
                 preparedPlan = null;
             }
             placements = placements.withValue(viewId, placement.equals(ViewPlacement.DEFAULT) ? null : placement);
+            return this;
+        }
+
+        public Builder setComments(int relationId, Map<Integer, String> texts) {
+            comments = comments.withValue(relationId, texts.isEmpty() ? null : ImmutableSortedMap.copyOf(texts));
             return this;
         }
 

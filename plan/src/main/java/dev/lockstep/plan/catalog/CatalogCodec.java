@@ -2,6 +2,7 @@ package dev.lockstep.plan.catalog;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.lockstep.core.ByteReader;
@@ -29,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * header/   table/ID   view/ID   user/NAME   grant/PRIVILEGE/RELATION_ID/USER   connector/NAME   node/ID   group/ID
- * prepared/plan   prepared/expiry   placement/ID   pool/NAME   barrier/
+ * comment/RELATION_ID   prepared/plan   prepared/expiry   placement/ID   pool/NAME   barrier/
  * </pre>
  *
  * <p>The last two are derived, and only the sequencers read them.
@@ -46,6 +47,7 @@ public final class CatalogCodec {
     private static final String CONNECTOR = "connector/";
     private static final String NODE = "node/";
     private static final String GROUP = "group/";
+    private static final String COMMENT = "comment/";
     private static final String PLACEMENT = "placement/";
     private static final String PREPARED_PLAN = "prepared/plan";
     private static final String PREPARED_EXPIRY = "prepared/expiry";
@@ -151,6 +153,16 @@ public final class CatalogCodec {
         for (var change : next.getViewGroups().groupsById.listChangesSince(base.getViewGroups().groupsById)) {
             entries.put(GROUP + change.key(), encodeValue(change.newValue(), ViewGroup::writeTo));
         }
+        for (var change : next.comments.listChangesSince(base.comments)) {
+            entries.put(
+                    COMMENT + change.key(),
+                    encodeValue(
+                            change.newValue(),
+                            (texts, writer) -> writer.writeList(
+                                    texts.entrySet(),
+                                    (text, _) ->
+                                            writer.writeVarint(text.getKey()).writeString(text.getValue()))));
+        }
         collectPreparedPlan(base, next, entries);
         for (var change : next.getPhysicalPlan().listChangesSince(base.getPhysicalPlan())) {
             entries.put(
@@ -231,6 +243,14 @@ public final class CatalogCodec {
         applyRelations(selectEntries(entries, TABLE), CatalogTable::readFrom, next);
         applyRelations(selectEntries(entries, VIEW), CatalogView::readFrom, next);
         applyUsers(base, entries, next);
+        selectEntries(entries, COMMENT)
+                .forEach((id, value) -> next.setComments(
+                        Integer.parseInt(id),
+                        decodeValue(
+                                        value,
+                                        (reader, _) -> ImmutableMap.copyOf(reader.readList(
+                                                _ -> Map.entry(reader.readVarintAsInt(), reader.readString()))))
+                                .orElse(ImmutableMap.of())));
         selectEntries(entries, PLACEMENT)
                 .forEach((id, value) -> next.setPlacement(
                         Integer.parseInt(id),

@@ -94,13 +94,21 @@ public record CatalogTable(
     /** Returns each column's value in a row that has only the first {@code storedCount} columns. */
     public List<Expression> listColumnValues(int storedCount) {
         return IntStream.range(0, columns().size())
-                .mapToObj(index -> {
-                    DataType type = columns().get(index).type();
-                    return index < storedCount
-                            ? new Expression.ColumnReference(index, type)
-                            : Coercions.coerce(getInitialValue(index), type, CoercionContext.ASSIGNMENT);
-                })
+                .mapToObj(index -> getColumnValue(index, storedCount))
                 .toList();
+    }
+
+    public Expression getColumnValue(int index, int storedCount) {
+        DataType type = columns().get(index).type();
+        return index < storedCount
+                ? new Expression.ColumnReference(index, type)
+                : Coercions.coerce(getInitialValue(index), type, CoercionContext.ASSIGNMENT);
+    }
+
+    /** Returns a table with this definition under {@code newId}, whose rows have all columns. */
+    public CatalogTable toNewTable(int newId) {
+        return new CatalogTable(
+                new TableDefinition(newId, name(), columns(), definition.primaryKey()), declaredDefaults, retention);
     }
 
     /** Returns the literal that an added column has in the rows from before its addition. */

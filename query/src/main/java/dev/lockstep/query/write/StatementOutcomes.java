@@ -56,6 +56,9 @@ final class StatementOutcomes implements AutoCloseable {
     private boolean isResolvable = true;
     private boolean hasFailedStatement;
 
+    /** Whether a table has been altered since the last outcomes, so that an earlier statement may violate a new constraint. */
+    private boolean hasNewDefinition;
+
     /** @param openChanges lists the changes that are not in a chunk yet, whose handles are in {@code openPool} */
     StatementOutcomes(
             Backend backend,
@@ -89,10 +92,12 @@ final class StatementOutcomes implements AutoCloseable {
     }
 
     void redefineTable(CatalogTable table) {
-        if (conditionalTables.removeIf(earlier -> earlier.id() == table.id())) {
+        if (conditionalTables.removeIf(earlier -> earlier.id() == table.id())
+                || table.definition().hasPrimaryKey()) {
             conditionalTables.add(table.definition());
         }
         predictor.redefineTable(table);
+        hasNewDefinition = true;
     }
 
     void keepAllChunks() {
@@ -281,12 +286,14 @@ final class StatementOutcomes implements AutoCloseable {
         if (failure != null && failedIndex < completeCount) {
             hasFailedStatement = failedIndex >= reportedCount;
             boolean wasPredictedToSucceed = !hasFailedStatement
+                    && !hasNewDefinition
                     && failedIndex != WriteFailure.COMMIT_INDEX
                     && !uncheckedStatements.get(failedIndex);
             throw (wasPredictedToSucceed ? WriteFailure.forConflict(failure.message()) : failure).toException();
         }
         reportedOffsets.addOffsets(offsets.selectStatements(reportedCount, completeCount));
         reportedCount = completeCount;
+        hasNewDefinition = false;
         openStatements.clear();
     }
 

@@ -6,6 +6,7 @@ import dev.lockstep.change.ChangeKind;
 import dev.lockstep.change.ChangeShape;
 import dev.lockstep.change.RowRule;
 import dev.lockstep.change.ValueChecker;
+import dev.lockstep.core.Batch;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TableDefinition;
@@ -18,10 +19,12 @@ import dev.lockstep.expression.ScalarFunction;
 import dev.lockstep.expression.binding.Calls;
 import dev.lockstep.expression.evaluation.Evaluator;
 import dev.lockstep.plan.catalog.CatalogTable;
+import dev.lockstep.query.RowCursor;
 import dev.lockstep.sql.statement.Statement;
 import dev.lockstep.sql.statement.Statement.Assignment;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +32,7 @@ import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns INSERT, UPDATE, DELETE and TRUNCATE into changes.
@@ -36,6 +40,30 @@ import java.util.stream.IntStream;
  * @param nowTimestamp gives the value of {@code now()}, and may block
  */
 public record WriteTranslator(PendingWrites writes, LongSupplier nowTimestamp) {
+    /** Inserts {@code rows}, which have all columns of {@code table}, and closes them. */
+    public PendingStatement addInsert(
+            TableDefinition table, RowCursor rows, Statement.@Nullable ConflictAction action) {
+        try (rows) {
+            ChangeShape shape = action == null
+                    ? ChangeShape.forInsert(table)
+                    : ChangeShape.forInsertOnConflict(table, createRule(action.assignments(), action.predicate()));
+            ValueChecker[] checkers = new ValueChecker[table.columns().size()];
+            Arrays.setAll(checkers, column -> new ValueChecker(table, column));
+            long[] words = new long[checkers.length];
+            writes.beginStatement(table, "INSERT 0");
+            for (Batch batch; (batch = rows.fetchBatch()) != null; ) {
+                for (int row = 0; row < batch.getRowCount(); row++) {
+                    for (int column = 0; column < words.length; column++) {
+                        words[column] = writes.getPool().importWord(batch.getWord(column, row), rows.getPool());
+                        checkers[column].checkWord(words[column], false, writes.getPool());
+                    }
+                    writes.addChange(shape, words);
+                }
+            }
+            return writes.endStatement();
+        }
+    }
+
     public PendingStatement addInsert(Statement.Insert insert) {
         TableDefinition table = insert.table().definition();
         Statement.ConflictAction action = insert.onConflict();

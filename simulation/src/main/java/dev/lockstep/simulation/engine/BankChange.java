@@ -2,6 +2,8 @@ package dev.lockstep.simulation.engine;
 
 import dev.lockstep.change.ChangeDraft;
 import dev.lockstep.change.ChangeDraft.Role;
+import dev.lockstep.change.ChangeSegmentBuilder;
+import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.simulation.engine.BankState.Account;
 import dev.lockstep.simulation.engine.BankState.Posting;
 import java.time.Instant;
@@ -115,6 +117,11 @@ sealed interface BankChange {
         public void appendTo(Function<String, ChangeDraft> drafts) {
             insertRow(drafts.apply("postings"), posting.accountId(), posting.amount(), posting.time());
         }
+    }
+
+    /** Returns a draft of the columns with which a table was created. */
+    static ChangeDraft createDraft(CatalogTable table, ChangeSegmentBuilder builder) {
+        return new ChangeDraft(table.definition().withLeadingColumns(table.getOriginalColumnCount()), builder);
     }
 
     private static void insertRow(ChangeDraft draft, Object... values) {

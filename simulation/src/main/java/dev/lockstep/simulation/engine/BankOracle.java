@@ -170,7 +170,10 @@ final class BankOracle {
 
     void observeRows(String client, Selection selection, long timestamp, RowMultiset rows) {
         checkAt(timestamp, () -> {
-            RowMultiset expected = selection.evaluateRows(requireNonNull(states.get(timestamp)), timestamp);
+            RowMultiset expected = selection.evaluateRows(
+                    Migrator.selectInput(
+                            requireNonNull(states.get(timestamp)), pools.getCatalog(timestamp), selection.relation()),
+                    timestamp);
             Invariant.FROM_SCRATCH_EQUALITY.check(
                     expected.equals(rows),
                     "%s saw %s at timestamp=%d as %s instead of %s",

@@ -2,7 +2,6 @@ package dev.lockstep.simulation.engine;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.lockstep.change.ChangeDraft;
 import dev.lockstep.change.ChangeSegment;
 import dev.lockstep.change.ChangeSegmentBuilder;
 import dev.lockstep.core.ErrorCode;
@@ -71,8 +70,8 @@ final class BankProducer extends BankClient {
         }
 
         private void appendChanges(List<BankChange> changes) {
-            changes.forEach(change -> change.appendTo(
-                    table -> new ChangeDraft(catalog.getTable(table).definition(), builder)));
+            changes.forEach(
+                    change -> change.appendTo(table -> BankChange.createDraft(catalog.getTable(table), builder)));
         }
 
         private ValidSegment validateSegment(ChangeSegment segment) {

@@ -7,6 +7,7 @@ import dev.lockstep.dataflow.read.ReadRequest;
 import dev.lockstep.gateway.Gateway;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogRelation;
+import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.query.ReadOptions;
 import dev.lockstep.query.RowScan;
 import dev.lockstep.query.Snapshot;
@@ -150,7 +151,9 @@ final class BankReader extends BankClient {
             this.relationId = stored.id();
             this.creationVersion = snapshot.catalog().getCreationVersion(stored.id());
             this.selection = selection;
-            this.columns = stored.columns();
+            this.columns = stored instanceof CatalogTable table
+                    ? table.columns().subList(0, table.getOriginalColumnCount())
+                    : stored.columns();
             this.timestamp = snapshot.timestamp();
             this.listener = listener;
             this.scan = gateway.openScan(

@@ -1,6 +1,5 @@
 package dev.lockstep.simulation.engine;
 
-import dev.lockstep.change.ChangeDraft;
 import dev.lockstep.change.ChangeSegmentBuilder;
 import dev.lockstep.change.ChangeShape;
 import dev.lockstep.change.RowRule;
@@ -64,8 +63,8 @@ record BankStatement(BiConsumer<Catalog, ChangeSegmentBuilder> encoder, ToLongFu
 
     private static BankStatement forChange(long accountId, BankChange change) {
         return new BankStatement(
-                (catalog, builder) -> change.appendTo(
-                        table -> new ChangeDraft(catalog.getTable(table).definition(), builder)),
+                (catalog, builder) ->
+                        change.appendTo(table -> BankChange.createDraft(catalog.getTable(table), builder)),
                 state -> {
                     boolean exists = state.accounts.containsKey(accountId);
                     if (exists && change instanceof BankChange.OpenAccount) {

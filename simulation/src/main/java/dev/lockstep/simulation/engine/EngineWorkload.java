@@ -82,6 +82,11 @@ public final class EngineWorkload implements Workload {
         return pools;
     }
 
+    /** Adds changes of columns and replacements of views. */
+    public void startMigrations() {
+        new Migrator(simulation, engine::pickGateway).start();
+    }
+
     /** Returns the newest timestamp that each gateway has published. */
     public LongStream getPublishedTimestamps() {
         return engine.getPublishedTimestamps();

@@ -73,7 +73,7 @@ final class PoolOracle {
                 .containsAll(getCatalog(timestamp).listPools(viewIds));
     }
 
-    private Catalog getCatalog(long timestamp) {
+    Catalog getCatalog(long timestamp) {
         return requireNonNull(catalogs.floorEntry(timestamp)).getValue();
     }
 }

@@ -59,7 +59,10 @@ public final class SchemaChanger {
 
     /** Commits statements on top of catalog. Only a retryable failure is allowed. */
     public static void runStatements(Simulation simulation, Gateway gateway, Catalog catalog, List<String> statements) {
-        Catalog next = applyStatements(catalog, statements);
+        commitCatalog(simulation, gateway, applyStatements(catalog, statements));
+    }
+
+    static void commitCatalog(Simulation simulation, Gateway gateway, Catalog next) {
         gateway.changeCatalog(next).whenComplete((_, failure) -> {
             if (failure != null) {
                 simulation.schedule(Duration.ZERO, () -> BankClient.checkFailure(failure, List.of()));

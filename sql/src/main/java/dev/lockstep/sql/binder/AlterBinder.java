@@ -22,14 +22,19 @@ import dev.lockstep.sql.query.RowExpressionBinder;
 import dev.lockstep.sql.query.TransactionTime;
 import dev.lockstep.sql.statement.Statement;
 import dev.lockstep.sql.syntax.Alteration;
+import dev.lockstep.sql.syntax.ExpressionSyntax;
 import dev.lockstep.sql.syntax.StatementSyntax.AlterRelation;
 import dev.lockstep.sql.syntax.StatementSyntax.ColumnSyntax;
 import dev.lockstep.sql.syntax.StatementSyntax.DropObjects;
 import dev.lockstep.sql.syntax.StatementSyntax.ObjectKind;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Binds the actions of one ALTER of a table or view. Each yields a catalog version, and they commit together. */
 final class AlterBinder {
@@ -38,6 +43,11 @@ final class AlterBinder {
     private final AlterRelation alter;
     private final List<String> notices = new ArrayList<>();
     private Catalog catalog;
+
+    /** By column index, the new values of the converted columns, for a row as it was before the statement. */
+    private final Map<Integer, Expression> conversions = new HashMap<>();
+
+    private boolean addsPrimaryKey;
 
     AlterBinder(BindingContext context, AccessRequirements access, AlterRelation alter) {
         this.context = context;
@@ -60,7 +70,19 @@ final class AlterBinder {
         return new Statement.ChangeCatalog(
                 "ALTER " + alter.kind().getKeywords(),
                 catalog.getVersion() == context.getCatalog().getVersion() ? null : catalog,
-                notices);
+                notices,
+                addsPrimaryKey || !conversions.isEmpty() ? createRewrite() : null);
+    }
+
+    private Statement.TableRewrite createRewrite() {
+        CatalogTable table = getTable();
+        int storedCount = context.getCatalog().getTable(table.id()).columns().size();
+        return new Statement.TableRewrite(
+                table.id(),
+                IntStream.range(0, table.columns().size())
+                        .mapToObj(index ->
+                                conversions.computeIfAbsent(index, _ -> table.getColumnValue(index, storedCount)))
+                        .toList());
     }
 
     /** As in PostgreSQL, ALTER TABLE also renames a view or its columns. */
@@ -221,14 +243,34 @@ final class AlterBinder {
                     users.getFirst().name());
         }
         if (set.conversion() != null || !isWidening(column.type(), altered.type())) {
-            throw SqlErrors.createUnsupported(
-                    "converting column \"%s\" from %s to %s".formatted(column.name(), column.type(), altered.type()));
+            convertColumn(table, index, altered, set.conversion());
         }
         putTable(table.withColumn(
                 index,
                 altered,
                 new RowExpressionBinder(context)
                         .assignToColumn(table.declaredDefaults().get(index), altered)));
+    }
+
+    private void convertColumn(CatalogTable table, int index, Column altered, @Nullable ExpressionSyntax conversion) {
+        ConnectorBinder.checkUnused(catalog, table, "converting a column of");
+        List<Column> stored = context.getCatalog().getTable(table.id()).columns();
+        if (index >= stored.size() || stored.get(index).isDropped() || conversions.containsKey(index)) {
+            throw SqlErrors.createUnsupported("converting a column that the same statement adds or converts");
+        } else if (table.retention() != null && table.retention().columnIndex() == index) {
+            throw SqlErrors.createUnsupported("converting the retention_column");
+        }
+        RowExpressionBinder binder = new RowExpressionBinder(
+                new BindingContext(catalog, List.of(), context.getZone()), stored, List.of(table.name()));
+        conversions.put(
+                index,
+                TransactionTime.bindNow(
+                        conversion == null
+                                ? binder.assignToColumn(
+                                        new Expression.ColumnReference(
+                                                index, stored.get(index).type()),
+                                        altered)
+                                : binder.bindColumnValue(conversion, altered)));
     }
 
     /** Returns whether each word of {@code from} is the same value of {@code to}. Only a varchar key has an index of its trailing spaces. */
@@ -251,6 +293,7 @@ final class AlterBinder {
     private void addPrimaryKey(CatalogTable table, Alteration.AddPrimaryKey add) {
         ConnectorBinder.checkUnused(catalog, table, "adding a primary key to");
         putTable(TableBinder.addPrimaryKey(table, add.columnNames()));
+        addsPrimaryKey = true;
     }
 
     private void putTable(CatalogTable table) {
@@ -269,7 +312,7 @@ final class AlterBinder {
         return relation.columns().stream().anyMatch(column -> column.name().equals(name));
     }
 
-    private static int getColumnIndex(CatalogRelation relation, String name) {
+    static int getColumnIndex(CatalogRelation relation, String name) {
         return new TableDefinition(relation.id(), relation.name(), relation.columns(), List.of()).getColumnIndex(name);
     }
 

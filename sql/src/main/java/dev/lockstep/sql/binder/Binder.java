@@ -240,12 +240,16 @@ public final class Binder {
             case UpdateSyntax update -> new WriteBinder(context, access).bindUpdate(update);
             case DeleteSyntax delete -> new WriteBinder(context, access).bindDelete(delete);
             case TruncateSyntax truncate -> new WriteBinder(context, access).bindTruncate(truncate);
+            case StatementSyntax.CreateTableAsSyntax create -> {
+                access.requireGrant(Privilege.ADMIN, Grant.ALL_RELATIONS);
+                yield TableBinder.bindTableAs(create, bindSelect(create.query()), context);
+            }
             case SchemaChange change -> new SchemaBinder(context, access).bind(change);
             case AccessChange change -> new UserBinder(context.getCatalog(), access).bind(change);
         };
     }
 
-    private Statement bindSelect(QueryStatement syntax) {
+    private Statement.Select bindSelect(QueryStatement syntax) {
         BoundQuery query = QueryBinder.bind(syntax.query(), context);
         Long asOfTimestamp = new RowExpressionBinder(context).evaluateTimestamp(syntax.asOf(), "AS OF");
         return new Statement.Select(query.plan(), query.getColumns(), query.ordering(), asOfTimestamp);

@@ -10,11 +10,12 @@ import dev.lockstep.plan.logical.LogicalPlan;
 import dev.lockstep.plan.logical.LogicalPlan.ConstantRows;
 import dev.lockstep.plan.logical.LogicalPlan.Filter;
 import dev.lockstep.plan.logical.LogicalPlan.Project;
-import dev.lockstep.sql.SqlErrors;
+import dev.lockstep.plan.logical.LogicalPlans;
 import dev.lockstep.sql.query.BindingContext;
 import dev.lockstep.sql.query.BoundQuery;
 import dev.lockstep.sql.query.QueryBinder;
 import dev.lockstep.sql.query.RowExpressionBinder;
+import dev.lockstep.sql.statement.Statement;
 import dev.lockstep.sql.syntax.ExpressionSyntax;
 import dev.lockstep.sql.syntax.ExpressionSyntax.DefaultMarker;
 import dev.lockstep.sql.syntax.QuerySyntax;
@@ -22,19 +23,26 @@ import dev.lockstep.sql.syntax.QuerySyntax.ValuesSyntax;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/**
- * Computes the rows of one INSERT from VALUES, or from a SELECT that reads no table. A write is not ordered with a read,
- * so an INSERT from a table could not give PostgreSQL's serializable result.
- */
+/** Binds the rows of one INSERT. Those of VALUES and of a simple query over constants are computed at once. */
 final class InsertedRows {
     private final BindingContext context;
     private final RowExpressionBinder binder;
     private final CatalogTable table;
     private final List<Integer> columnIndexes;
     private final boolean namesColumns;
+    private final boolean isOrdered;
 
-    InsertedRows(BindingContext context, CatalogTable table, List<Integer> columnIndexes, boolean namesColumns) {
+    /** @param isOrdered whether the order of the rows decides the outcome, as it does with ON CONFLICT */
+    InsertedRows(
+            BindingContext context,
+            CatalogTable table,
+            List<Integer> columnIndexes,
+            boolean namesColumns,
+            boolean isOrdered) {
+        this.isOrdered = isOrdered;
         this.context = context;
         this.binder = new RowExpressionBinder(context);
         this.table = table;
@@ -42,14 +50,27 @@ final class InsertedRows {
         this.namesColumns = namesColumns;
     }
 
-    /** @param isOrdered whether the order of the rows decides the outcome, as it does with ON CONFLICT */
-    List<List<Expression>> bind(QuerySyntax source, boolean isOrdered) {
+    /** {@code conflictBinder} is called after {@code source} is bound. */
+    Statement bindInsert(QuerySyntax source, Supplier<Statement.@Nullable ConflictAction> conflictBinder) {
         if (source instanceof ValuesSyntax values) {
-
-            return values.rows().stream().map(this::bindValuesRow).toList();
+            return new Statement.Insert(
+                    table, values.rows().stream().map(this::bindValuesRow).toList(), conflictBinder.get());
         }
         BoundQuery query = QueryBinder.bind(source, context);
         checkValueCount(query.names().size());
+        if (LogicalPlans.listNodes(query.plan()).stream()
+                .allMatch(node -> node instanceof ConstantRows || node instanceof Project || node instanceof Filter)) {
+            return new Statement.Insert(table, computeRows(query), conflictBinder.get());
+        }
+        List<Expression> values = fillRow(
+                query.names().size(),
+                (position, column) -> binder.assignToColumn(query.outputs().get(position), column));
+        Statement.Select select =
+                new Statement.Select(query.plan(), query.getColumns(), isOrdered ? query.ordering() : List.of(), null);
+        return new Statement.InsertSelect(table, select.withResult(values, table.columns()), conflictBinder.get());
+    }
+
+    private List<List<Expression>> computeRows(BoundQuery query) {
         List<List<Expression>> rows = new ArrayList<>();
         for (List<Expression> row :
                 ConstantRowSorter.sortRows(evaluateRows(query.plan()), isOrdered ? query.ordering() : List.of())) {
@@ -105,8 +126,7 @@ final class InsertedRows {
                                         evaluate(filter.predicate(), row), "WHERE of an INSERT")
                                 .equals(Expressions.TRUE))
                         .toList();
-            default ->
-                throw SqlErrors.createUnsupported("INSERT from a query over anything but VALUES or generate_series");
+            default -> throw new IllegalArgumentException("plan is not constant: " + plan.getClass());
         };
     }
 

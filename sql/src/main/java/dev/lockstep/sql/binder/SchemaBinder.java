@@ -1,5 +1,6 @@
 package dev.lockstep.sql.binder;
 
+import com.google.common.base.Strings;
 import com.google.common.collect.Maps;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
@@ -11,6 +12,7 @@ import dev.lockstep.plan.catalog.CatalogView;
 import dev.lockstep.plan.catalog.Grant;
 import dev.lockstep.plan.catalog.Privilege;
 import dev.lockstep.sql.SqlErrors;
+import dev.lockstep.sql.SqlLimits;
 import dev.lockstep.sql.query.BindingContext;
 import dev.lockstep.sql.query.BoundQuery;
 import dev.lockstep.sql.query.QueryBinder;
@@ -26,8 +28,10 @@ import dev.lockstep.sql.syntax.StatementSyntax.ObjectKind;
 import dev.lockstep.sql.syntax.StatementSyntax.SchemaChange;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.UnaryOperator;
@@ -35,6 +39,7 @@ import java.util.function.UnaryOperator;
 /** Binds CREATE and ALTER of tables, views, sources and sinks to the next catalog version. */
 final class SchemaBinder {
     private static final String HISTORY_RETENTION = "history_retention";
+    private static final int MAX_COMMENT_LENGTH = 1 << 16;
 
     private final BindingContext context;
     private final Catalog catalog;
@@ -102,6 +107,7 @@ final class SchemaBinder {
                         next -> addView(create, next));
             case StatementSyntax.AlterRelation alter -> new AlterBinder(context, access, alter).bind();
             case AlterOptions alter -> alterOptions(alter);
+            case StatementSyntax.SetComment comment -> setComment(comment);
             case AlterConnector alter -> {
                 access.requireSuperuser();
                 yield createChange(
@@ -217,6 +223,23 @@ final class SchemaBinder {
             ConnectorBinder.recordRetentionChange(catalog, table, next);
         }
         return createChange("ALTER " + alter.kind().getKeywords(), next);
+    }
+
+    private Statement setComment(StatementSyntax.SetComment comment) {
+        String columnName = comment.columnName();
+        String name = comment.relationName();
+        CatalogRelation relation =
+                getRelation(catalog, columnName == null ? comment.kind() : getKind(catalog.getRelation(name)), name);
+        access.requireGrant(Privilege.ADMIN, relation.id());
+        Map<Integer, String> texts = new HashMap<>(catalog.getComments(relation.id()));
+        texts.compute(
+                columnName == null ? 0 : AlterBinder.getColumnIndex(relation, columnName) + 1,
+                (_, _) -> Strings.emptyToNull(comment.text()));
+        SqlLimits.checkLimit(
+                "total length of a relation's comments",
+                texts.values().stream().mapToInt(String::length).sum(),
+                MAX_COMMENT_LENGTH);
+        return createChange("COMMENT", catalog.buildNextVersion().setComments(relation.id(), texts));
     }
 
     private Statement createConnector(CreateConnector create) {

@@ -22,15 +22,20 @@ import dev.lockstep.sql.SqlLimits;
 import dev.lockstep.sql.query.BindingContext;
 import dev.lockstep.sql.query.RowExpressionBinder;
 import dev.lockstep.sql.query.TypeNames;
+import dev.lockstep.sql.statement.Statement;
 import dev.lockstep.sql.syntax.ExpressionSyntax;
 import dev.lockstep.sql.syntax.ExpressionSyntax.NullConstant;
+import dev.lockstep.sql.syntax.ExpressionSyntax.TypeName;
+import dev.lockstep.sql.syntax.StatementSyntax;
 import dev.lockstep.sql.syntax.StatementSyntax.ColumnSyntax;
 import dev.lockstep.sql.syntax.StatementSyntax.CreateTable;
+import dev.lockstep.sql.system.PostgresType;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Binds a table's columns, primary key, defaults and retention. */
@@ -68,6 +73,44 @@ final class TableBinder {
         return table.withRetention(retention);
     }
 
+    static Statement bindTableAs(
+            StatementSyntax.CreateTableAsSyntax create, Statement.Select query, BindingContext context) {
+        List<String> names = create.columnNames();
+        if (names.size() > query.columns().size()) {
+            throw new LockstepException(ErrorCode.SYNTAX_ERROR, "too many column names were specified");
+        }
+        List<ColumnSyntax> syntaxes = new ArrayList<>();
+        List<Column> columns = new ArrayList<>();
+        List<Expression> values = new ArrayList<>();
+        for (int index = 0; index < query.columns().size(); index++) {
+            Column output = query.columns().get(index);
+            syntaxes.add(new ColumnSyntax(
+                    index < names.size() ? names.get(index) : output.name(), toTypeName(output.type()), false, null));
+            columns.add(bindColumn(syntaxes.getLast(), false));
+            values.add(new RowExpressionBinder(context)
+                    .assignToColumn(new Expression.ColumnReference(index, output.type()), columns.getLast()));
+        }
+        if (columns.isEmpty()) {
+            throw SqlErrors.createUnsupported("a table without columns");
+        }
+        return new Statement.CreateTableAs(
+                new CreateTable(create.name(), create.ifNotExists(), syntaxes, List.of(), create.options()),
+                query.withResult(values, columns),
+                create.withData());
+    }
+
+    /** A computed numeric has a scale but no precision, and becomes a column without either. */
+    private static TypeName toTypeName(DataType type) {
+        if (type.derived() != null) {
+            throw SqlErrors.createUnsupported("a table column of type " + type);
+        }
+        return new TypeName(
+                PostgresType.forDataType(type).getCatalogName(),
+                Stream.of(type.precision(), type.scale())
+                        .takeWhile(modifier -> modifier != DataType.UNSPECIFIED)
+                        .toList());
+    }
+
     static CatalogTable addPrimaryKey(CatalogTable table, List<String> keyNames) {
         if (!table.definition().primaryKey().isEmpty()) {
             throw LockstepException.format(
@@ -83,7 +126,8 @@ final class TableBinder {
         return new CatalogTable(
                 new TableDefinition(table.id(), table.name(), columns, key),
                 table.declaredDefaults(),
-                table.retention());
+                table.retention(),
+                table.evolution());
     }
 
     /** Takes the retention options; one that is absent keeps its value in {@code current}. The zone goes with the column. */

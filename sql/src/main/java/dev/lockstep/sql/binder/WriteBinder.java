@@ -24,6 +24,7 @@ import dev.lockstep.sql.syntax.StatementSyntax.UpdateSyntax;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Binds INSERT, UPDATE, DELETE, TRUNCATE and COPY FROM. Their expressions see only the row that they change. */
@@ -57,20 +58,18 @@ final class WriteBinder {
 
     Statement bindInsert(InsertSyntax insert) {
         CatalogTable table = getWritableTable(insert.table().name());
-        List<List<Expression>> rows = insert.source() == null
-                ? List.of(table.defaults())
+        ConflictSyntax conflict = insert.conflict();
+        Supplier<Statement.@Nullable ConflictAction> conflictBinder = () ->
+                conflict == null ? null : bindConflict(table, insert.table().alias(), conflict);
+        return insert.source() == null
+                ? new Statement.Insert(table, List.of(table.defaults()), conflictBinder.get())
                 : new InsertedRows(
                                 context,
                                 table,
                                 resolveColumns(table, insert.columnNames()),
-                                !insert.columnNames().isEmpty())
-                        .bind(insert.source(), insert.conflict() != null);
-        return new Statement.Insert(
-                table,
-                rows,
-                insert.conflict() == null
-                        ? null
-                        : bindConflict(table, insert.table().alias(), insert.conflict()));
+                                !insert.columnNames().isEmpty(),
+                                conflict != null)
+                        .bindInsert(insert.source(), conflictBinder);
     }
 
     Statement bindUpdate(UpdateSyntax update) {

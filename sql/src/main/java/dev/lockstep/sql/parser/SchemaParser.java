@@ -18,6 +18,7 @@ import dev.lockstep.sql.syntax.StatementSyntax.ObjectKind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Parses CREATE, ALTER and DROP of tables, views, sources and sinks, each after its first keyword. */
 final class SchemaParser {
@@ -68,6 +69,25 @@ final class SchemaParser {
         tokens.refuse("WITH NO DATA", "with", "no", "data");
         tokens.accept("with", "data");
         return new StatementSyntax.RefreshView(name);
+    }
+
+    StatementSyntax parseComment() {
+        tokens.expect("on");
+        boolean isColumn = tokens.accept("column");
+        ObjectKind kind = isColumn ? ObjectKind.TABLE : parseObjectKind("COMMENT ON");
+        if (kind == ObjectKind.SOURCE || kind == ObjectKind.SINK) {
+            throw SqlErrors.createUnsupported("COMMENT ON " + kind.getKeywords());
+        }
+        String name =
+                isColumn && !tokens.peek(3).matches(".") ? tokens.expectIdentifier() : tokens.expectRelationName();
+        String columnName = null;
+        if (isColumn) {
+            tokens.expect(".");
+            columnName = tokens.expectLabel();
+        }
+        tokens.expect("is");
+        return new StatementSyntax.SetComment(
+                kind, name, columnName, tokens.accept("null") ? "" : tokens.expectString());
     }
 
     StatementSyntax parseAlter() {
@@ -122,7 +142,9 @@ final class SchemaParser {
     private StatementSyntax parseCreateTable() {
         boolean ifNotExists = tokens.accept("if", "not", "exists");
         String name = tokens.expectRelationName();
-        tokens.refuse("CREATE TABLE AS", "as");
+        if (!tokens.isAt("(") || tokens.peek(2).matchesAny(Set.of(",", ")"))) {
+            return parseCreateTableAs(name, ifNotExists);
+        }
         List<ColumnSyntax> columns = new ArrayList<>();
         List<String> primaryKey = new ArrayList<>();
         tokens.expect("(");
@@ -137,6 +159,20 @@ final class SchemaParser {
         tokens.expect(")");
         tokens.refuse("PARTITION BY on a table", "partition", "by");
         return new CreateTable(name, ifNotExists, columns, primaryKey, OptionParser.parseWithOptions(tokens));
+    }
+
+    private StatementSyntax parseCreateTableAs(String name, boolean ifNotExists) {
+        List<String> columnNames = tokens.parseOptionalIdentifiers();
+        Map<String, String> options = OptionParser.parseWithOptions(tokens);
+        tokens.expect("as");
+        StatementSyntax.QueryStatement query = queries.parseQueryStatement();
+        return new StatementSyntax.CreateTableAsSyntax(
+                name,
+                ifNotExists,
+                columnNames,
+                options,
+                query,
+                tokens.accept("with", "data") || !tokens.accept("with", "no", "data"));
     }
 
     ColumnSyntax parseColumn(List<String> primaryKey) {

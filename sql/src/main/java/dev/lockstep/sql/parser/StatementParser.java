@@ -5,7 +5,6 @@ import dev.lockstep.sql.SqlErrors;
 import dev.lockstep.sql.parser.Token.Kind;
 import dev.lockstep.sql.statement.Statement;
 import dev.lockstep.sql.syntax.ExpressionSyntax;
-import dev.lockstep.sql.syntax.QuerySyntax;
 import dev.lockstep.sql.syntax.StatementSyntax;
 import dev.lockstep.sql.syntax.StatementSyntax.CopyFromSyntax;
 import dev.lockstep.sql.syntax.StatementSyntax.CopyToSyntax;
@@ -25,7 +24,7 @@ import java.util.Set;
 /** Dispatches on a statement's first keyword, and parses the statements that wrap a query or a subscription. */
 final class StatementParser {
     private static final Set<String> UNSUPPORTED_COMMANDS = Keywords.splitWords("""
-            call checkpoint cluster comment do execute import listen load merge move notify prepare reassign
+            call checkpoint cluster do execute import listen load merge move notify prepare reassign
             reindex security""");
     private static final Set<String> LEGACY_COPY_OPTIONS = Set.of("delimiter", "null", "quote", "escape", "encoding");
 
@@ -56,6 +55,7 @@ final class StatementParser {
             case "explain" -> parseExplain();
             case "analyze", "vacuum" ->
                 skipStatement(Ascii.toUpperCase(keyword), "the engine needs no maintenance or statistics");
+            case "comment" -> new SchemaParser(tokens, queries).parseComment();
             case "refresh" -> new SchemaParser(tokens, queries).parseRefresh();
             default -> parseSessionCommand(keyword, first);
         };
@@ -104,9 +104,7 @@ final class StatementParser {
         if (tokens.accept("subscribe")) {
             return parseSubscribe();
         }
-        QuerySyntax query = queries.parseQuery();
-        return new QueryStatement(
-                query, tokens.accept("as", "of") ? queries.getExpressionParser().parseExpression() : null);
+        return queries.parseQueryStatement();
     }
 
     private StatementSyntax parseSubscribe() {

@@ -13,6 +13,7 @@ import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.plan.catalog.CatalogView;
 import dev.lockstep.plan.logical.LogicalPlan;
 import dev.lockstep.plan.logical.SortKey;
+import dev.lockstep.sql.syntax.StatementSyntax;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.ArrayList;
@@ -40,6 +41,22 @@ public sealed interface Statement {
             List<Column> columns,
             List<SortKey> ordering,
             @Nullable Long asOfTimestamp) implements Statement {
+        /** Returns a query with the same rows and order, whose result is {@code values} over the columns of {@code plan}. */
+        public Select withResult(List<Expression> values, List<Column> newColumns) {
+            List<Expression> expressions = new ArrayList<>(values);
+            List<SortKey> newOrdering = new ArrayList<>();
+            for (SortKey key : ordering) {
+                newOrdering.add(
+                        key.mapExpression(column -> new Expression.ColumnReference(expressions.size(), column.type())));
+                expressions.add(key.expression());
+            }
+            return new Select(new LogicalPlan.Project(plan, expressions), newColumns, newOrdering, asOfTimestamp);
+        }
+
+        public Select withPlan(LogicalPlan newPlan) {
+            return new Select(newPlan, columns, ordering, asOfTimestamp);
+        }
+
         @Override
         public List<Column> getResultColumns() {
             return columns;
@@ -63,6 +80,20 @@ public sealed interface Statement {
             CatalogTable table,
             List<List<Expression>> rows,
             @Nullable ConflictAction onConflict) implements Statement {}
+
+    /** Inserts the result of {@code query}, which has a value of the right type for every column of the table. */
+    record InsertSelect(
+            CatalogTable table, Select query, @Nullable ConflictAction onConflict) implements Statement {}
+
+    /** CREATE TABLE AS. {@code query} has the columns of {@code definition}. */
+    record CreateTableAs(StatementSyntax.CreateTable definition, Select query, boolean withData) implements Statement {}
+
+    /**
+     * The new rows of a table whose primary key or column types an ALTER TABLE has changed.
+     *
+     * @param values for each column, its value for a row of the earlier definition
+     */
+    record TableRewrite(int tableId, List<Expression> values) {}
 
     /**
      * The primary keys that a predicate names. No row with another key satisfies it, unless {@code omitsPaddedKeys}.
@@ -161,8 +192,17 @@ public sealed interface Statement {
      *
      * @param catalog the next version, still with the previous physical plan; null if there is nothing to change
      * @param notices messages for the client, such as the objects that IF EXISTS skipped
+     * @param rewrite if present, the table in {@code catalog} does not fit its stored rows
      */
-    record ChangeCatalog(String commandTag, @Nullable Catalog catalog, List<String> notices) implements Statement {}
+    record ChangeCatalog(
+            String commandTag,
+            @Nullable Catalog catalog,
+            List<String> notices,
+            @Nullable TableRewrite rewrite) implements Statement {
+        public ChangeCatalog(String commandTag, @Nullable Catalog catalog, List<String> notices) {
+            this(commandTag, catalog, notices, null);
+        }
+    }
 
     /** BEGIN; {@code modes} set {@code transaction_isolation} and {@code transaction_read_only}. */
     record Begin(List<SetVariable> modes) implements Statement {}

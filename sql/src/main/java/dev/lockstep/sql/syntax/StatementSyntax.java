@@ -97,6 +97,15 @@ public sealed interface StatementSyntax {
             Map<String, String> options)
             implements SchemaChange {}
 
+    record CreateTableAsSyntax(
+            String name,
+            boolean ifNotExists,
+            List<String> columnNames,
+            Map<String, String> options,
+            QueryStatement query,
+            boolean withData)
+            implements StatementSyntax {}
+
     record CreateView(
             String name,
             boolean materialized,
@@ -114,6 +123,10 @@ public sealed interface StatementSyntax {
 
     record AlterRelation(ObjectKind kind, String name, boolean ifExists, List<Alteration> alterations)
             implements SchemaChange {}
+
+    /** COMMENT ON a relation of {@code kind}, or on {@code columnName} of any relation. An empty {@code text} removes the comment. */
+    record SetComment(
+            ObjectKind kind, String relationName, @Nullable String columnName, String text) implements SchemaChange {}
 
     /** REFRESH MATERIALIZED VIEW. */
     record RefreshView(String name) implements SchemaChange {

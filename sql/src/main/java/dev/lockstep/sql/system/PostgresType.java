@@ -118,7 +118,7 @@ public enum PostgresType {
     }
 
     /** Returns {@code typname}. */
-    String getCatalogName() {
+    public String getCatalogName() {
         return Ascii.toLowerCase(name().replaceFirst("(.*)_ARRAY", "_$1"));
     }
 

@@ -210,12 +210,32 @@ final class SystemTables {
                         DEPENDENCY_FIELDS,
                         catalog.getViews().stream()
                                 .flatMap(view -> view.dependencyIds().stream().map(id -> Map.entry(view.id(), id))));
+            case "lockstep.comments" -> createCommentTable(catalog);
             case "lockstep.settings" -> createTable(SETTING_FIELDS, SessionVariables.getValues().entrySet().stream());
             case "lockstep.pools" -> createTable(listPoolFields(catalog), LiveTables.getSource().fetchPools().stream());
             case "lockstep.users" -> createTable(USER_FIELDS, catalog.getUsers().stream());
             case "lockstep.types" -> createTable(TYPE_FIELDS, Arrays.stream(PostgresType.values()));
             default -> null;
         };
+    }
+
+    /** The comment of a relation itself has the column index -1. */
+    private static BoundQuery createCommentTable(Catalog catalog) {
+        List<Field<Attribute>> fields = List.of(
+                new Field<>("relation_oid", DataType.INTEGER, attribute -> getOid(attribute.relation())),
+                new Field<>("ordinal", DataType.INTEGER, attribute -> attribute.index() + 1),
+                new Field<>(
+                        "description",
+                        DataType.TEXT,
+                        attribute ->
+                                catalog.getComments(attribute.relation().id()).get(attribute.index() + 1)));
+        return createTable(
+                fields,
+                catalog.getRelations().stream()
+                        .flatMap(relation -> catalog.getComments(relation.id()).keySet().stream()
+                                .map(ordinal -> new Attribute(relation, ordinal - 1)))
+                        .filter(attribute ->
+                                attribute.index() < 0 || !attribute.getColumn().isDropped()));
     }
 
     private static <T> BoundQuery createTable(List<Field<T>> fields, Stream<T> objects) {

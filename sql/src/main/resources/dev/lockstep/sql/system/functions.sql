@@ -145,14 +145,16 @@ CREATE FUNCTION pg_get_indexdef(key_oid oid, column_number int4, is_pretty bool)
     WHEN 0 THEN pg_get_indexdef(key_oid)
     ELSE (SELECT min(quote_ident(attname)) FROM pg_catalog.pg_attribute WHERE attrelid = key_oid AND attnum = column_number) END;
 
+CREATE FUNCTION col_description(object_oid oid, column_number int4) RETURN (
+    SELECT min(description) FROM lockstep.comments WHERE relation_oid = object_oid AND ordinal = column_number);
+CREATE FUNCTION obj_description(object_oid oid) RETURN col_description(object_oid, 0);
 CREATE FUNCTION obj_description(object_oid oid, catalog_name text)
-RETURN CASE WHEN object_oid = 2200 AND catalog_name = 'pg_namespace' THEN 'standard public schema' END;
+RETURN CASE WHEN object_oid = 2200 AND catalog_name = 'pg_namespace' THEN 'standard public schema'
+    WHEN catalog_name = 'pg_class' THEN col_description(object_oid, 0) END;
 
 -- Lockstep has no other comments, sizes of single relations, advisory locks, functions, rules, sequences or statistics objects.
 
-CREATE FUNCTION obj_description(object_oid oid) RETURN NULL::text;
 CREATE FUNCTION shobj_description(object_oid oid, catalog_name text) RETURN NULL::text;
-CREATE FUNCTION col_description(relation_oid oid, column_number int4) RETURN NULL::text;
 CREATE FUNCTION pg_table_size(relation regclass) RETURN NULL::int8;
 CREATE FUNCTION pg_relation_size(relation regclass) RETURN NULL::int8;
 CREATE FUNCTION pg_total_relation_size(relation regclass) RETURN NULL::int8;

@@ -25,7 +25,8 @@ UNION ALL SELECT 6171::oid, 'pg_database_owner', false, true, false, false, fals
 
 -- pg_dump omits the schema public only if it has the default owner, privileges and comment.
 CREATE VIEW pg_catalog.pg_description AS
-SELECT 2200::oid AS objoid, 2615::oid AS classoid, 0 AS objsubid, 'standard public schema' AS description;
+SELECT 2200::oid AS objoid, 2615::oid AS classoid, 0 AS objsubid, 'standard public schema' AS description
+UNION ALL SELECT relation_oid::oid, 1259::oid, ordinal, description FROM lockstep.comments;
 
 CREATE VIEW pg_catalog.pg_user AS
 SELECT rolname AS usename, oid AS usesysid, rolcreatedb AS usecreatedb, rolsuper AS usesuper

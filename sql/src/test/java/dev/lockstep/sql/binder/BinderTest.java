@@ -53,7 +53,7 @@ class BinderTest {
             INSERT INTO accounts VALUES (1, 'too long', 0) => STRING_TOO_LONG
             INSERT INTO accounts VALUES (1, 'a', 1e10) => NUMERIC_OUT_OF_RANGE
             INSERT INTO accounts (id, id) VALUES (1, 1) => DUPLICATE_COLUMN
-            INSERT INTO accounts SELECT * FROM accounts => FEATURE_NOT_SUPPORTED
+            INSERT INTO accounts SELECT *, 1 FROM accounts => SYNTAX_ERROR
             INSERT INTO accounts VALUES (1) ON CONFLICT (owner) DO NOTHING => INVALID_COLUMN_REFERENCE
             UPDATE accounts SET id = id + 1 => FEATURE_NOT_SUPPORTED
             DELETE FROM accounts WHERE id IN (SELECT 1) => FEATURE_NOT_SUPPORTED
