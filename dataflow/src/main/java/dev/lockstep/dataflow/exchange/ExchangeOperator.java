@@ -1,5 +1,6 @@
 package dev.lockstep.dataflow.exchange;
 
+import dev.lockstep.dataflow.runtime.UpdateBatch;
 import com.google.common.primitives.Ints;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.ColumnCodec;
@@ -75,6 +76,15 @@ public final class ExchangeOperator extends StreamOperator {
                 finishSending();
             }
             unsentRows.appendRows(rows, 0, rows.getRowCount());
+        }
+    }
+
+    @Override
+    protected void acceptUpdates(int inputIndex, UpdateBatch updates) {
+        if (shardCount == 1) {
+            emitUpdates(updates);
+        } else {
+            super.acceptUpdates(inputIndex, updates);
         }
     }
 

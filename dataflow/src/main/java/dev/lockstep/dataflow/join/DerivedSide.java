@@ -1,5 +1,7 @@
 package dev.lockstep.dataflow.join;
 
+import dev.lockstep.dataflow.runtime.Scratch;
+import dev.lockstep.dataflow.runtime.UpdateBatch;
 import dev.lockstep.core.Batch;
 import dev.lockstep.dataflow.operator.CombineOperator;
 import dev.lockstep.dataflow.runtime.StreamOperator;
@@ -26,4 +28,7 @@ abstract class DerivedSide implements StoredSide {
 
     @Override
     public final void addRows(Batch delta, long @Nullable [] counters) {}
+
+    @Override
+    public final void addUpdates(UpdateBatch updates, Scratch scratch) {}
 }

@@ -1,5 +1,6 @@
 package dev.lockstep.dataflow.join;
 
+import dev.lockstep.dataflow.runtime.UpdateBatch;
 import dev.lockstep.core.Batch;
 import dev.lockstep.dataflow.runtime.Arrangement;
 import dev.lockstep.dataflow.runtime.Batches;
@@ -12,6 +13,11 @@ record IndexedSide(Arrangement rows, Scratch scratch) implements StoredSide {
     @Override
     public void addRows(Batch delta, long @Nullable [] counters) {
         rows.addRows(delta, counters);
+    }
+
+    @Override
+    public void addUpdates(UpdateBatch updates, Scratch unused) {
+        rows.addUpdates(updates);
     }
 
     @Override

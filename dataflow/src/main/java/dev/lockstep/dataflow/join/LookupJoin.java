@@ -1,5 +1,6 @@
 package dev.lockstep.dataflow.join;
 
+import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Ints;
@@ -135,25 +136,36 @@ public final class LookupJoin extends JoinOperator {
         }
     }
 
-    /** An inner join that stores no left rows looks up an update's unchanged key once. */
+    /** Without predicates, an update's unchanged key is looked up once. */
     @Override
     protected void acceptUpdates(int inputIndex, UpdateBatch input) {
         if (inputIndex != LEFT_INPUT || input.containsError(leftKeys)) {
             super.acceptUpdates(inputIndex, input);
         } else if (leftDelta != null) {
             leftDelta.addUpdates(input);
-        } else if (left instanceof DerivedSide && kind == JoinKind.INNER && !hasResidual()) {
-            joinLeftUpdates(input.removeKeyChanges(leftKeys, scratch, moved -> super.acceptUpdates(inputIndex, moved)));
+        } else if (left instanceof DerivedSide) {
+ joinLeftUpdates(input);
         } else {
             super.acceptUpdates(inputIndex, input);
         }
     }
 
-    private void joinLeftUpdates(UpdateBatch updates) {
+    private void joinLeftUpdates(UpdateBatch input) {
+        Consumer<UpdateBatch> rowJoiner = chunk -> chunk.forEachChunk(scratch, this::joinLeftChunk);
+        if (kind == JoinKind.ANTI || hasResidual() || emitsComparisons()) {
+            rowJoiner.accept(input);
+            return;
+        }
+        UpdateBatch updates = input.removeKeyChanges(leftKeys, scratch, rowJoiner);
+        left.addUpdates(updates, scratch);
         long[][] rightColumns = scratch.allocateColumns(rightCount);
         int[] matches = scratch.allocateIndexes();
         int matchCount = readRightRows(updates.getNewRows(), rightColumns, matches);
-        emitPairUpdates(updates.appendColumns(rightColumns), matches, matchCount);
+        boolean keepsAll = kind == JoinKind.LEFT;
+        emitPairUpdates(
+                updates.appendColumns(rightColumns),
+                keepsAll ? selectAll(updates.count()) : matches,
+                keepsAll ? updates.count() : matchCount);
     }
 
     /** Makes the changes of each key of a small table adjacent, so that several updates of one row cancel into one fan-out. */
@@ -190,7 +202,7 @@ public final class LookupJoin extends JoinOperator {
     @Override
     protected void flush() {
         if (leftDelta != null && !leftDelta.isEmpty()) {
-            leftDelta.drain(this::joinLeftChunk);
+            leftDelta.drain(this::joinLeftUpdates, this::joinLeftChunk);
         }
     }
 
@@ -256,8 +268,7 @@ public final class LookupJoin extends JoinOperator {
 
     /** If the left rows have weight 1 and every pair matches, a right update reads each of them once and yields updates. */
     private void joinRightDelta(Batch rows) {
-        if (kind != JoinKind.INNER
-                || hasResidual()
+        if (!emitsPairs() || hasResidual()
                 || emitsComparisons()
                 || measureCount > 0
                 || context.getInputShape(0).uniqueKey() == null) {

@@ -1,5 +1,7 @@
 package dev.lockstep.dataflow.join;
 
+import dev.lockstep.dataflow.runtime.Scratch;
+import dev.lockstep.dataflow.runtime.UpdateBatch;
 import dev.lockstep.core.Batch;
 import dev.lockstep.dataflow.runtime.Arrangement;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +15,11 @@ interface StoredSide {
 
     /** Adds a chunk; {@code counters} is for a side whose {@link Arrangement} has a counter. */
     void addRows(Batch delta, long @Nullable [] counters);
+
+    /** Like {@link #addRows}, for updates of a side without counters. */
+    default void addUpdates(UpdateBatch updates, Scratch scratch) {
+        updates.forEachChunk(scratch, rows -> addRows(rows, null));
+    }
 
     /**
      * Passes the pairs of a stored row and a probe with equal keys to {@code consumer}. Where it can, it pairs consecutive
