@@ -53,6 +53,8 @@ public final class TemporalFilterOperator extends StreamOperator {
     /** The size of this step's rows that cross soon, values included. */
     private long logStepBytes;
 
+ private int expectedLogRowCount;
+
     /**
      * @param allowsLog whether the input may be on any shard, and has the same unconsolidated rows on all replicas. They must agree on
      *     which steps are too large for the log, because either may write the next incremental checkpoint.
@@ -111,7 +113,8 @@ public final class TemporalFilterOperator extends StreamOperator {
             emitDueRows();
         }
         if (!logRows.isEmpty()) {
-            log.storeStep(logRows);
+            expectedLogRowCount = logRows.getRowCount() * 9 / 8;
+ log.storeStep(logRows);
             discardLogRows();
         }
         logStepBytes = 0;
@@ -204,7 +207,8 @@ public final class TemporalFilterOperator extends StreamOperator {
         logStepBytes += rows.getSizeBytes(pool);
         if (logStepBytes <= MAX_LOG_STEP_BYTES) {
             long oldCapacityBytes = logRows.getCapacityBytes();
-            logRows.appendAll(rows);
+            logRows.ensureCapacity(expectedLogRowCount);
+ logRows.appendAll(rows);
             logCharge.addBytes(logRows.getCapacityBytes() - oldCapacityBytes);
         } else {
             scratch.forEachChunk(logRows, pendingRows::addRows);

@@ -1,5 +1,6 @@
 package dev.lockstep.dataflow.runtime;
 
+import java.util.stream.LongStream;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.Handles;
 import dev.lockstep.core.TypeKind;
@@ -24,6 +25,13 @@ import org.jspecify.annotations.Nullable;
 public record VectorFunction(Operation operation, List<VectorFunction> operands, long argument) {
     /** Each operand takes a scratch column. */
     private static final int MAX_OPERAND_COUNT = 16;
+
+ private static final long[] NULLS = LongStream.generate(() -> Words.NULL).limit(Scratch.CHUNK_ROWS).toArray();
+
+    public VectorFunction {
+        // With one class of list, the calls on it are inlined.
+        operands = new ArrayList<>(operands);
+    }
 
     /** The argument is the index of a COLUMN and the word of a CONSTANT. */
     public enum Operation {
@@ -113,6 +121,9 @@ public record VectorFunction(Operation operation, List<VectorFunction> operands,
             return rows.getColumn((int) argument);
         }
         int count = rows.getRowCount();
+        if (operation == Operation.CONSTANT && (argument == 0 || argument == Words.NULL)) {
+            return argument == 0 ? Sums.ZEROS : NULLS;
+        }
         long[] results = scratch.allocateColumn();
         long mark = scratch.getMark();
         long[][] inputs = new long[operands.size()][];
