@@ -20,6 +20,21 @@ public final class KeyHash {
         return (int) (((sum ^ (sum >>> Integer.SIZE)) * MULTIPLIER) >>> Integer.SIZE);
     }
 
+    /** Sets the first {@code count} hashes from the leading columns, in loops that vectorize; {@code sums} is scratch space. */
+    public static void hashColumns(long[][] columns, int keyCount, int count, long[] sums, int[] hashes) {
+        Arrays.fill(sums, 0, count, 0);
+        for (int column = 0; column < keyCount; column++) {
+            long[] words = columns[column];
+            long multiplier = getMultiplier(column);
+            for (int row = 0; row < count; row++) {
+                sums[row] += words[row] * multiplier;
+            }
+        }
+        for (int row = 0; row < count; row++) {
+            hashes[row] = finishHash(sums[row]);
+        }
+    }
+
     /** Returns the source of a key's hash, given a format that prints the word of a column. */
     static String formatHash(String wordFormat, int keyCount) {
         return IntStream.range(0, keyCount)

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Chunks pass through dozens of accumulators in turn, and together their hash tables would not fit the cache. So an accumulator only
  * appends its input, and sums it in place when it is drained or has grown severalfold. Beyond {@link #MAX_KEY_COUNT} keys it uses
  * {@link OverflowPartitions}, and beyond {@link #MAX_UPDATE_COUNT} updates {@link PackedUpdates}.
+ *
+ * <p>If the last timestamp had few keys for its rows, the rows are first summed in a {@link KeyTable} as they arrive.
  */
 public final class RowAccumulator {
     private static final int MIN_ROW_LIMIT = 4096;
@@ -24,13 +26,20 @@ public final class RowAccumulator {
     private static final int MAX_KEY_COUNT = 380_000;
     private static final int MAX_UPDATE_COUNT = 1 << 18;
 
+    private static final int MAX_TABLE_KEY_COUNT = 30_000;
+    private static final int MIN_TABLE_ROWS_PER_KEY = 3;
+
     private final int keyCount;
     private final int width;
-    private final Scratch scratch;
+    private final ValuePool pool;
+ private final Scratch scratch;
     private final LongBinaryOperator measureAdder;
 
     /** The keys, the measures and the weight. Keys stay in order, so the two rows of an update stay adjacent. */
     private final RowBuffer rows;
+
+ /** Has the columns of {@link #rows}. */
+ private final KeyTable table;
 
     private final Consumer<Batch> appender = this::appendOrOverflow;
     private @Nullable UpdateBuffer updates;
@@ -42,11 +51,15 @@ public final class RowAccumulator {
     private int summedCount;
 
     private int drainedKeyCount;
+ private long addedRowCount;
+ private boolean usesTable;
 
     public RowAccumulator(int keyCount, int measureCount, ValuePool pool, Scratch scratch) {
         this.keyCount = keyCount;
         this.width = keyCount + measureCount;
-        this.scratch = scratch;
+        this.pool = pool;
+ this.scratch = scratch;
+ table = new KeyTable(keyCount, measureCount + 1, scratch);
         measureAdder = (left, right) -> Measures.add(left, right, pool);
         rows = new RowBuffer(width + 1, scratch);
         partitionColumns = Batches.listRange(0, keyCount);
@@ -59,8 +72,7 @@ public final class RowAccumulator {
     }
 
     public boolean isEmpty() {
-        return rows.getRowCount() == 0
-                && overflow == null
+        return rows.getRowCount() == 0 && table.getSize() == 0 && overflow == null
                 && (packedUpdates == null || packedUpdates.isEmpty())
                 && (updates == null || updates.getUpdateCount() == 0);
     }
@@ -72,7 +84,10 @@ public final class RowAccumulator {
 
     /** Adds a chunk whose columns are the keys followed by the measures. */
     public void addRows(Batch chunk) {
-        if (updates == null || overflow != null) {
+ addedRowCount += chunk.getRowCount();
+ if (usesTable) {
+ addToTable(chunk);
+ } else if (updates == null || overflow != null) {
             appendOrOverflow(chunk);
         } else {
             addUpdates(UpdateBatch.extractUpdates(chunk, scratch, appender));
@@ -98,8 +113,9 @@ public final class RowAccumulator {
     public boolean tryVisitWords(LongConsumer visitor) {
         if (overflow != null || updates != null) {
             return false;
-        }
-        sumRows();
+ }
+ moveTableRows();
+ sumRows();
         for (int column = 0; column < width; column++) {
             Arrays.stream(rows.getColumns()[column], 0, rows.getRowCount()).forEach(visitor);
         }
@@ -113,7 +129,8 @@ public final class RowAccumulator {
 
     /** Like {@link #drain(Consumer)}, but first passes the updates that needed no summing to {@code updateConsumer}. */
     public void drain(Consumer<UpdateBatch> updateConsumer, Consumer<Batch> consumer) {
-        if (updates != null) {
+ moveTableRows();
+ if (updates != null) {
             drainUpdates(updates, updateConsumer);
         }
         OverflowPartitions partitions = overflow;
@@ -123,6 +140,42 @@ public final class RowAccumulator {
         } else {
             drainRows(partitions::addRows);
             partitions.drain(this::appendRows, () -> drainRows(consumer));
+        }
+        if (addedRowCount > 0) {
+            usesTable = updates == null && partitions == null && drainedKeyCount < Math.min(MAX_TABLE_KEY_COUNT, addedRowCount / MIN_TABLE_ROWS_PER_KEY);
+            addedRowCount = 0;
+        }
+    }
+
+    private void addToTable(Batch chunk) {
+        int count = chunk.getRowCount();
+        if (count == 0) {
+            return;
+        }
+        scratch.chargeRows(count);
+        long mark = scratch.getMark();
+        int[] groups = scratch.allocateIndexes();
+        table.numberKeys(chunk, groups);
+        for (int column = keyCount; column < width; column++) {
+            Sums.addMeasures(chunk.getColumn(column), groups, count, table.getColumn(column), pool);
+        }
+        Sums.addWeights(chunk.getWeights(), groups, count, table.getColumn(width));
+        scratch.release(mark);
+        if (table.getSize() > MAX_TABLE_KEY_COUNT) {
+            usesTable = false;
+            moveTableRows();
+        }
+    }
+
+    private void moveTableRows() {
+        int count = table.getSize();
+        if (count > 0) {
+            int offset = rows.addRows(count);
+            for (int column = 0; column <= width; column++) {
+                System.arraycopy(table.getColumn(column), 0, rows.getColumns()[column], offset, count);
+            }
+            summedCount = offset == 0 ? count : summedCount;
+            table.clear();
         }
     }
 

@@ -52,6 +52,22 @@ class RowAccumulatorTest {
     }
 
     @Test
+    void sumsManyKeysAfterATimestampWithFew() {
+        RowAccumulator accumulator = new RowAccumulator(2, 0, pool, scratch);
+        int rowCount = 100_000;
+        for (int keyCount : new int[] {5, 10, 50_000, 5, 5}) {
+            Batch rows = new Batch(2);
+            IntStream.range(0, rowCount).forEach(row -> rows.appendRow(new long[] {row % keyCount, 7}, 1));
+            scratch.forEachChunk(rows, accumulator::addRows);
+
+            Map<List<Long>, Long> weights = drainWeights(accumulator);
+
+            assertThat(weights).hasSize(keyCount);
+            assertThat(weights.values().stream().distinct()).containsExactly((long) rowCount / keyCount);
+        }
+    }
+
+    @Test
     void sumsMeasuresBeyondALongExactly() {
         RowAccumulator accumulator = new RowAccumulator(1, 1, pool, scratch);
         long measure = (1L << 60) + 1;
