@@ -29,7 +29,11 @@ import java.util.List;
  */
 public final class CombineOperator extends StreamOperator implements AccumulatingOperator {
     private static final int MIN_SAMPLE_ROWS = 64;
-    private static final double MAX_DISTINCT_FRACTION = 0.55;
+    private static final double MAX_DISTINCT_FRACTION = 0.75;
+
+    /** An aggregate sums rows about as cheaply as this operator, whereas a join stores each one. */
+    private static final double MAX_DISTINCT_FRACTION_BEFORE_AGGREGATE = 0.55;
+
     private static final int BYPASS_STEP_COUNT = 50;
 
     private final int keyCount;
@@ -146,10 +150,21 @@ public final class CombineOperator extends StreamOperator implements Accumulatin
             return;
         }
         sums.drain(this::emit);
-        if (summedRowCount >= MIN_SAMPLE_ROWS && sums.getDrainedKeyCount() > MAX_DISTINCT_FRACTION * summedRowCount) {
+        if (summedRowCount >= MIN_SAMPLE_ROWS && sums.getDrainedKeyCount() > getMaxDistinctFraction() * summedRowCount) {
             bypassStepCount = BYPASS_STEP_COUNT;
         }
         summedRowCount = 0;
+    }
+
+    private double getMaxDistinctFraction() {
+        for (Edge exchange : getConsumers()) {
+            for (Edge consumer : exchange.operator().getConsumers()) {
+                if (!(consumer.operator() instanceof AggregateOperator)) {
+                    return MAX_DISTINCT_FRACTION;
+                }
+            }
+        }
+        return MAX_DISTINCT_FRACTION_BEFORE_AGGREGATE;
     }
 
     private Batch combineRows(Batch rows) {
