@@ -52,6 +52,19 @@ class ViewPlanningTest {
         assertThat(plan.getInput(join, 0).measureTypes()).hasSize(1);
     }
 
+    @Test
+    void sortsTheLeftRowsOfAThresholdOnlyForLargeGroupsOfAKeyedTable() {
+        assertThat(Stream.of(
+                                "SELECT sale_id FROM sales JOIN rates USING (currency) WHERE amount * rate > 9",
+                                "SELECT sale_id FROM sales JOIN buyers USING (buyer_id) WHERE amount > score",
+                                "SELECT sale_id FROM refunds JOIN rates ON currency = sale_id::text WHERE refund * rate > 9")
+                        .map(query -> findOperators(planViews(query), Operator.Join.class)
+                                .getFirst()
+                                .comparisons()
+                                .size()))
+                .containsExactly(1, 0, 0);
+    }
+
     /** A failure at a work limit suspends every view of the operator. */
     @ParameterizedTest
     @ValueSource(

@@ -1,6 +1,5 @@
 package dev.lockstep.dataflow.exchange;
 
-import dev.lockstep.dataflow.runtime.UpdateBatch;
 import com.google.common.primitives.Ints;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.ColumnCodec;
@@ -12,6 +11,7 @@ import dev.lockstep.dataflow.runtime.HeapLedger;
 import dev.lockstep.dataflow.runtime.OperatorContext;
 import dev.lockstep.dataflow.runtime.Scratch;
 import dev.lockstep.dataflow.runtime.StreamOperator;
+import dev.lockstep.dataflow.runtime.UpdateBatch;
 import dev.lockstep.plan.physical.Operator;
 import dev.lockstep.plan.physical.PhysicalNode;
 import java.util.ArrayList;

@@ -1,10 +1,10 @@
 package dev.lockstep.dataflow.join;
 
-import dev.lockstep.dataflow.runtime.Scratch;
-import dev.lockstep.dataflow.runtime.UpdateBatch;
 import dev.lockstep.core.Batch;
 import dev.lockstep.dataflow.operator.CombineOperator;
+import dev.lockstep.dataflow.runtime.Scratch;
 import dev.lockstep.dataflow.runtime.StreamOperator;
+import dev.lockstep.dataflow.runtime.UpdateBatch;
 import org.jspecify.annotations.Nullable;
 
 /**

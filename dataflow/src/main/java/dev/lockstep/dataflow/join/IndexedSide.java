@@ -1,10 +1,10 @@
 package dev.lockstep.dataflow.join;
 
-import dev.lockstep.dataflow.runtime.UpdateBatch;
 import dev.lockstep.core.Batch;
 import dev.lockstep.dataflow.runtime.Arrangement;
 import dev.lockstep.dataflow.runtime.Batches;
 import dev.lockstep.dataflow.runtime.Scratch;
+import dev.lockstep.dataflow.runtime.UpdateBatch;
 import dev.lockstep.state.RowTable;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,5 @@
 package dev.lockstep.dataflow.join;
 
-import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Ints;
@@ -27,6 +26,7 @@ import dev.lockstep.state.RowTable;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -144,7 +144,7 @@ public final class LookupJoin extends JoinOperator {
         } else if (leftDelta != null) {
             leftDelta.addUpdates(input);
         } else if (left instanceof DerivedSide) {
- joinLeftUpdates(input);
+            joinLeftUpdates(input);
         } else {
             super.acceptUpdates(inputIndex, input);
         }
@@ -268,7 +268,8 @@ public final class LookupJoin extends JoinOperator {
 
     /** If the left rows have weight 1 and every pair matches, a right update reads each of them once and yields updates. */
     private void joinRightDelta(Batch rows) {
-        if (!emitsPairs() || hasResidual()
+        if (!emitsPairs()
+                || hasResidual()
                 || emitsComparisons()
                 || measureCount > 0
                 || context.getInputShape(0).uniqueKey() == null) {

@@ -1,9 +1,9 @@
 package dev.lockstep.dataflow.join;
 
-import dev.lockstep.dataflow.runtime.Scratch;
-import dev.lockstep.dataflow.runtime.UpdateBatch;
 import dev.lockstep.core.Batch;
 import dev.lockstep.dataflow.runtime.Arrangement;
+import dev.lockstep.dataflow.runtime.Scratch;
+import dev.lockstep.dataflow.runtime.UpdateBatch;
 import org.jspecify.annotations.Nullable;
 
 /** The integral of one input of a join, indexed by the join key. */

@@ -150,7 +150,8 @@ public final class CombineOperator extends StreamOperator implements Accumulatin
             return;
         }
         sums.drain(this::emit);
-        if (summedRowCount >= MIN_SAMPLE_ROWS && sums.getDrainedKeyCount() > getMaxDistinctFraction() * summedRowCount) {
+        if (summedRowCount >= MIN_SAMPLE_ROWS
+                && sums.getDrainedKeyCount() > getMaxDistinctFraction() * summedRowCount) {
             bypassStepCount = BYPASS_STEP_COUNT;
         }
         summedRowCount = 0;

@@ -53,7 +53,7 @@ public final class TemporalFilterOperator extends StreamOperator {
     /** The size of this step's rows that cross soon, values included. */
     private long logStepBytes;
 
- private int expectedLogRowCount;
+    private int expectedLogRowCount;
 
     /**
      * @param allowsLog whether the input may be on any shard, and has the same unconsolidated rows on all replicas. They must agree on
@@ -114,7 +114,7 @@ public final class TemporalFilterOperator extends StreamOperator {
         }
         if (!logRows.isEmpty()) {
             expectedLogRowCount = logRows.getRowCount() * 9 / 8;
- log.storeStep(logRows);
+            log.storeStep(logRows);
             discardLogRows();
         }
         logStepBytes = 0;
@@ -208,7 +208,7 @@ public final class TemporalFilterOperator extends StreamOperator {
         if (logStepBytes <= MAX_LOG_STEP_BYTES) {
             long oldCapacityBytes = logRows.getCapacityBytes();
             logRows.ensureCapacity(expectedLogRowCount);
- logRows.appendAll(rows);
+            logRows.appendAll(rows);
             logCharge.addBytes(logRows.getCapacityBytes() - oldCapacityBytes);
         } else {
             scratch.forEachChunk(logRows, pendingRows::addRows);

@@ -5,9 +5,9 @@ import java.util.Arrays;
 /** Groups row indexes by a small integer key, keeping their order within each key. */
 public final class CountingSort {
     private static final int COUNTER_BITS = 16;
-private static final int COUNTER_MASK = (1 << COUNTER_BITS) - 1;
+    private static final int COUNTER_MASK = (1 << COUNTER_BITS) - 1;
 
-private CountingSort() {}
+    private CountingSort() {}
 
     /**
      * Fills {@code sorted} with the indexes below {@code count}, ordered by {@code keys}.

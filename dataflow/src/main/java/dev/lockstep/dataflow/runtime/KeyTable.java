@@ -16,7 +16,7 @@ final class KeyTable {
     private static final int MIN_CAPACITY = 32;
     private static final int MAX_INITIAL_CAPACITY = 1 << 16;
     private static final int SLOTS_PER_KEY = 4;
-    
+
     private static final long[] NO_WORDS = {};
     private static final int[] NO_SLOTS = {};
 
@@ -32,8 +32,6 @@ final class KeyTable {
     private int size;
     private int previousSize;
 
-    
-
     /** @param valueWidth the number of words that the owner stores with each key */
     KeyTable(int keyWidth, int valueWidth, Scratch scratch) {
         this.keyWidth = keyWidth;
@@ -46,8 +44,6 @@ final class KeyTable {
     int getSize() {
         return size;
     }
-
-
 
     /** Returns a key or value column, which {@link #numberKeys} may replace. */
     long[] getColumn(int column) {
@@ -63,7 +59,7 @@ final class KeyTable {
         }
         int[] hashes = hashKeys(rows.getColumns(), count);
         int[] absentRows = scratch.allocateIndexes();
-        
+
         int absentCount = count;
         if (size == 0) {
             Scratch.listAllRows(absentRows, count);
@@ -77,7 +73,6 @@ final class KeyTable {
             }
             from = insertHashes(rows, hashes, absentRows, from, absentCount, numbers);
         }
-        
 
         if (size - oldSize < count && !hasKeys(rows, numbers)) {
             resolveCollisions(rows, hashes, numbers);
@@ -105,8 +100,6 @@ final class KeyTable {
         KeyHash.hashColumns(keyColumns, keyWidth, count, scratch.allocateColumn(), hashes);
         return hashes;
     }
-
-
 
     /** Numbers the rows whose hash is in its first two slots, lists the others, and returns their count. */
     private int findHashes(int[] hashes, int count, int[] numbers, int[] absentRows) {

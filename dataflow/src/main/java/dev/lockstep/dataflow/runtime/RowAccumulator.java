@@ -32,14 +32,14 @@ public final class RowAccumulator {
     private final int keyCount;
     private final int width;
     private final ValuePool pool;
- private final Scratch scratch;
+    private final Scratch scratch;
     private final LongBinaryOperator measureAdder;
 
     /** The keys, the measures and the weight. Keys stay in order, so the two rows of an update stay adjacent. */
     private final RowBuffer rows;
 
- /** Has the columns of {@link #rows}. */
- private final KeyTable table;
+    /** Has the columns of {@link #rows}. */
+    private final KeyTable table;
 
     private final Consumer<Batch> appender = this::appendOrOverflow;
     private @Nullable UpdateBuffer updates;
@@ -51,15 +51,15 @@ public final class RowAccumulator {
     private int summedCount;
 
     private int drainedKeyCount;
- private long addedRowCount;
- private boolean usesTable;
+    private long addedRowCount;
+    private boolean usesTable;
 
     public RowAccumulator(int keyCount, int measureCount, ValuePool pool, Scratch scratch) {
         this.keyCount = keyCount;
         this.width = keyCount + measureCount;
         this.pool = pool;
- this.scratch = scratch;
- table = new KeyTable(keyCount, measureCount + 1, scratch);
+        this.scratch = scratch;
+        table = new KeyTable(keyCount, measureCount + 1, scratch);
         measureAdder = (left, right) -> Measures.add(left, right, pool);
         rows = new RowBuffer(width + 1, scratch);
         partitionColumns = Batches.listRange(0, keyCount);
@@ -72,7 +72,9 @@ public final class RowAccumulator {
     }
 
     public boolean isEmpty() {
-        return rows.getRowCount() == 0 && table.getSize() == 0 && overflow == null
+        return rows.getRowCount() == 0
+                && table.getSize() == 0
+                && overflow == null
                 && (packedUpdates == null || packedUpdates.isEmpty())
                 && (updates == null || updates.getUpdateCount() == 0);
     }
@@ -84,10 +86,10 @@ public final class RowAccumulator {
 
     /** Adds a chunk whose columns are the keys followed by the measures. */
     public void addRows(Batch chunk) {
- addedRowCount += chunk.getRowCount();
- if (usesTable) {
- addToTable(chunk);
- } else if (updates == null || overflow != null) {
+        addedRowCount += chunk.getRowCount();
+        if (usesTable) {
+            addToTable(chunk);
+        } else if (updates == null || overflow != null) {
             appendOrOverflow(chunk);
         } else {
             addUpdates(UpdateBatch.extractUpdates(chunk, scratch, appender));
@@ -113,9 +115,9 @@ public final class RowAccumulator {
     public boolean tryVisitWords(LongConsumer visitor) {
         if (overflow != null || updates != null) {
             return false;
- }
- moveTableRows();
- sumRows();
+        }
+        moveTableRows();
+        sumRows();
         for (int column = 0; column < width; column++) {
             Arrays.stream(rows.getColumns()[column], 0, rows.getRowCount()).forEach(visitor);
         }
@@ -129,8 +131,8 @@ public final class RowAccumulator {
 
     /** Like {@link #drain(Consumer)}, but first passes the updates that needed no summing to {@code updateConsumer}. */
     public void drain(Consumer<UpdateBatch> updateConsumer, Consumer<Batch> consumer) {
- moveTableRows();
- if (updates != null) {
+        moveTableRows();
+        if (updates != null) {
             drainUpdates(updates, updateConsumer);
         }
         OverflowPartitions partitions = overflow;
@@ -142,7 +144,9 @@ public final class RowAccumulator {
             partitions.drain(this::appendRows, () -> drainRows(consumer));
         }
         if (addedRowCount > 0) {
-            usesTable = updates == null && partitions == null && drainedKeyCount < Math.min(MAX_TABLE_KEY_COUNT, addedRowCount / MIN_TABLE_ROWS_PER_KEY);
+            usesTable = updates == null
+                    && partitions == null
+                    && drainedKeyCount < Math.min(MAX_TABLE_KEY_COUNT, addedRowCount / MIN_TABLE_ROWS_PER_KEY);
             addedRowCount = 0;
         }
     }

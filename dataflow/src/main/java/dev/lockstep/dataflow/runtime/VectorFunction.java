@@ -1,6 +1,5 @@
 package dev.lockstep.dataflow.runtime;
 
-import java.util.stream.LongStream;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.Handles;
 import dev.lockstep.core.TypeKind;
@@ -15,6 +14,7 @@ import dev.lockstep.expression.value.WordComparator;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +26,8 @@ public record VectorFunction(Operation operation, List<VectorFunction> operands,
     /** Each operand takes a scratch column. */
     private static final int MAX_OPERAND_COUNT = 16;
 
- private static final long[] NULLS = LongStream.generate(() -> Words.NULL).limit(Scratch.CHUNK_ROWS).toArray();
+    private static final long[] NULLS =
+            LongStream.generate(() -> Words.NULL).limit(Scratch.CHUNK_ROWS).toArray();
 
     public VectorFunction {
         // With one class of list, the calls on it are inlined.
