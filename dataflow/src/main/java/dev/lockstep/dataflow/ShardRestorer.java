@@ -1,5 +1,6 @@
 package dev.lockstep.dataflow;
 
+import java.util.function.Function;
 import static com.google.common.base.Preconditions.checkState;
 
 import dev.lockstep.core.ErrorCode;
@@ -25,15 +26,29 @@ import java.util.stream.Stream;
 public final class ShardRestorer implements AutoCloseable {
     private final ShardConfiguration configuration;
     private final StateStore store;
-    private final CheckpointRestorer restorer;
+    private CheckpointRestorer restorer;
     private boolean isFinished;
 
     /** @param manifests of one checkpoint, including all that overlap this shard's range */
     public ShardRestorer(ShardConfiguration configuration, List<CheckpointManifest> manifests) {
-        this.configuration = configuration;
+this(configuration, store -> new CheckpointRestorer(store, configuration.getRange(), manifests));
+}
+
+private ShardRestorer(ShardConfiguration configuration, Function<StateStore, CheckpointRestorer> restorerFactory) {
+this.configuration = configuration;
         this.store = configuration.createStore();
-        this.restorer = new CheckpointRestorer(store, configuration.getRange(), manifests);
-    }
+        this.restorer = restorerFactory.apply(store);
+}
+
+/** See {@link CheckpointRestorer#preloadTables}. */
+public static ShardRestorer preloadTables(ShardConfiguration configuration, List<CheckpointManifest> manifests) {
+return new ShardRestorer(configuration, store -> CheckpointRestorer.preloadTables(store, configuration.getRange(), manifests));
+}
+
+/** Follows a complete preload. {@link #getParts} then returns what it lacks of {@code manifests}. */
+public void continueWith(List<CheckpointManifest> manifests) {
+restorer = restorer.continueWith(manifests);
+}
 
     /** Returns a manifest of the default pool without its operators' state, from which another pool can start. */
     public static CheckpointManifest selectSeed(CheckpointManifest manifest) {

@@ -299,6 +299,14 @@ public final class StateStore implements AutoCloseable {
         }
     }
 
+    /** Removes and frees a table before the first step. */
+    public void discardTable(String name) {
+        dropTable(name);
+        while (!deferredFrees.isEmpty()) {
+            deferredFrees.removeIf(free -> free.slice().getAsBoolean());
+        }
+    }
+
     /** Returns the delta table with this name, creating it if needed. Its layout must have a group width. */
     public DeltaTable openDeltaTable(String name, TableLayout layout) {
         DeltaTable table = deltaTables.computeIfAbsent(name, _ -> new DeltaTable(this, name, layout));

@@ -286,7 +286,7 @@ final class DeltaTableTest {
             CheckpointManifest manifest = parts.writeCheckpoint(writer, () -> {});
 
             assertThat(writer.getReusedTimestamp()).isEqualTo(leased.timestamp());
-            assertThat(manifest.rowParts()).extracting(Part::timestamp).containsExactly(leased.timestamp());
+            assertThat(manifest.listChainParts()).extracting(Part::timestamp).containsExactly(leased.timestamp());
             assertThat(readCheckpoint(manifest, 1)).isEqualTo(expected);
         }
     }

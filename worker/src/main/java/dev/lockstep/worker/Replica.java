@@ -74,7 +74,6 @@ final class Replica implements ReplicaSupervisor.Listener {
 
     private final WorkerContext context;
     private final int groupIndex;
-    private final long startTimestamp;
     private final long restoreVersion;
     private final ReplicaSupervisor supervisor;
     private final HeapBudget heap;
@@ -82,15 +81,10 @@ final class Replica implements ReplicaSupervisor.Listener {
     private final ObjectClient blobs;
     private final PartAccess parts;
     private final List<ShardThread> threads;
-    private final Exchange exchange;
-    private final RecordStream records;
-    private final InputPrefetcher inputs;
     private final ProgressReporter progress;
-    private final StepDriver driver;
     private final FeedHistory history;
     private final PendingRetentions pendingRetentions = new PendingRetentions();
     private final OutputPublisher publisher;
-    private final ReadService reads;
     private final ViewMonitor viewMonitor;
     private final Checkpointer checkpointer;
     private final CheckpointLoader loader;
@@ -98,7 +92,13 @@ final class Replica implements ReplicaSupervisor.Listener {
     /** The checksum at the last checkpoint timestamp, and while the layout is pending all from the seal on. */
     private final NavigableMap<Long, OutputChecksum> checksums = new TreeMap<>();
 
-    private Topology topology;
+    private long startTimestamp;
+    private Exchange exchange;
+    private RecordStream records;
+    private InputPrefetcher inputs;
+    private StepDriver driver;
+    private ReadService reads;
+private Topology topology;
     private Layout layout;
     private Phase phase = Phase.RESTORING;
     private Catalog catalog = Catalog.EMPTY;
@@ -119,9 +119,7 @@ final class Replica implements ReplicaSupervisor.Listener {
         this.context = context;
         this.topology = topology;
         this.layout = layout;
-        this.startTimestamp = start;
         this.restoreVersion = topology.version();
-        this.completedTimestamp = start;
         supervisor = new ReplicaSupervisor(
                 environment,
                 context.coordinator(),
@@ -141,15 +139,8 @@ final class Replica implements ReplicaSupervisor.Listener {
         parts = context.createPartAccess();
         threads = context.createThreads(layout, groupIndex, parts, supervisor, this::close);
         supervisor.updateTopology(topology);
-        exchange = new Exchange(
-                messenger, context.exchangeSpool(), layout, groupIndex, start, configuration.exchangeRetentionBytes());
-        records = new RecordStream(messenger, context.sequencers(), layout, groupIndex, start, this::startNextStep);
-        records.setCatalogListener(this::addCatalogChange);
         viewMonitor = new ViewMonitor(environment, threads);
-        inputs = new InputPrefetcher(environment, blobs, records, layout, groupIndex, this::startNextStep);
         progress = new ProgressReporter(environment, this::reportProgress);
-        driver = new StepDriver(
-                environment, threads, groupIndex * threads.size(), exchange, inputs, progress, this::completeStep);
         history = new FeedHistory(
                 environment.getClock(),
                 blobs,
@@ -159,7 +150,6 @@ final class Replica implements ReplicaSupervisor.Listener {
                         this::startNextStep, pendingRetentions::isDropped, context.coordinator()::reportFullDisks));
         publisher = new OutputPublisher(
                 messenger, groupIndex, () -> context.coordinator().reportDivergence(layout.generation()));
-        reads = new ReadService(environment.getClock(), threads, start);
         checkpointer = new Checkpointer(
                 environment,
                 blobs,
@@ -167,15 +157,32 @@ final class Replica implements ReplicaSupervisor.Listener {
                 context.coordinator(),
                 new Checkpointer.Source(layout.generation(), groupIndex, threads, history, this::close),
                 this::getUploadSchedule);
-        configureExchange();
-        LOGGER.info("Restoring group={} of generation={} at timestamp={}", groupIndex, layout.generation(), start);
+        openStreams(start);
+LOGGER.info("Restoring group={} of generation={} at timestamp={}", groupIndex, layout.generation(), start);
         ShardRange groupRange = new ShardRange(groupIndex, layout.getGroupCount());
         loader = new CheckpointLoader(
-                blobs, parts, topology.getCheckpoint(layout), groupRange, threads, this::finishRestore);
+                blobs, parts, () -> this.topology.getCheckpoint(this.layout), groupRange, threads, this::finishRestore);
         loader.start();
     }
 
-    int getGroupIndex() {
+    /** Creates the components that have a position in the log. A restore that ends with a later checkpoint replaces them. */
+private void openStreams(long start) {
+Messenger messenger = context.messenger();
+Environment environment = context.getEnvironment();
+startTimestamp = start;
+completedTimestamp = start;
+        exchange = new Exchange(
+                messenger, context.exchangeSpool(), layout, groupIndex, start, context.configuration().exchangeRetentionBytes());
+        records = new RecordStream(messenger, context.sequencers(), layout, groupIndex, start, this::startNextStep);
+        records.setCatalogListener(this::addCatalogChange);
+        inputs = new InputPrefetcher(environment, blobs, records, layout, groupIndex, this::startNextStep);
+        driver = new StepDriver(
+                environment, threads, groupIndex * threads.size(), exchange, inputs, progress, this::completeStep);
+        reads = new ReadService(environment.getClock(), threads, start);
+configureExchange();
+}
+
+int getGroupIndex() {
         return groupIndex;
     }
 
@@ -331,7 +338,11 @@ final class Replica implements ReplicaSupervisor.Listener {
     }
 
     private void finishRestore(RestoredState state) {
-        LOGGER.info("Restored group={} of generation={}", groupIndex, layout.generation());
+        LOGGER.info("Restored group={} of generation={} at timestamp={}", groupIndex, layout.generation(), state.timestamp());
+if (state.timestamp() != startTimestamp) {
+records.close();
+openStreams(state.timestamp());
+}
 
         phase = Phase.RUNNING;
         catalog = state.catalog();

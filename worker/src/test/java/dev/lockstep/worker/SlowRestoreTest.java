@@ -1,5 +1,6 @@
 package dev.lockstep.worker;
 
+import dev.lockstep.worker.status.ReplicaStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
@@ -57,6 +58,20 @@ class SlowRestoreTest {
         assertThat(cluster.observePhases(restarted, Duration.ofSeconds(15)))
                 .containsSubsequence(Phase.RUNNING, Phase.RESTORING, Phase.RUNNING);
         cluster.waitForState(restarted, State.SERVING);
+        verifyRestartedReplica();
+    }
+
+    @Test
+    void endsWithTheNewestCheckpoint() {
+        cluster.waitUntil(status -> status.checkpointTimestamp() > 0);
+        startSlowRestore();
+        long checkpointTimestamp = cluster.getStatus().checkpointTimestamp();
+
+        resumeRestore();
+
+        assertThat(cluster.observePhases(restarted, Duration.ofSeconds(5))).containsExactly(Phase.RESTORING, Phase.RUNNING);
+        ReplicaStatus replica = cluster.getProcess(restarted).getStatus().replicas().getFirst();
+        assertThat(replica.completedTimestamp() - replica.readableWindowMillis()).isGreaterThanOrEqualTo(checkpointTimestamp);
         verifyRestartedReplica();
     }
 

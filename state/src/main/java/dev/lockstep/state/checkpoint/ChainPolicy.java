@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * since. Each large table has its own, so one that rarely changes is rarely rewritten; the small tables share one.
  */
 final class ChainPolicy {
-    private static final long MIN_LARGE_WORD_COUNT = 1 << 19;
+    
 
     /** A table keeps its own chain until it is this many times smaller, so that it does not change sides often. */
     private static final int SHRINK_FACTOR = 4;
@@ -25,14 +25,17 @@ final class ChainPolicy {
 
     private final Map<String, Table> baseTables = new HashMap<>();
     private final long rewriteLimitBytes;
+private final long minLargeWordCount;
     private final List<Part> sharedParts;
     private long rewrittenBytes;
 
     /**
      * @param base null if nothing can be extended
      * @param rewriteLimitBytes an exclusive bound on the live bytes of the chains that are written again although they could be extended
+     * @param minLargeBytes see {@link PartSource#getMinOwnChainBytes}
      */
-    ChainPolicy(@Nullable CheckpointManifest base, List<TableSummary> tables, long rewriteLimitBytes) {
+    ChainPolicy(@Nullable CheckpointManifest base, List<TableSummary> tables, long rewriteLimitBytes, long minLargeBytes) {
+this.minLargeWordCount = Math.ceilDiv(minLargeBytes, Long.BYTES);
         this.rewriteLimitBytes = rewriteLimitBytes;
         if (base != null) {
             base.tables().forEach(table -> baseTables.put(table.name(), table));
@@ -68,7 +71,7 @@ final class ChainPolicy {
     boolean hasOwnChain(TableSummary table) {
         Table base = baseTables.get(table.name());
         long wordCount = (long) table.rowCount() * table.layout().getWidth();
-        return wordCount * (base == null || base.parts().isEmpty() ? 1 : SHRINK_FACTOR) >= MIN_LARGE_WORD_COUNT;
+        return wordCount * (base == null || base.parts().isEmpty() ? 1 : SHRINK_FACTOR) >= minLargeWordCount;
     }
 
     /** Call it once for each table. */

@@ -1,5 +1,6 @@
 package dev.lockstep.state.checkpoint;
 
+import com.google.common.collect.Lists;
 import dev.lockstep.core.ByteReader;
 import dev.lockstep.core.ByteWriter;
 import dev.lockstep.core.ErrorCode;
@@ -85,6 +86,14 @@ public record CheckpointManifest(
             List<Part> parts,
             long liveBytes,
             @Nullable RunSet runs) {
+        /** Returns whether this table's own chain starts with that of {@code earlier}. */
+        boolean extendsChain(Table earlier) {
+            return name.equals(earlier.name)
+                    && layout.equals(earlier.layout)
+                    && parts.size() >= earlier.parts.size()
+                    && Lists.transform(parts.subList(0, earlier.parts.size()), Part::getKey).equals(Lists.transform(earlier.parts, Part::getKey));
+        }
+
         /** Returns {@link #liveBytes} for a table that has {@code newRowCount} rows now. */
         long estimateLiveBytes(int newRowCount) {
             return newRowCount >= rowCount ? liveBytes : (long) ((double) liveBytes * newRowCount / rowCount);
@@ -259,7 +268,7 @@ public record CheckpointManifest(
                 timestamp,
                 range,
                 selectedTables,
-                selectedTables.isEmpty() ? List.of() : rowParts,
+                selectedTables.stream().anyMatch(table -> table.parts().isEmpty()) ? rowParts : List.of(),
                 selectedLogs,
                 metadata);
     }

@@ -1,5 +1,10 @@
 package dev.lockstep.state.checkpoint;
 
+import static com.google.common.base.Preconditions.checkState;
+import java.util.stream.Collectors;
+import java.util.HashMap;
+import java.util.Map;
+import dev.lockstep.state.checkpoint.CheckpointManifest.Table;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Lists;
@@ -25,12 +30,19 @@ import java.util.function.Predicate;
  * Fills an empty store with one shard's share of a checkpoint that was written by any number of shards. Each shard
  * restores on its own thread: fetch {@link #getParts} and pass their bytes to {@link #acceptPart} in that order.
  *
- * <p>Offloaded chunk logs and delta tables are restored by reference, so the time does not depend on their history.
+ * <p>Offloaded chunk logs and delta tables are restored by reference, so the time does not depend on their history. A restore
+ * may {@linkplain #preloadTables begin} with one checkpoint and {@linkplain #continueWith end} with a later one, whose increments load
+ * much faster than the log replays.
  */
 public final class CheckpointRestorer {
 
     private final StateStore store;
     private final ShardRange range;
+private final boolean isPreload;
+
+/** By table name, the length of the prefix of its chain that the store already holds. */
+private final Map<String, Integer> preloadedPartCounts = new HashMap<>();
+
     private final List<CheckpointManifest> sources;
     private final List<Part> requiredParts = new ArrayList<>();
     private final Queue<Consumer<ByteReader>> loaders = new ArrayDeque<>();
@@ -41,15 +53,46 @@ public final class CheckpointRestorer {
      * @param manifests of one checkpoint; those that do not {@linkplain ShardRange#overlaps overlap} are ignored
      */
     public CheckpointRestorer(StateStore store, ShardRange range, List<CheckpointManifest> manifests) {
-        this.store = store;
+this(store, range, manifests, List.of(), false);
+}
+
+private CheckpointRestorer(StateStore store, ShardRange range, List<CheckpointManifest> manifests, List<Table> preloadedTables, boolean isPreload) {
+this.isPreload = isPreload;
+this.store = store;
         this.range = range;
         this.sources = manifests.stream()
                 .filter(manifest -> manifest.range().overlaps(range))
                 .sorted(Comparator.comparingInt(manifest -> manifest.range().index()))
                 .toList();
         checkSources();
-        sources.forEach(this::planSource);
+        preloadedTables.forEach(this::reusePreloadedTable);
+sources.forEach(this::planSource);
         finishIfComplete();
+    }
+
+    /** Returns a restorer of only the large row tables. Once it is complete, {@link #continueWith} must follow. */
+    public static CheckpointRestorer preloadTables(StateStore store, ShardRange range, List<CheckpointManifest> manifests) {
+        List<CheckpointManifest> selected = manifests.stream()
+                .map(manifest -> manifest.selectState(manifest.tables().stream()
+                        .filter(table -> manifest.range().equals(range) && !table.isDeltaTable() && !table.parts().isEmpty())
+                        .map(Table::name)
+                        .collect(Collectors.toSet())))
+                .toList();
+        return new CheckpointRestorer(store, range, selected, List.of(), true);
+    }
+
+    /** Returns a restorer of what this preload lacks of the same checkpoint, or of any other. */
+    public CheckpointRestorer continueWith(List<CheckpointManifest> manifests) {
+        checkState(isPreload && isComplete(), "the restorer is not a complete preload");
+        return new CheckpointRestorer(store, range, manifests, sources.getFirst().tables(), false);
+    }
+
+    private void reusePreloadedTable(Table preloaded) {
+        if (!isRescaled() && sources.getFirst().tables().stream().anyMatch(table -> table.extendsChain(preloaded))) {
+            preloadedPartCounts.put(preloaded.name(), preloaded.parts().size());
+        } else {
+            store.discardTable(preloaded.name());
+        }
     }
 
     /** Returns the manifests that overlap this shard, in shard order. */
@@ -67,7 +110,7 @@ public final class CheckpointRestorer {
         return List.copyOf(requiredParts);
     }
 
-    /** Returns whether steps can run. */
+    /** Returns whether all parts are loaded. */
     public boolean isComplete() {
         return loaders.isEmpty();
     }
@@ -118,11 +161,11 @@ public final class CheckpointRestorer {
     /** Queues the shared parts and those of the selected tables. {@code partConsumer} also takes the part's timestamp. */
     private void planRowPass(
             CheckpointManifest source,
-            Predicate<CheckpointManifest.Table> isSelected,
+            Predicate<Table> isSelected,
             ObjLongConsumer<ByteReader> partConsumer,
             Runnable completionListener) {
         List<Part> parts = new ArrayList<>(source.rowParts());
-        source.tables().stream().filter(isSelected).forEach(table -> parts.addAll(table.parts()));
+        source.tables().stream().filter(isSelected).forEach(table -> parts.addAll(table.parts().subList(preloadedPartCounts.getOrDefault(table.name(), 0), table.parts().size())));
         for (int index = 0; index < parts.size(); index++) {
             Part part = parts.get(index);
             boolean isLast = index == parts.size() - 1;
@@ -170,7 +213,7 @@ public final class CheckpointRestorer {
     }
 
     private void finishIfComplete() {
-        if (!isComplete()) {
+        if (isPreload || !isComplete()) {
             return;
         }
         CheckpointManifest source = sources.getFirst();

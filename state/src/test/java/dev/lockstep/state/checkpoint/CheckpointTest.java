@@ -1,5 +1,7 @@
 package dev.lockstep.state.checkpoint;
 
+import java.util.HashSet;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -73,6 +75,47 @@ class CheckpointTest {
             assertThat(base.metadata()).containsExactly(7);
         }
         assertThat(readRows(replicas.getLast())).isEqualTo(model.copyRows());
+    }
+
+    @Test
+    void continuesAPreloadWithALaterCheckpointThatExtendsRewritesOrDropsItsChain() {
+        Random random = new Random(1);
+        StateStore store = partStore.createStore(WHOLE, 1_000);
+        stores.add(store);
+        runStep(List.of(store), random, 20_000);
+        CheckpointManifest manifest = writeCheckpoint(store, WHOLE, null);
+        Set<Boolean> extensionOutcomes = new HashSet<>();
+        for (int round = 0; round < 12; round++) {
+            CheckpointManifest preloaded = manifest;
+            runStep(List.of(store), random, 4_000);
+            manifest = writeCheckpoint(store, WHOLE, manifest);
+            StateStore restored = createStore();
+
+            List<CheckpointManifest.Part> parts = restoreAfterPreload(restored, preloaded, manifest);
+
+            assertThat(readRows(restored)).isEqualTo(model.copyRows());
+            assertThat(parts).filteredOn(manifest.listChainParts()::contains).allMatch(part -> part.timestamp() > preloaded.timestamp());
+            extensionOutcomes.add(manifest.tables().getFirst().fullTimestamp() < manifest.timestamp());
+        }
+        assertThat(extensionOutcomes).containsExactlyInAnyOrder(false, true);
+
+        store.beginStep(store.getTimestamp() + 1);
+        manifest.tables().forEach(table -> store.dropTable(table.name()));
+        StateStore restored = createStore();
+        restoreAfterPreload(restored, manifest, writeCheckpoint(store, WHOLE, manifest));
+        restored.getPool().sweep();
+        assertThat(restored.getTables()).isEmpty();
+        assertThat(restored.getPool().getValueCount()).isZero();
+    }
+
+    /** Returns the parts that were loaded after the preload. */
+    private List<CheckpointManifest.Part> restoreAfterPreload(StateStore store, CheckpointManifest preloaded, CheckpointManifest manifest) {
+        CheckpointRestorer preload = CheckpointRestorer.preloadTables(store, WHOLE, List.of(preloaded));
+        assertThat(preload.getParts()).isNotEmpty();
+        preload.getParts().forEach(part -> preload.acceptPart(partStore.readPart(part)));
+        CheckpointRestorer restorer = preload.continueWith(List.of(manifest));
+        restorer.getParts().forEach(part -> restorer.acceptPart(partStore.readPart(part)));
+        return restorer.getParts();
     }
 
     @Test

@@ -36,7 +36,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Copies of objects on a node's disk, a file for each. They survive a restart. The store has the originals, and every read is
- * verified against the caller's checksum, so an old, empty, foreign, corrupt or full disk only causes misses. Call it on the event loop,
+ * verified against the caller's checksum, so an old, empty, foreign, corrupt or full disk only causes misses, and no file is synced. Call it on the event loop,
  * unless noted.
  */
 public final class ObjectCache {
@@ -159,9 +159,10 @@ public final class ObjectCache {
         }
         return writes.computeIfAbsent(getKey(object), key -> {
             unwrittenBytes += bytes.length;
-            return disk.replace(getFileName(key), List.of(ByteBuffer.wrap(bytes)), Lane.BULK)
-                    .thenRun(() -> addFile(key, bytes.length))
-                    .exceptionally(ObjectCache::logFailure)
+            return disk.append(getFileName(key), 0, List.of(ByteBuffer.wrap(bytes)), Lane.BULK)
+.thenRun(() -> addFile(key, bytes.length))
+.exceptionallyCompose(failure -> { logFailure(failure); return disk.delete(getFileName(key)); })
+.exceptionally(ObjectCache::logFailure)
                     .thenRun(() -> {
                         unwrittenBytes -= bytes.length;
                         writes.keySet().remove(key);

@@ -1,5 +1,6 @@
 package dev.lockstep.worker.checkpoint;
 
+import java.util.function.Supplier;
 import com.google.common.collect.Maps;
 import dev.lockstep.dataflow.ShardRestorer;
 import dev.lockstep.plan.catalog.Catalog;
@@ -13,7 +14,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 
-/** Restores one group's shards and feed history from a checkpoint that any number of groups wrote. */
+/**
+ * Restores one group's shards and feed history from a checkpoint that any number of groups wrote. It first loads the large row
+ * tables, which takes most of the time, and then their increments and all else from the checkpoint that is the newest by then.
+ */
 public final class CheckpointLoader {
     private static final int READ_AHEAD_PART_COUNT = 8;
 
@@ -23,43 +27,56 @@ public final class CheckpointLoader {
      * @param shardManifests the manifests that overlap the group's hash range
      * @param histories those of the former groups whose history this group serves; each goes to exactly one group
      */
-    public record RestoredState(
+    public record RestoredState(long timestamp,
             List<CheckpointManifest> shardManifests, List<HistoryManifest> histories, Catalog catalog) {}
 
     private final ObjectClient blobs;
     private final PartAccess partAccess;
-    private final Checkpoint checkpoint;
+    private final Supplier<Checkpoint> newestCheckpoint;
     private final ShardRange groupRange;
     private final List<ShardThread> threads;
     private final Consumer<RestoredState> receiver;
     private Map<Integer, GroupManifest> manifestsByGroup = Map.of();
     private List<CheckpointManifest> shardManifests = List.of();
-    private int restoredShardCount;
+    private Checkpoint checkpoint;
+private int preloadedShardCount;
+private int restoredShardCount;
     private int loadedPartCount;
 
     /** {@code groupRange} is the group's index among the groups of its own layout. */
     public CheckpointLoader(
             ObjectClient blobs,
             PartAccess partAccess,
-            Checkpoint checkpoint,
-            ShardRange groupRange,
+            Supplier<Checkpoint> newestCheckpoint, ShardRange groupRange,
             List<ShardThread> threads,
             Consumer<RestoredState> receiver) {
         this.blobs = blobs;
         this.partAccess = partAccess;
-        this.checkpoint = checkpoint;
+        this.newestCheckpoint = newestCheckpoint;
+this.checkpoint = newestCheckpoint.get();
         this.groupRange = groupRange;
         this.threads = threads;
         this.receiver = receiver;
     }
 
     public void start() {
+if (checkpoint.manifests().isEmpty()) {
+threads.forEach(thread -> thread.finishRestore(this::handleRestoredShard));
+} else {
+readManifests(() -> threads.forEach(thread -> thread.beginRestore(shardManifests, parts -> loadParts(thread, parts, this::handlePreloadedShard))));
+}
+}
+
+private void readManifests(Runnable listener) {
         int sourceCount = checkpoint.manifests().size();
         GroupManifest.readManifests(
                 blobs,
                 checkpoint,
                 source -> inheritsHistory(source) || groupRange.overlaps(new ShardRange(source, sourceCount)),
-                this::restoreShards);
+                manifests -> {
+setManifests(manifests);
+listener.run();
+});
     }
 
     public int getLoadedPartCount() {
@@ -70,7 +87,7 @@ public final class CheckpointLoader {
         return (long) sourceGroup * groupRange.count() / checkpoint.manifests().size() == groupRange.index();
     }
 
-    private void restoreShards(Map<Integer, GroupManifest> manifests) {
+    private void setManifests(Map<Integer, GroupManifest> manifests) {
         manifestsByGroup = manifests;
         shardManifests = GroupManifest.decodeShardManifests(manifests.values());
         if (checkpoint.isSeed()) {
@@ -78,10 +95,26 @@ public final class CheckpointLoader {
                     shardManifests.stream().map(ShardRestorer::selectSeed).toList();
         }
         partAccess.cacheCheckpoint(listOverlappingManifests());
-        for (ShardThread thread : threads) {
-            thread.beginRestore(shardManifests, parts -> loadParts(thread, parts));
         }
-    }
+
+private void handlePreloadedShard() {
+if (++preloadedShardCount < threads.size()) {
+return;
+}
+Checkpoint preloaded = checkpoint;
+checkpoint = newestCheckpoint.get();
+if (checkpoint.equals(preloaded)) {
+continueRestore();
+} else {
+readManifests(this::continueRestore);
+}
+}
+
+private void continueRestore() {
+for (ShardThread thread : threads) {
+thread.continueRestore(shardManifests, parts -> loadParts(thread, parts, () -> thread.finishRestore(this::handleRestoredShard)));
+}
+}
 
     private List<CheckpointManifest> listOverlappingManifests() {
         return shardManifests.stream()
@@ -89,7 +122,7 @@ public final class CheckpointLoader {
                 .toList();
     }
 
-    private void loadParts(ShardThread thread, List<CheckpointManifest.Part> parts) {
+    private void loadParts(ShardThread thread, List<CheckpointManifest.Part> parts, Runnable listener) {
         PartPipeline.loadParts(
                 partAccess,
                 parts,
@@ -97,8 +130,7 @@ public final class CheckpointLoader {
                 (bytes, partListener) -> thread.restorePart(bytes, () -> {
                     loadedPartCount++;
                     partListener.run();
-                }),
-                () -> thread.finishRestore(this::handleRestoredShard));
+                }), listener);
     }
 
     private void handleRestoredShard(Catalog catalog) {
@@ -112,6 +144,6 @@ public final class CheckpointLoader {
                         .map(GroupManifest::history)
                         .toList();
 
-        receiver.accept(new RestoredState(shardManifests, histories, catalog));
+        receiver.accept(new RestoredState(checkpoint.timestamp(), shardManifests, histories, catalog));
     }
 }

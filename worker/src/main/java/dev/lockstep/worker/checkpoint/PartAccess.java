@@ -1,5 +1,6 @@
 package dev.lockstep.worker.checkpoint;
 
+import dev.lockstep.worker.StorageOptions;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import dev.lockstep.core.ErrorCode;
@@ -44,7 +45,7 @@ public final class PartAccess implements PartSource, AutoCloseable {
     private final ObjectClient objects;
     private final ObjectCache cache;
     private final CacheFiller filler;
-    private final long minOffloadBytes;
+    private final StorageOptions options;
     private final Counter missedBytes;
     private final CompletableFuture<Void> closure = new CompletableFuture<>();
     private boolean isCaching;
@@ -115,14 +116,18 @@ public final class PartAccess implements PartSource, AutoCloseable {
         this.objects = objects;
         this.cache = cache;
         this.filler = new CacheFiller(environment, cache, objects, configuration.checkpointBytesPerSecond());
-        this.minOffloadBytes = configuration.storage().minOffloadBytes();
+        this.options = configuration.storage();
         this.missedBytes = environment.getMetrics().counter("lockstep.worker.cache.missed.bytes");
     }
 
     @Override
     public long getMinOffloadBytes() {
-        return minOffloadBytes;
-    }
+        return options.minOffloadBytes(); }
+
+@Override
+public long getMinOwnChainBytes() {
+return options.minOwnChainBytes();
+}
 
     @Override
     public Read startRead(Part part, int offset, int length, Predicate<byte[]> isValid) {
@@ -166,7 +171,7 @@ public final class PartAccess implements PartSource, AutoCloseable {
                 runParts,
                 listNewestFirst(manifests, CheckpointManifest::listChunkParts)));
         isCaching = !runParts.isEmpty()
-                || parts.stream().mapToLong(Candidate::sizeBytes).sum() >= minOffloadBytes;
+                || parts.stream().mapToLong(Candidate::sizeBytes).sum() >= options.minOffloadBytes();
         if (!closure.isDone()) {
             filler.selectObjects(isCaching ? parts : List.of());
         }

@@ -98,17 +98,27 @@ public final class ShardThread {
         this.configuration = configuration;
     }
 
-    /** Starts loading a checkpoint, or an empty state if there is no manifest, and returns the parts to load. */
+    /** Starts {@linkplain ShardRestorer#preloadTables preloading} a checkpoint, and returns the parts to load. */
     public void beginRestore(List<CheckpointManifest> manifests, Consumer<List<CheckpointManifest.Part>> receiver) {
         submitTask(
                 () -> {
-                    restorer = manifests.isEmpty() ? null : new ShardRestorer(configuration, manifests);
-                    return restorer == null ? List.<CheckpointManifest.Part>of() : restorer.getParts();
+                    restorer = ShardRestorer.preloadTables(configuration, manifests);
+                    return restorer.getParts();
                 },
                 receiver);
     }
 
-    /** Loads the next of the parts that {@link #beginRestore} returned. */
+    /** Selects the checkpoint to restore after the preload, and returns its remaining parts. */
+    public void continueRestore(List<CheckpointManifest> manifests, Consumer<List<CheckpointManifest.Part>> receiver) {
+        submitTask(
+                () -> {
+                    requireNonNull(restorer).continueWith(manifests);
+                    return restorer.getParts();
+                },
+                receiver);
+    }
+
+    /** Loads the next of the returned parts. */
     public void restorePart(byte[] bytes, Runnable listener) {
         execute(() -> {
             if (!isClosed) {
@@ -118,7 +128,7 @@ public final class ShardThread {
         });
     }
 
-    /** Creates the shard after the last part, and returns its active catalog. */
+    /** Creates the shard after the last part, or an empty one if no restore has begun, and returns its active catalog. */
     public void finishRestore(Consumer<Catalog> receiver) {
         submitTask(
                 () -> {
