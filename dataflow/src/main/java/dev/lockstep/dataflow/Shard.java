@@ -94,6 +94,7 @@ public final class Shard implements AutoCloseable {
     private int nextStage;
     private boolean countsMissedUpdates;
     private @Nullable WriteVote vote;
+    private @Nullable CheckpointWriter warmUpWriter;
     private int inputPartCount;
     private int extraStageCount;
 
@@ -259,6 +260,7 @@ public final class Shard implements AutoCloseable {
 
     /** Ends the timestamp, after its last stage. */
     public StepOutput finishStep() {
+        closeWarmUpWriter();
         checkState(stageCount > 0 && !hasNextStage(), "stage=%s has not run", nextStage);
         stageCount = 0;
         if (!computesViews) {
@@ -346,8 +348,24 @@ public final class Shard implements AutoCloseable {
         store.markCheckpoint();
     }
 
+    /**
+     * Like {@link #markCheckpoint}, but begins a checkpoint and abandons it after one step. The JIT otherwise compiles the operators
+     * without copy on write, and a replica that becomes the writer deoptimizes them just when no peer masks that.
+     */
+    public void warmUpCheckpoint(@Nullable CheckpointManifest base) {
+        warmUpWriter = beginCheckpoint(base);
+    }
+
+    private void closeWarmUpWriter() {
+        if (warmUpWriter != null) {
+            warmUpWriter.close();
+            warmUpWriter = null;
+        }
+    }
+
     /** Notes that a checkpoint is complete, so that the changes before it can be forgotten and its history offloaded. */
     public void confirmCheckpoint(CheckpointManifest manifest) {
+        closeWarmUpWriter();
         store.confirmCheckpoint(manifest);
     }
 

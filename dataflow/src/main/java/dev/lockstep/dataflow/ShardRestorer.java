@@ -1,6 +1,5 @@
 package dev.lockstep.dataflow;
 
-import java.util.function.Function;
 import static com.google.common.base.Preconditions.checkState;
 
 import dev.lockstep.core.ErrorCode;
@@ -16,6 +15,7 @@ import dev.lockstep.state.checkpoint.CheckpointRestorer;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -31,24 +31,25 @@ public final class ShardRestorer implements AutoCloseable {
 
     /** @param manifests of one checkpoint, including all that overlap this shard's range */
     public ShardRestorer(ShardConfiguration configuration, List<CheckpointManifest> manifests) {
-this(configuration, store -> new CheckpointRestorer(store, configuration.getRange(), manifests));
-}
+        this(configuration, store -> new CheckpointRestorer(store, configuration.getRange(), manifests));
+    }
 
-private ShardRestorer(ShardConfiguration configuration, Function<StateStore, CheckpointRestorer> restorerFactory) {
-this.configuration = configuration;
+    private ShardRestorer(ShardConfiguration configuration, Function<StateStore, CheckpointRestorer> restorerFactory) {
+        this.configuration = configuration;
         this.store = configuration.createStore();
         this.restorer = restorerFactory.apply(store);
-}
+    }
 
-/** See {@link CheckpointRestorer#preloadTables}. */
-public static ShardRestorer preloadTables(ShardConfiguration configuration, List<CheckpointManifest> manifests) {
-return new ShardRestorer(configuration, store -> CheckpointRestorer.preloadTables(store, configuration.getRange(), manifests));
-}
+    /** See {@link CheckpointRestorer#preloadTables}. */
+    public static ShardRestorer preloadTables(ShardConfiguration configuration, List<CheckpointManifest> manifests) {
+        return new ShardRestorer(
+                configuration, store -> CheckpointRestorer.preloadTables(store, configuration.getRange(), manifests));
+    }
 
-/** Follows a complete preload. {@link #getParts} then returns what it lacks of {@code manifests}. */
-public void continueWith(List<CheckpointManifest> manifests) {
-restorer = restorer.continueWith(manifests);
-}
+    /** Follows a complete preload. {@link #getParts} then returns what it lacks of {@code manifests}. */
+    public void continueWith(List<CheckpointManifest> manifests) {
+        restorer = restorer.continueWith(manifests);
+    }
 
     /** Returns a manifest of the default pool without its operators' state, from which another pool can start. */
     public static CheckpointManifest selectSeed(CheckpointManifest manifest) {

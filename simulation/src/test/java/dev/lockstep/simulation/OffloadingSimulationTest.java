@@ -53,7 +53,8 @@ class OffloadingSimulationTest {
     static EngineShape enableOffloading(Simulation simulation, EngineShape shape) {
         RandomGenerator random = simulation.getRandom();
         long minLargeBytes = 1L << random.nextInt(12);
-StorageOptions storage = new StorageOptions(minLargeBytes, random.nextBoolean() ? Long.MAX_VALUE : random.nextInt(20_000), minLargeBytes);
+        StorageOptions storage = new StorageOptions(
+                minLargeBytes, random.nextBoolean() ? Long.MAX_VALUE : random.nextInt(20_000), minLargeBytes);
         simulation.allowBlockingTasks();
         return shape.withStorage(storage);
     }

@@ -75,12 +75,13 @@ public final class PartStore {
         return new PartSource() {
             @Override
             public long getMinOffloadBytes() {
-                return minOffloadBytes; }
+                return minOffloadBytes;
+            }
 
-@Override
-public long getMinOwnChainBytes() {
-return Math.min(minOffloadBytes, DEFAULT_MIN_OWN_CHAIN_BYTES);
-}
+            @Override
+            public long getMinOwnChainBytes() {
+                return Math.min(minOffloadBytes, DEFAULT_MIN_OWN_CHAIN_BYTES);
+            }
 
             @Override
             public Read startRead(CheckpointManifest.Part part, int offset, int length, Predicate<byte[]> isValid) {

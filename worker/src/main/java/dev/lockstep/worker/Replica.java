@@ -98,7 +98,7 @@ final class Replica implements ReplicaSupervisor.Listener {
     private InputPrefetcher inputs;
     private StepDriver driver;
     private ReadService reads;
-private Topology topology;
+    private Topology topology;
     private Layout layout;
     private Phase phase = Phase.RESTORING;
     private Catalog catalog = Catalog.EMPTY;
@@ -158,7 +158,7 @@ private Topology topology;
                 new Checkpointer.Source(layout.generation(), groupIndex, threads, history, this::close),
                 this::getUploadSchedule);
         openStreams(start);
-LOGGER.info("Restoring group={} of generation={} at timestamp={}", groupIndex, layout.generation(), start);
+        LOGGER.info("Restoring group={} of generation={} at timestamp={}", groupIndex, layout.generation(), start);
         ShardRange groupRange = new ShardRange(groupIndex, layout.getGroupCount());
         loader = new CheckpointLoader(
                 blobs, parts, () -> this.topology.getCheckpoint(this.layout), groupRange, threads, this::finishRestore);
@@ -166,23 +166,28 @@ LOGGER.info("Restoring group={} of generation={} at timestamp={}", groupIndex, l
     }
 
     /** Creates the components that have a position in the log. A restore that ends with a later checkpoint replaces them. */
-private void openStreams(long start) {
-Messenger messenger = context.messenger();
-Environment environment = context.getEnvironment();
-startTimestamp = start;
-completedTimestamp = start;
+    private void openStreams(long start) {
+        Messenger messenger = context.messenger();
+        Environment environment = context.getEnvironment();
+        startTimestamp = start;
+        completedTimestamp = start;
         exchange = new Exchange(
-                messenger, context.exchangeSpool(), layout, groupIndex, start, context.configuration().exchangeRetentionBytes());
+                messenger,
+                context.exchangeSpool(),
+                layout,
+                groupIndex,
+                start,
+                context.configuration().exchangeRetentionBytes());
         records = new RecordStream(messenger, context.sequencers(), layout, groupIndex, start, this::startNextStep);
         records.setCatalogListener(this::addCatalogChange);
         inputs = new InputPrefetcher(environment, blobs, records, layout, groupIndex, this::startNextStep);
         driver = new StepDriver(
                 environment, threads, groupIndex * threads.size(), exchange, inputs, progress, this::completeStep);
         reads = new ReadService(environment.getClock(), threads, start);
-configureExchange();
-}
+        configureExchange();
+    }
 
-int getGroupIndex() {
+    int getGroupIndex() {
         return groupIndex;
     }
 
@@ -338,11 +343,15 @@ int getGroupIndex() {
     }
 
     private void finishRestore(RestoredState state) {
-        LOGGER.info("Restored group={} of generation={} at timestamp={}", groupIndex, layout.generation(), state.timestamp());
-if (state.timestamp() != startTimestamp) {
-records.close();
-openStreams(state.timestamp());
-}
+        LOGGER.info(
+                "Restored group={} of generation={} at timestamp={}",
+                groupIndex,
+                layout.generation(),
+                state.timestamp());
+        if (state.timestamp() != startTimestamp) {
+            records.close();
+            openStreams(state.timestamp());
+        }
 
         phase = Phase.RUNNING;
         catalog = state.catalog();

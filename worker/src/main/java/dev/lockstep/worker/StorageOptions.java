@@ -18,7 +18,7 @@ public record StorageOptions(long minOffloadBytes, long cacheLimitBytes, long mi
         return new StorageOptions(minOffloadBytes, limitBytes);
     }
 
-public StorageOptions(long minOffloadBytes, long cacheLimitBytes) {
-this(minOffloadBytes, cacheLimitBytes, PartSource.DEFAULT_MIN_OWN_CHAIN_BYTES);
-}
+    public StorageOptions(long minOffloadBytes, long cacheLimitBytes) {
+        this(minOffloadBytes, cacheLimitBytes, PartSource.DEFAULT_MIN_OWN_CHAIN_BYTES);
+    }
 }

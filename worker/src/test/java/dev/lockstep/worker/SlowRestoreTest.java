@@ -1,12 +1,12 @@
 package dev.lockstep.worker;
 
-import dev.lockstep.worker.status.ReplicaStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
 import dev.lockstep.transport.Environment;
 import dev.lockstep.transport.simulation.SimulatedNode;
 import dev.lockstep.worker.coordinator.WorkerClusterStatus.State;
+import dev.lockstep.worker.status.ReplicaStatus;
 import dev.lockstep.worker.status.ReplicaStatus.Phase;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -69,9 +69,12 @@ class SlowRestoreTest {
 
         resumeRestore();
 
-        assertThat(cluster.observePhases(restarted, Duration.ofSeconds(5))).containsExactly(Phase.RESTORING, Phase.RUNNING);
-        ReplicaStatus replica = cluster.getProcess(restarted).getStatus().replicas().getFirst();
-        assertThat(replica.completedTimestamp() - replica.readableWindowMillis()).isGreaterThanOrEqualTo(checkpointTimestamp);
+        assertThat(cluster.observePhases(restarted, Duration.ofSeconds(5)))
+                .containsExactly(Phase.RESTORING, Phase.RUNNING);
+        ReplicaStatus replica =
+                cluster.getProcess(restarted).getStatus().replicas().getFirst();
+        assertThat(replica.completedTimestamp() - replica.readableWindowMillis())
+                .isGreaterThanOrEqualTo(checkpointTimestamp);
         verifyRestartedReplica();
     }
 

@@ -13,7 +13,6 @@ import org.jspecify.annotations.Nullable;
  * since. Each large table has its own, so one that rarely changes is rarely rewritten; the small tables share one.
  */
 final class ChainPolicy {
-    
 
     /** A table keeps its own chain until it is this many times smaller, so that it does not change sides often. */
     private static final int SHRINK_FACTOR = 4;
@@ -25,7 +24,7 @@ final class ChainPolicy {
 
     private final Map<String, Table> baseTables = new HashMap<>();
     private final long rewriteLimitBytes;
-private final long minLargeWordCount;
+    private final long minLargeWordCount;
     private final List<Part> sharedParts;
     private long rewrittenBytes;
 
@@ -34,8 +33,9 @@ private final long minLargeWordCount;
      * @param rewriteLimitBytes an exclusive bound on the live bytes of the chains that are written again although they could be extended
      * @param minLargeBytes see {@link PartSource#getMinOwnChainBytes}
      */
-    ChainPolicy(@Nullable CheckpointManifest base, List<TableSummary> tables, long rewriteLimitBytes, long minLargeBytes) {
-this.minLargeWordCount = Math.ceilDiv(minLargeBytes, Long.BYTES);
+    ChainPolicy(
+            @Nullable CheckpointManifest base, List<TableSummary> tables, long rewriteLimitBytes, long minLargeBytes) {
+        this.minLargeWordCount = Math.ceilDiv(minLargeBytes, Long.BYTES);
         this.rewriteLimitBytes = rewriteLimitBytes;
         if (base != null) {
             base.tables().forEach(table -> baseTables.put(table.name(), table));

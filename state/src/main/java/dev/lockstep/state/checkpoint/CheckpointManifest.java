@@ -91,7 +91,8 @@ public record CheckpointManifest(
             return name.equals(earlier.name)
                     && layout.equals(earlier.layout)
                     && parts.size() >= earlier.parts.size()
-                    && Lists.transform(parts.subList(0, earlier.parts.size()), Part::getKey).equals(Lists.transform(earlier.parts, Part::getKey));
+                    && Lists.transform(parts.subList(0, earlier.parts.size()), Part::getKey)
+                            .equals(Lists.transform(earlier.parts, Part::getKey));
         }
 
         /** Returns {@link #liveBytes} for a table that has {@code newRowCount} rows now. */

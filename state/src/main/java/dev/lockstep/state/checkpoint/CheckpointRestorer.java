@@ -1,11 +1,7 @@
 package dev.lockstep.state.checkpoint;
 
-import static com.google.common.base.Preconditions.checkState;
-import java.util.stream.Collectors;
-import java.util.HashMap;
-import java.util.Map;
-import dev.lockstep.state.checkpoint.CheckpointManifest.Table;
 import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Lists;
 import dev.lockstep.core.ByteReader;
@@ -14,17 +10,21 @@ import dev.lockstep.core.LockstepException;
 import dev.lockstep.state.StateStore;
 import dev.lockstep.state.checkpoint.CheckpointManifest.ChunkRun;
 import dev.lockstep.state.checkpoint.CheckpointManifest.Part;
+import dev.lockstep.state.checkpoint.CheckpointManifest.Table;
 import dev.lockstep.state.chunk.ChunkLog;
 import dev.lockstep.state.chunk.ChunkPart;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * Fills an empty store with one shard's share of a checkpoint that was written by any number of shards. Each shard
@@ -38,10 +38,10 @@ public final class CheckpointRestorer {
 
     private final StateStore store;
     private final ShardRange range;
-private final boolean isPreload;
+    private final boolean isPreload;
 
-/** By table name, the length of the prefix of its chain that the store already holds. */
-private final Map<String, Integer> preloadedPartCounts = new HashMap<>();
+    /** By table name, the length of the prefix of its chain that the store already holds. */
+    private final Map<String, Integer> preloadedPartCounts = new HashMap<>();
 
     private final List<CheckpointManifest> sources;
     private final List<Part> requiredParts = new ArrayList<>();
@@ -53,12 +53,17 @@ private final Map<String, Integer> preloadedPartCounts = new HashMap<>();
      * @param manifests of one checkpoint; those that do not {@linkplain ShardRange#overlaps overlap} are ignored
      */
     public CheckpointRestorer(StateStore store, ShardRange range, List<CheckpointManifest> manifests) {
-this(store, range, manifests, List.of(), false);
-}
+        this(store, range, manifests, List.of(), false);
+    }
 
-private CheckpointRestorer(StateStore store, ShardRange range, List<CheckpointManifest> manifests, List<Table> preloadedTables, boolean isPreload) {
-this.isPreload = isPreload;
-this.store = store;
+    private CheckpointRestorer(
+            StateStore store,
+            ShardRange range,
+            List<CheckpointManifest> manifests,
+            List<Table> preloadedTables,
+            boolean isPreload) {
+        this.isPreload = isPreload;
+        this.store = store;
         this.range = range;
         this.sources = manifests.stream()
                 .filter(manifest -> manifest.range().overlaps(range))
@@ -66,15 +71,18 @@ this.store = store;
                 .toList();
         checkSources();
         preloadedTables.forEach(this::reusePreloadedTable);
-sources.forEach(this::planSource);
+        sources.forEach(this::planSource);
         finishIfComplete();
     }
 
     /** Returns a restorer of only the large row tables. Once it is complete, {@link #continueWith} must follow. */
-    public static CheckpointRestorer preloadTables(StateStore store, ShardRange range, List<CheckpointManifest> manifests) {
+    public static CheckpointRestorer preloadTables(
+            StateStore store, ShardRange range, List<CheckpointManifest> manifests) {
         List<CheckpointManifest> selected = manifests.stream()
                 .map(manifest -> manifest.selectState(manifest.tables().stream()
-                        .filter(table -> manifest.range().equals(range) && !table.isDeltaTable() && !table.parts().isEmpty())
+                        .filter(table -> manifest.range().equals(range)
+                                && !table.isDeltaTable()
+                                && !table.parts().isEmpty())
                         .map(Table::name)
                         .collect(Collectors.toSet())))
                 .toList();
@@ -84,7 +92,8 @@ sources.forEach(this::planSource);
     /** Returns a restorer of what this preload lacks of the same checkpoint, or of any other. */
     public CheckpointRestorer continueWith(List<CheckpointManifest> manifests) {
         checkState(isPreload && isComplete(), "the restorer is not a complete preload");
-        return new CheckpointRestorer(store, range, manifests, sources.getFirst().tables(), false);
+        return new CheckpointRestorer(
+                store, range, manifests, sources.getFirst().tables(), false);
     }
 
     private void reusePreloadedTable(Table preloaded) {
@@ -165,7 +174,12 @@ sources.forEach(this::planSource);
             ObjLongConsumer<ByteReader> partConsumer,
             Runnable completionListener) {
         List<Part> parts = new ArrayList<>(source.rowParts());
-        source.tables().stream().filter(isSelected).forEach(table -> parts.addAll(table.parts().subList(preloadedPartCounts.getOrDefault(table.name(), 0), table.parts().size())));
+        source.tables().stream()
+                .filter(isSelected)
+                .forEach(table -> parts.addAll(table.parts()
+                        .subList(
+                                preloadedPartCounts.getOrDefault(table.name(), 0),
+                                table.parts().size())));
         for (int index = 0; index < parts.size(); index++) {
             Part part = parts.get(index);
             boolean isLast = index == parts.size() - 1;

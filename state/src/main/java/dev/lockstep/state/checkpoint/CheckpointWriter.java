@@ -85,7 +85,10 @@ public final class CheckpointWriter implements AutoCloseable {
         // not.
         boolean isRetry = newest != null && !store.isMarkedAt(newest.timestamp());
         policy = new ChainPolicy(
-                isIncremental ? base : null, store.listTableSummaries(), isRetry ? 0 : rewriteLimitBytes, store.getPartSource().getMinOwnChainBytes());
+                isIncremental ? base : null,
+                store.listTableSummaries(),
+                isRetry ? 0 : rewriteLimitBytes,
+                store.getPartSource().getMinOwnChainBytes());
         capture = store.beginCapture(table -> offloadedNames.contains(table.name()) || policy.needsFullCapture(table));
         store.getRewriteBackoff().recordAttempt(capture.timestamp(), policy.getRewrittenBytes());
         buffer = new PartBuffer(capture.timestamp());

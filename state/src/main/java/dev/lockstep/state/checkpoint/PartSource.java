@@ -9,7 +9,7 @@ import java.util.function.Predicate;
  */
 public interface PartSource {
     long DEFAULT_MIN_OFFLOAD_BYTES = 4 << 20;
-long DEFAULT_MIN_OWN_CHAIN_BYTES = 4 << 20;
+    long DEFAULT_MIN_OWN_CHAIN_BYTES = 4 << 20;
 
     /** The source of a store that keeps all rows in memory. */
     PartSource NONE = new PartSource() {
@@ -42,10 +42,10 @@ long DEFAULT_MIN_OWN_CHAIN_BYTES = 4 << 20;
     /** Returns the size in memory from which one shard's chunk log or delta table is offloaded. */
     long getMinOffloadBytes();
 
-/** Returns the size in memory from which one shard's table has its own chain of parts. */
-default long getMinOwnChainBytes() {
-return DEFAULT_MIN_OWN_CHAIN_BYTES;
-}
+    /** Returns the size in memory from which one shard's table has its own chain of parts. */
+    default long getMinOwnChainBytes() {
+        return DEFAULT_MIN_OWN_CHAIN_BYTES;
+    }
 
     /** Returns whether a read that is being polled has failed for several seconds. */
     default boolean hasFailingPoll() {

@@ -1,7 +1,5 @@
 package dev.lockstep.state.checkpoint;
 
-import java.util.HashSet;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -19,9 +17,11 @@ import dev.lockstep.state.chunk.Chunk;
 import dev.lockstep.state.chunk.ChunkLog;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -94,7 +94,9 @@ class CheckpointTest {
             List<CheckpointManifest.Part> parts = restoreAfterPreload(restored, preloaded, manifest);
 
             assertThat(readRows(restored)).isEqualTo(model.copyRows());
-            assertThat(parts).filteredOn(manifest.listChainParts()::contains).allMatch(part -> part.timestamp() > preloaded.timestamp());
+            assertThat(parts)
+                    .filteredOn(manifest.listChainParts()::contains)
+                    .allMatch(part -> part.timestamp() > preloaded.timestamp());
             extensionOutcomes.add(manifest.tables().getFirst().fullTimestamp() < manifest.timestamp());
         }
         assertThat(extensionOutcomes).containsExactlyInAnyOrder(false, true);
@@ -109,7 +111,8 @@ class CheckpointTest {
     }
 
     /** Returns the parts that were loaded after the preload. */
-    private List<CheckpointManifest.Part> restoreAfterPreload(StateStore store, CheckpointManifest preloaded, CheckpointManifest manifest) {
+    private List<CheckpointManifest.Part> restoreAfterPreload(
+            StateStore store, CheckpointManifest preloaded, CheckpointManifest manifest) {
         CheckpointRestorer preload = CheckpointRestorer.preloadTables(store, WHOLE, List.of(preloaded));
         assertThat(preload.getParts()).isNotEmpty();
         preload.getParts().forEach(part -> preload.acceptPart(partStore.readPart(part)));

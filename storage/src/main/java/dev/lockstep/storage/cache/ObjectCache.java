@@ -160,9 +160,12 @@ public final class ObjectCache {
         return writes.computeIfAbsent(getKey(object), key -> {
             unwrittenBytes += bytes.length;
             return disk.append(getFileName(key), 0, List.of(ByteBuffer.wrap(bytes)), Lane.BULK)
-.thenRun(() -> addFile(key, bytes.length))
-.exceptionallyCompose(failure -> { logFailure(failure); return disk.delete(getFileName(key)); })
-.exceptionally(ObjectCache::logFailure)
+                    .thenRun(() -> addFile(key, bytes.length))
+                    .exceptionallyCompose(failure -> {
+                        logFailure(failure);
+                        return disk.delete(getFileName(key));
+                    })
+                    .exceptionally(ObjectCache::logFailure)
                     .thenRun(() -> {
                         unwrittenBytes -= bytes.length;
                         writes.keySet().remove(key);

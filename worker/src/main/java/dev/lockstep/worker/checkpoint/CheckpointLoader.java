@@ -1,6 +1,5 @@
 package dev.lockstep.worker.checkpoint;
 
-import java.util.function.Supplier;
 import com.google.common.collect.Maps;
 import dev.lockstep.dataflow.ShardRestorer;
 import dev.lockstep.plan.catalog.Catalog;
@@ -13,6 +12,7 @@ import dev.lockstep.worker.topology.Checkpoint;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * Restores one group's shards and feed history from a checkpoint that any number of groups wrote. It first loads the large row
@@ -27,8 +27,11 @@ public final class CheckpointLoader {
      * @param shardManifests the manifests that overlap the group's hash range
      * @param histories those of the former groups whose history this group serves; each goes to exactly one group
      */
-    public record RestoredState(long timestamp,
-            List<CheckpointManifest> shardManifests, List<HistoryManifest> histories, Catalog catalog) {}
+    public record RestoredState(
+            long timestamp,
+            List<CheckpointManifest> shardManifests,
+            List<HistoryManifest> histories,
+            Catalog catalog) {}
 
     private final ObjectClient blobs;
     private final PartAccess partAccess;
@@ -39,44 +42,46 @@ public final class CheckpointLoader {
     private Map<Integer, GroupManifest> manifestsByGroup = Map.of();
     private List<CheckpointManifest> shardManifests = List.of();
     private Checkpoint checkpoint;
-private int preloadedShardCount;
-private int restoredShardCount;
+    private int preloadedShardCount;
+    private int restoredShardCount;
     private int loadedPartCount;
 
     /** {@code groupRange} is the group's index among the groups of its own layout. */
     public CheckpointLoader(
             ObjectClient blobs,
             PartAccess partAccess,
-            Supplier<Checkpoint> newestCheckpoint, ShardRange groupRange,
+            Supplier<Checkpoint> newestCheckpoint,
+            ShardRange groupRange,
             List<ShardThread> threads,
             Consumer<RestoredState> receiver) {
         this.blobs = blobs;
         this.partAccess = partAccess;
         this.newestCheckpoint = newestCheckpoint;
-this.checkpoint = newestCheckpoint.get();
+        this.checkpoint = newestCheckpoint.get();
         this.groupRange = groupRange;
         this.threads = threads;
         this.receiver = receiver;
     }
 
     public void start() {
-if (checkpoint.manifests().isEmpty()) {
-threads.forEach(thread -> thread.finishRestore(this::handleRestoredShard));
-} else {
-readManifests(() -> threads.forEach(thread -> thread.beginRestore(shardManifests, parts -> loadParts(thread, parts, this::handlePreloadedShard))));
-}
-}
+        if (checkpoint.manifests().isEmpty()) {
+            threads.forEach(thread -> thread.finishRestore(this::handleRestoredShard));
+        } else {
+            readManifests(() -> threads.forEach(thread -> thread.beginRestore(
+                    shardManifests, parts -> loadParts(thread, parts, this::handlePreloadedShard))));
+        }
+    }
 
-private void readManifests(Runnable listener) {
+    private void readManifests(Runnable listener) {
         int sourceCount = checkpoint.manifests().size();
         GroupManifest.readManifests(
                 blobs,
                 checkpoint,
                 source -> inheritsHistory(source) || groupRange.overlaps(new ShardRange(source, sourceCount)),
                 manifests -> {
-setManifests(manifests);
-listener.run();
-});
+                    setManifests(manifests);
+                    listener.run();
+                });
     }
 
     public int getLoadedPartCount() {
@@ -95,26 +100,28 @@ listener.run();
                     shardManifests.stream().map(ShardRestorer::selectSeed).toList();
         }
         partAccess.cacheCheckpoint(listOverlappingManifests());
+    }
+
+    private void handlePreloadedShard() {
+        if (++preloadedShardCount < threads.size()) {
+            return;
         }
+        Checkpoint preloaded = checkpoint;
+        checkpoint = newestCheckpoint.get();
+        if (checkpoint.equals(preloaded)) {
+            continueRestore();
+        } else {
+            readManifests(this::continueRestore);
+        }
+    }
 
-private void handlePreloadedShard() {
-if (++preloadedShardCount < threads.size()) {
-return;
-}
-Checkpoint preloaded = checkpoint;
-checkpoint = newestCheckpoint.get();
-if (checkpoint.equals(preloaded)) {
-continueRestore();
-} else {
-readManifests(this::continueRestore);
-}
-}
-
-private void continueRestore() {
-for (ShardThread thread : threads) {
-thread.continueRestore(shardManifests, parts -> loadParts(thread, parts, () -> thread.finishRestore(this::handleRestoredShard)));
-}
-}
+    private void continueRestore() {
+        for (ShardThread thread : threads) {
+            thread.continueRestore(
+                    shardManifests,
+                    parts -> loadParts(thread, parts, () -> thread.finishRestore(this::handleRestoredShard)));
+        }
+    }
 
     private List<CheckpointManifest> listOverlappingManifests() {
         return shardManifests.stream()
@@ -130,7 +137,8 @@ thread.continueRestore(shardManifests, parts -> loadParts(thread, parts, () -> t
                 (bytes, partListener) -> thread.restorePart(bytes, () -> {
                     loadedPartCount++;
                     partListener.run();
-                }), listener);
+                }),
+                listener);
     }
 
     private void handleRestoredShard(Catalog catalog) {

@@ -40,6 +40,9 @@ public final class Checkpointer implements AutoCloseable {
     /** After an abandoned attempt the increment is larger, and a replica is probably waiting for it. */
     private static final int RETRY_RATE_FACTOR = 3;
 
+    /** A replica that does not write calls {@link Shard#warmUpCheckpoint} at one mark in this many. */
+    private static final int WARM_UP_INTERVAL = 4;
+
     /** What a checkpointer works with: the replica's generation and group, its shards, its history and the action that stops it. */
     public record Source(
             long generation, int groupIndex, List<ShardThread> threads, FeedHistory history, Runnable stopper) {}
@@ -51,6 +54,7 @@ public final class Checkpointer implements AutoCloseable {
     private final CoordinatorClient coordinator;
     private final Source source;
     private final Supplier<UploadSchedule> schedule;
+    private long markCount;
     private long markedTimestamp;
     private long baseTimestamp;
     private List<CheckpointManifest> baseManifests = List.of();
@@ -267,6 +271,8 @@ public final class Checkpointer implements AutoCloseable {
                 attempt = new Attempt(timestamp, checksum, loggedFailureId);
                 attempt.start(upload.withRate(
                         upload.bytesPerSecond() * (markedTimestamp > baseTimestamp ? RETRY_RATE_FACTOR : 1)));
+            } else if (markCount++ % WARM_UP_INTERVAL == 0) {
+                warmUpShards();
             } else {
                 source.threads.forEach(thread -> thread.runBeforeNextStep(Shard::markCheckpoint));
             }
@@ -280,6 +286,13 @@ public final class Checkpointer implements AutoCloseable {
         if (attempt != null) {
             attempt.access.releaseWrites();
             attempt = null;
+        }
+    }
+
+    private void warmUpShards() {
+        for (int index = 0; index < source.threads.size(); index++) {
+            CheckpointManifest base = findBaseManifest(source.groupIndex * source.threads.size() + index);
+            source.threads.get(index).runBeforeNextStep(shard -> shard.warmUpCheckpoint(base));
         }
     }
 

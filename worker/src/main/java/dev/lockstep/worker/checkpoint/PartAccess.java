@@ -1,6 +1,5 @@
 package dev.lockstep.worker.checkpoint;
 
-import dev.lockstep.worker.StorageOptions;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import dev.lockstep.core.ErrorCode;
@@ -17,6 +16,7 @@ import dev.lockstep.storage.cache.ObjectCache;
 import dev.lockstep.storage.cache.ObjectRange;
 import dev.lockstep.transport.Environment;
 import dev.lockstep.transport.Lane;
+import dev.lockstep.worker.StorageOptions;
 import dev.lockstep.worker.WorkerConfiguration;
 import io.micrometer.core.instrument.Counter;
 import java.util.Comparator;
@@ -122,12 +122,13 @@ public final class PartAccess implements PartSource, AutoCloseable {
 
     @Override
     public long getMinOffloadBytes() {
-        return options.minOffloadBytes(); }
+        return options.minOffloadBytes();
+    }
 
-@Override
-public long getMinOwnChainBytes() {
-return options.minOwnChainBytes();
-}
+    @Override
+    public long getMinOwnChainBytes() {
+        return options.minOwnChainBytes();
+    }
 
     @Override
     public Read startRead(Part part, int offset, int length, Predicate<byte[]> isValid) {

@@ -27,8 +27,8 @@ final class CheckpointScheduler {
     /** The flagged record follows the request within this time; a replica that is further has seen it. */
     private static final long FLAG_DELAY_MILLIS = 500;
 
-/** Shortens the interval while a replica loads parts, because it then replays the log after the newest checkpoint. */
-private static final int RESTORE_INTERVAL_DIVISOR = 5;
+    /** Shortens the interval while a replica loads parts, because it then replays the log after the newest checkpoint. */
+    private static final int RESTORE_INTERVAL_DIVISOR = 5;
 
     /** A checkpoint, the blobs of all its {@link CheckpointReport}s, and whether the replicas that keep up have its output checksums. */
     record CompleteCheckpoint(
@@ -145,8 +145,9 @@ private static final int RESTORE_INTERVAL_DIVISOR = 5;
         Checkpoint checkpoint = topology.getCheckpoint(serving);
         long spreadMillis = UploadSchedule.getSpreadMillis(serving.getGroupCount());
         // The uploads of many groups are spread over most of an interval, which is extended so that they leave a gap.
-        long delayMillis = intervalMillis / (hasRestoringReplica(serving) ? RESTORE_INTERVAL_DIVISOR : 1) + spreadMillis / 2;
-boolean isDue = isUrgent || clock.getMonotonicMillis() - requestMillis >= delayMillis;
+        long delayMillis =
+                intervalMillis / (hasRestoringReplica(serving) ? RESTORE_INTERVAL_DIVISOR : 1) + spreadMillis / 2;
+        boolean isDue = isUrgent || clock.getMonotonicMillis() - requestMillis >= delayMillis;
         if (!isDue
                 || isWaitingForReplicas
                 || !serving.groups().stream().allMatch(group -> isReady(serving, group, checkpoint))) {
@@ -158,10 +159,11 @@ boolean isDue = isUrgent || clock.getMonotonicMillis() - requestMillis >= delayM
     }
 
     private boolean hasRestoringReplica(Layout serving) {
-return health.getReplicas(serving).anyMatch(replica -> replica.phase() == ReplicaStatus.Phase.RESTORING && replica.loadedPartCount() > 0);
-}
+        return health.getReplicas(serving)
+                .anyMatch(replica -> replica.phase() == ReplicaStatus.Phase.RESTORING && replica.loadedPartCount() > 0);
+    }
 
-private boolean isReady(Layout serving, List<Address> group, Checkpoint checkpoint) {
+    private boolean isReady(Layout serving, List<Address> group, Checkpoint checkpoint) {
         for (Address worker : group) {
             ReplicaStatus replica = health.findReplica(serving, worker);
             if (replica != null && replica.isWritingCheckpoint() && health.isKeepingUp(serving, worker)) {
