@@ -43,8 +43,9 @@ Perfect caches would thus save 15% to 50% of a kernel. The rest is about 1 ns fo
 | Counters in one register for up to four shards, shared constant columns, a presized buffer | Exchanges 718 to 708, filters 248 to 233, temporal filter 104 to 84 | -1% |
 | `KeyTable` again, for accumulators with few keys (at 1 x 1,500 and 1 x 15,000) | Aggregates 1,068 to 996 | -4% |
 
-Together with the [text keys](text-keys.md) and the filters in [joins](sorted-joins.md), the CPU time is 0.82 of the old at 1 x 1,500, 0.89 at 1 x 15,000 and 0.90 at 3 x 1,000.
-The inventory workload takes 0.87 and 0.96, and the auction 1.00 twice. A settlement on one shard takes 78 to 102 ms against 78 to 94.
+Together with the [text keys](text-keys.md) and the filters in [joins](sorted-joins.md), the CPU time is 0.82 of the old at 1 x 1,500, 0.89 at 1 x 15,000 and 0.89 at 3 x 1,000.
+The inventory workload takes 0.87 and 0.96, and the auction 1.00 twice. **TPC-H takes 1.04, 1.05 and 1.05**, of which a sorted join in query 15 explains a point; its profile shows no other single cause.
+A settlement on one shard takes 78 to 102 ms against 78 to 94.
 
 On an idle EPYC at scale 1 with 8 threads, three alternating pairs gave these thousands of transactions/s. The new build had the packed exchange, and lacked the table's last two rows.
 The host's other tenants delayed the old build's runs more, so its best run is the fair one.
