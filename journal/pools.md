@@ -45,6 +45,7 @@ Single runs on 8 cores that other work shared, with a pool of two replicas of 2 
 | Load | Result |
 |---|---|
 | One rate ticks twice a second under each of three views over 10M accounts | None is suspended, and each equals its query. An unrelated write and read take at most 80 ms, and 60 ms without a view. |
+| Single rate changes under each of four views over 10M accounts, which take the pool up to 2.6 s | The unrelated view stalls for at most 50 ms. |
 | 420 ticks/s, which revalue all 10M rows of a view in every step; no transfers | Lag: median 3.0 s, at most 3.8 s, and 5.0 s just after one replica's restart, which took 31 s. The default pool's longest write and read: 50 ms, and 80 ms while the pool is paused. |
 | The same, paused for 15 s | The next strict read returns after 4.7 s. |
 
