@@ -2,6 +2,7 @@ package dev.lockstep.server.local;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Streams;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.gateway.Gateway;
@@ -12,11 +13,13 @@ import dev.lockstep.server.Secrets;
 import dev.lockstep.server.local.LocalNode.GatewayPorts;
 import dev.lockstep.transport.Address;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -31,6 +34,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A cluster of processes on this machine, which listens on loopback and keeps everything in one directory. */
@@ -350,12 +354,23 @@ public final class LocalCluster {
             if (!process.isAlive()) {
                 throw LockstepException.format(
                         ErrorCode.UNAVAILABLE,
-                        "%s exited with status %d; see %s",
+                        "%s exited with status %d; see %s, which ends with: %s",
                         node.id(),
                         process.exitValue(),
-                        directory.getLogFile(node));
+                        directory.getLogFile(node),
+                        readLastMessage(directory.getLogFile(node)));
             }
         });
+    }
+
+    /** Returns the last line that is not a frame of a stack trace. */
+    private static String readLastMessage(Path logFile) {
+        try (Stream<String> lines = Files.lines(logFile)) {
+            return Streams.findLast(lines.filter(line -> !line.isBlank() && !line.startsWith("\t")))
+                    .orElse("");
+        } catch (IOException | UncheckedIOException failure) {
+            return failure.toString();
+        }
     }
 
     private static boolean isHealthy(HttpClient client, GatewayPorts ports) {

@@ -14,8 +14,8 @@ import java.util.stream.Stream;
  * symbolic link to its cluster's directory, for as long as that exists. An open instance excludes other processes.
  */
 final class PortReservations implements AutoCloseable {
-    private static final Path USER_DIRECTORY =
-            Path.of(System.getProperty("java.io.tmpdir"), "lockstep-ports-" + System.getProperty("user.name"));
+    /** Independent of {@code TMPDIR}, since all clusters of the user must share it. */
+    private static final Path USER_DIRECTORY = Path.of("/tmp", "lockstep-ports-" + System.getProperty("user.name"));
 
     private final Path directory;
     private final FileChannel lockChannel;
