@@ -7,7 +7,7 @@ A standby is a [restore](backup.md) that does not end: it imports records instea
 | Question | Chosen | Rejected, on paper |
 |---|---|---|
 | Checkpoints | The standby's leader rewrites the flags of imported records | The primary's flags. A flag cancels the attempt before it, so a slower standby would never complete one. |
-| When to import a record | Once the primary has sealed it, because any view failure at it is committed by then; after 30 segments regardless | At once. The standby could publish rows where the primary publishes an error. Pools other than the default one are not awaited, so they keep that window. |
+| When to import a record | Once the primary has sealed it, because any view failure at it is committed by then; after 30 segments regardless | At once. The standby could publish rows where the primary publishes an error. Pools other than the default one are not awaited, and a view can also fail only on the standby. So a cursor lists its suspended views, and a cluster in which they ran refuses it. |
 | A failure whose id is above the standby's generation | Roll the standby's workers back into a later generation | Renumbering, which would have to rewrite control records. Doing nothing makes shards ignore the standby's own later failures. |
 | Closing the primary | A command that turns it into a standby | Closing at every stop. A start would then need the archive. |
 | An old primary that sees the fence | Keeps running, and reports the error | Demoting itself. Promoting a standby by mistake would stop production. |

@@ -1,25 +1,35 @@
 package dev.lockstep.core;
 
+import java.util.Arrays;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /**
  * A timestamp together with the history that it belongs to. Its text is {@code TIMESTAMP-LINEAGE}, with a leading zero unless it
- * is resumable.
+ * is resumable, and {@code .ID} for each suspended view.
  *
  * @param lineageId identifies an epoch of the log that includes the timestamp. A value above {@link #MAX_LINEAGE_ID} is a
  *     fingerprint of build 2bbc5462 instead.
  * @param isResumable false while a view has been in error ever since the feed's snapshot. The subscriber then lacks that view's
  *     rows, so no delta can continue its feed.
+ * @param suspendedViewIds the feed's views that were suspended at the timestamp. A suspension is not part of the log at first, so
+ *     another cluster of the same history may have published deltas that the subscriber lacks.
  */
-public record Cursor(long timestamp, long lineageId, boolean isResumable) {
+public record Cursor(long timestamp, long lineageId, boolean isResumable, List<Integer> suspendedViewIds) {
     public static final long MAX_LINEAGE_ID = (1L << 62) - 1;
 
-    private static final Pattern CURSOR_PATTERN = Pattern.compile("(0?)([1-9][0-9]{0,17}|0)-([0-9]{1,19})");
+    private static final Pattern CURSOR_PATTERN =
+            Pattern.compile("(0?)([1-9][0-9]{0,17}|0)-([0-9]{1,19})((?:\\.[0-9]{1,9}+){0,1024}+)");
     private static final Pattern TIMESTAMP_PATTERN = Pattern.compile("-?[0-9]+");
 
     public Cursor(long timestamp, long lineageId) {
         this(timestamp, lineageId, true);
+    }
+
+    public Cursor(long timestamp, long lineageId, boolean isResumable) {
+        this(timestamp, lineageId, isResumable, List.of());
     }
 
     /** Parses the value of parameterName. Throws CURSOR_REQUIRED for a bare timestamp, and INVALID_REQUEST for other text. */
@@ -42,19 +52,31 @@ public record Cursor(long timestamp, long lineageId, boolean isResumable) {
                     text);
         }
         return new Cursor(
-                Long.parseLong(matcher.group(2)), lineageId, matcher.group(1).isEmpty());
+                Long.parseLong(matcher.group(2)),
+                lineageId,
+                matcher.group(1).isEmpty(),
+                Arrays.stream(matcher.group(4).split("\\."))
+                        .skip(1)
+                        .map(Integer::valueOf)
+                        .toList());
     }
 
     public static Cursor readFrom(ByteReader reader) {
-        return new Cursor(reader.readLong(), reader.readLong(), reader.readBoolean());
+        return new Cursor(reader.readLong(), reader.readLong(), reader.readBoolean(), reader.readIntList());
     }
 
     public void writeTo(ByteWriter writer) {
-        writer.writeLong(timestamp).writeLong(lineageId).writeBoolean(isResumable);
+        writer.writeLong(timestamp)
+                .writeLong(lineageId)
+                .writeBoolean(isResumable)
+                .writeIntList(suspendedViewIds);
     }
 
     @Override
     public String toString() {
-        return (isResumable ? "" : "0") + timestamp + "-" + lineageId;
+        String text = (isResumable ? "" : "0") + timestamp + "-" + lineageId;
+        return suspendedViewIds.isEmpty()
+                ? text
+                : suspendedViewIds.stream().map(String::valueOf).collect(Collectors.joining(".", text + ".", ""));
     }
 }

@@ -129,7 +129,8 @@ final class Admission {
 
     private CompletableFuture<Optional<FeedEvent.ViewError>> positionView(Subscriber subscriber, int viewIndex) {
         FeedView view = subscriber.views.get(viewIndex);
-        boolean isResuming = subscriber.request.cursor() != null;
+        Cursor cursor = subscriber.request.cursor();
+        boolean isResuming = cursor != null;
         return source.getViewState(view.id(), subscriber.cursor).thenCompose(state -> {
             if (!state.isActive()) {
                 throw isResuming
@@ -140,6 +141,15 @@ final class Admission {
             subscriber.wasSuspended[viewIndex] = state.isSuspended();
             Optional<FeedEvent.ViewError> error = Optional.ofNullable(state.error())
                     .map(cause -> new FeedEvent.ViewError(viewIndex, cause.code(), cause.getMessage()));
+            if (cursor != null
+                    && cursor.suspendedViewIds().contains(view.id())
+                    && error.filter(FeedEvent.ViewError::mayBeSuspension).isEmpty()) {
+                throw LockstepException.format(
+                        ErrorCode.CURSOR_EXPIRED,
+                        "cursor=%s is from a cluster in which view \"%s\" was suspended; subscribe without a cursor",
+                        cursor,
+                        view.name());
+            }
             if (error.isEmpty() || !isResuming || state.isSuspended()) {
                 return CompletableFuture.completedFuture(error);
             }

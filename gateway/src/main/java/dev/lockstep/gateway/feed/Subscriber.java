@@ -143,8 +143,21 @@ final class Subscriber {
 
     /** Delivers the event that ends the timestamp at the cursor. */
     void completeTimestamp(boolean isSnapshot, List<FeedEvent.Part> parts, List<FeedEvent.ViewError> errors) {
+        List<Integer> suspendedViewIds = errors.isEmpty()
+                ? List.of()
+                : errors.stream()
+                        .filter(FeedEvent.ViewError::mayBeSuspension)
+                        .map(error -> views.get(error.viewIndex()).id())
+                        .toList();
         deliverEvent(new FeedEvent(
-                cursor, isSnapshot, true, withheldSnapshots.isEmpty(), parts, errors, source.getLineageId(cursor)));
+                cursor,
+                isSnapshot,
+                true,
+                withheldSnapshots.isEmpty(),
+                parts,
+                errors,
+                source.getLineageId(cursor),
+                suspendedViewIds));
     }
 
     synchronized void fail(Throwable failure) {

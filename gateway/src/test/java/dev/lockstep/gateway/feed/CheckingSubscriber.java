@@ -39,6 +39,7 @@ final class CheckingSubscriber {
     boolean restartsInError = true;
 
     Long cursor;
+    List<Integer> suspendedViewIds = List.of();
     LockstepException failure;
     LockstepException revocation;
     int eventCount;
@@ -57,7 +58,7 @@ final class CheckingSubscriber {
         FeedRequest request = new FeedRequest(
                 "reader",
                 views,
-                cursor == null ? null : new Cursor(cursor, source.getLineageId(cursor), isResumable),
+                cursor == null ? null : new Cursor(cursor, source.getLineageId(cursor), isResumable, suspendedViewIds),
                 intervalMillis);
         feed = hub.openFeed(request, new Sink(request));
     }
@@ -87,6 +88,8 @@ final class CheckingSubscriber {
             checkView(event, parts, viewIndex);
         }
         cursor = event.timestamp();
+        suspendedViewIds =
+                Cursor.parseText("cursor", event.getCursor().toString()).suspendedViewIds();
         isResumable = event.isResumable();
         eventCount++;
     }

@@ -194,6 +194,24 @@ class FeedIsolationTest {
     }
 
     @Test
+    void resumesInASuspensionOnlyWhereTheViewWasSuspended() {
+        CheckingSubscriber fromOtherCluster = subscribe(0, bindView(2, null));
+        CheckingSubscriber local = subscribe(0, bindView(1, null), bindView(2, null));
+        source.failuresByViewId.put(1, new FailureCause(1, source.getLatestTimestamp() + 1, 1, "a limit", false));
+        runForSeconds(1);
+        local.disconnect();
+        fromOtherCluster.disconnect();
+        fromOtherCluster.suspendedViewIds = List.of(2);
+
+        reconnect(local);
+        reconnect(fromOtherCluster);
+
+        assertThat(local.suspendedViewIds).containsExactly(1);
+        assertLive(local);
+        assertThat(fromOtherCluster.failure).hasMessageContaining("was suspended");
+    }
+
+    @Test
     void limitsTheMemoryOfAllWithheldSnapshots() {
         source.snapshotPageRowCount = 1_000;
         source.replaceRows(

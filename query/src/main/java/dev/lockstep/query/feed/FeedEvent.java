@@ -20,7 +20,8 @@ public record FeedEvent(
         boolean isResumable,
         List<Part> parts,
         List<ViewError> errors,
-        long lineageId) {
+        long lineageId,
+        List<Integer> suspendedViewIds) {
     public FeedEvent(
             long timestamp,
             boolean isSnapshot,
@@ -28,23 +29,29 @@ public record FeedEvent(
             boolean isResumable,
             List<Part> parts,
             List<ViewError> errors) {
-        this(timestamp, isSnapshot, isComplete, isResumable, parts, errors, 0);
+        this(timestamp, isSnapshot, isComplete, isResumable, parts, errors, 0, List.of());
     }
 
     /** Returns the cursor of a complete event. */
     public Cursor getCursor() {
-        return new Cursor(timestamp, lineageId, isResumable);
+        return new Cursor(timestamp, lineageId, isResumable, suspendedViewIds);
     }
 
     public FeedEvent withParts(List<Part> newParts) {
-        return new FeedEvent(timestamp, isSnapshot, isComplete, isResumable, newParts, errors, lineageId);
+        return new FeedEvent(
+                timestamp, isSnapshot, isComplete, isResumable, newParts, errors, lineageId, suspendedViewIds);
     }
 
     /** Rows of the view at viewIndex in the request, in the sink's format. The bytes are shared and read-only. */
     public record Part(int viewIndex, int rowCount, byte[] bytes) {}
 
     /** The runtime error of the view at viewIndex in the request. */
-    public record ViewError(int viewIndex, ErrorCode code, String message) {}
+    public record ViewError(int viewIndex, ErrorCode code, String message) {
+        /** A view that is suspended until it is rebuilt automatically reports UNAVAILABLE. */
+        public boolean mayBeSuspension() {
+            return code == ErrorCode.LIMIT_EXCEEDED || code == ErrorCode.UNAVAILABLE;
+        }
+    }
 
     public long getSizeBytes() {
         long sizeBytes = 0;
