@@ -22,6 +22,11 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
+import dev.lockstep.dataflow.read.ReadRequest;
+import dev.lockstep.expression.Expressions;
+import java.time.Duration;
+import java.util.concurrent.Executor;
+import org.assertj.core.api.InstanceOfAssertFactories;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -74,6 +79,30 @@ class PoolsTest {
             });
         }
         assertThat(queryValue("SELECT total + count FROM %2$s, %2$s_other")).isEqualTo(550L);
+    }
+
+    @Test
+    void awaitsStrictSnapshotAndScanDuringStepThatExceedsTheStallTimeout() {
+        Gateway gateway = cluster.gateways.getFirst();
+        Catalog catalog = gateway.fetchStrictSnapshot().join().catalog();
+        int viewId = catalog.getRelation(view).id();
+        ReadOptions strict = ReadOptions.STRICT.withRelations(catalog, List.of(viewId));
+        Snapshot earlier = gateway.acquireSnapshot(strict).join();
+        ReadRequest request = new ReadRequest(viewId, earlier.timestamp(), Expressions.TRUE, List.of(), ReadRequest.START);
+
+        CompletableFuture<Void> release = new CompletableFuture<>();
+        List<CompletableFuture<?>> results;
+        try {
+            blockComputeThreads(release);
+            long blockTimestamp = gateway.fetchStrictSnapshot().join().timestamp();
+            TestCluster.waitUntil(() -> gateway.getPublishedTimestamp() > blockTimestamp + 500);
+            results = List.of(gateway.acquireSnapshot(strict), gateway.openScan(earlier, request).fetchPages());
+            TestCluster.waitUntil(() -> gateway.getPublishedTimestamp() > blockTimestamp + 13_000);
+        } finally {
+            release.complete(null);
+        }
+
+        assertThat(results).allSatisfy(result -> assertThat(result).succeedsWithin(Duration.ofMinutes(1)));
     }
 
     @Test
@@ -200,6 +229,14 @@ class PoolsTest {
         } finally {
             release.complete(null);
         }
+    }
+
+    /** Blocks the shards of pool "risk" until {@code release} completes. Its worker keeps sending heartbeats, as in a long step. */
+    private static void blockComputeThreads(CompletableFuture<Void> release) {
+        assertThat(WORKERS_BY_POOL.get("risk"))
+                .extracting("computeExecutors", InstanceOfAssertFactories.iterable(Executor.class))
+                .isNotEmpty()
+                .allSatisfy(executor -> executor.execute(release::join));
     }
 
     private static int countChanges(List<ChangeEvent> events, String viewName) {

@@ -98,6 +98,10 @@ public final class FeedHub implements FeedService {
     }
 
     private void registerSum(String name, ToIntFunction<FeedHub> count) {
+        if (siblings.size() > 1) {
+            // The first hub has registered the gauge for all.
+            return;
+        }
         context.environment()
                 .getMetrics()
                 .gauge(name, siblings, hubs -> hubs.stream().mapToInt(count).sum());
@@ -194,7 +198,7 @@ public final class FeedHub implements FeedService {
     private void requireSnapshot(Subscriber subscriber) {
         subscriber.fail(LockstepException.format(
                 ErrorCode.CURSOR_EXPIRED,
-                "a replay did not reproduce the output up to timestamp=%d; subscribe without a cursor",
+                "a replay did not reproduce the output up to timestamp=%d, or a pool has lost its history; subscribe without a cursor",
                 discardedTimestamp));
     }
 

@@ -19,7 +19,7 @@ public record PoolReader(
             CatalogCache catalogs,
             String pool,
             WorkerClient workers) {
-        Timeline timeline = new Timeline(environment, pool);
+        Timeline timeline = new Timeline(environment, pool, workers::shouldAwaitStep);
         ViewStates viewStates = new ViewStates(catalogs, timeline, workers);
         return new PoolReader(
                 pool,

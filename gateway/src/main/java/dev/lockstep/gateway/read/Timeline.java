@@ -20,6 +20,7 @@ import java.util.NavigableMap;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,6 +63,7 @@ public final class Timeline {
 
     private final Environment environment;
     private final String pool;
+    private final LongFunction<CompletableFuture<Boolean>> waitExtension;
     private final StateChanges changes = new StateChanges();
     private final NavigableMap<Long, CompletableFuture<Void>> timestampWaiters = new TreeMap<>();
     private final NavigableMap<Long, CompletableFuture<Void>> versionWaiters = new TreeMap<>();
@@ -79,8 +81,13 @@ public final class Timeline {
         this(environment, Pools.DEFAULT);
     }
 
-    /** {@code pool} names the timestamps' source in errors. */
     public Timeline(Environment environment, String pool) {
+        this(environment, pool, _ -> CompletableFuture.completedFuture(false));
+    }
+
+    /** {@code pool} names the timestamps' source in errors. {@code waitExtension} gets the elapsed milliseconds at each timeout, and returns whether the wait continues. */
+    Timeline(Environment environment, String pool, LongFunction<CompletableFuture<Boolean>> waitExtension) {
+        this.waitExtension = waitExtension;
         this.pool = pool;
         this.environment = environment;
         this.publishedMillis = environment.getClock().getMonotonicMillis();
@@ -219,18 +226,31 @@ public final class Timeline {
 
     private CompletableFuture<Void> createWaiter(long timestamp) {
         CompletableFuture<Void> waiter = new CompletableFuture<>();
-        Cancellable timer = environment.getScheduler().schedule(Duration.ofMillis(WAIT_TIMEOUT_MILLIS), () -> {
+        scheduleTimeout(timestamp, waiter, WAIT_TIMEOUT_MILLIS);
+        return waiter;
+    }
+
+    /** {@code elapsedMillis} is the duration of the whole wait at the timeout. */
+    private void scheduleTimeout(long timestamp, CompletableFuture<Void> waiter, long elapsedMillis) {
+        Cancellable timer = environment.getScheduler().schedule(Duration.ofMillis(WAIT_TIMEOUT_MILLIS), () -> handleTimeout(timestamp, waiter, elapsedMillis));
+        waiter.thenRun(timer::cancel);
+    }
+
+    private void handleTimeout(long timestamp, CompletableFuture<Void> waiter, long elapsedMillis) {
+        waitExtension.apply(elapsedMillis).thenAccept(isExtended -> {
+            if (isExtended) {
+                scheduleTimeout(timestamp, waiter, elapsedMillis + WAIT_TIMEOUT_MILLIS);
+                return;
+            }
             timestampWaiters.remove(timestamp);
             waiter.completeExceptionally(LockstepException.format(
                     ErrorCode.UNAVAILABLE,
                     "timestamp=%d was not published within %d ms; publishedTimestamp=%d in pool=%s",
                     timestamp,
-                    WAIT_TIMEOUT_MILLIS,
+                    elapsedMillis,
                     publishedTimestamp,
                     pool));
         });
-        waiter.thenRun(timer::cancel);
-        return waiter;
     }
 
     private static void completeWaiters(NavigableMap<Long, CompletableFuture<Void>> waiters, long reached) {

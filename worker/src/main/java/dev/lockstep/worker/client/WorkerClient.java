@@ -3,6 +3,7 @@ package dev.lockstep.worker.client;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.Hashing;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.core.Pools;
 import dev.lockstep.dataflow.ShardStatistics;
 import dev.lockstep.dataflow.output.OutputChecksum;
 import dev.lockstep.dataflow.read.ReadPage;
@@ -62,6 +63,7 @@ public final class WorkerClient {
 
     private static final long MIN_HISTORY_HEDGE_MILLIS = 150;
     private static final long RETRY_TIMEOUT_MILLIS = 10_000;
+    private static final long MAX_STEP_WAIT_MILLIS = 300_000;
     private static final int MAX_PARALLEL_SHARD_COUNT = 32;
 
     private final Environment environment;
@@ -76,6 +78,7 @@ public final class WorkerClient {
     private final int treeRotation;
     private Topology topology = Topology.INITIAL;
     private LongConsumer discardListener = _ -> {};
+    private CompletableFuture<Boolean> stepCheck = CompletableFuture.completedFuture(false);
 
     /** Creates the client of the default pool. */
     public WorkerClient(Messenger messenger, SequencerClient sequencers) {
@@ -107,6 +110,24 @@ public final class WorkerClient {
     /** See {@link OutputSeal#discardedTimestamp}. */
     public long getDiscardedTimestamp() {
         return topology.getSeal().discardedTimestamp();
+    }
+
+    /**
+     * Returns whether a request that has timed out after {@code elapsedMillis} should keep waiting, because its pool may be in a long step:
+     * every group runs, and has completed nothing that this client lacks. The default pool's steps are bounded, so it gets no such wait.
+     */
+    public CompletableFuture<Boolean> shouldAwaitStep(long elapsedMillis) {
+        if (Pools.isDefault(topology.pool()) || elapsedMillis >= MAX_STEP_WAIT_MILLIS) {
+            return CompletableFuture.completedFuture(false);
+        }
+        if (stepCheck.isDone()) {
+            stepCheck = coordinator
+                    .getClusterStatus()
+                    .thenApply(status -> status.isServing()
+                            && status.getCompletedTimestamp() <= liveOutput.getPublishedTimestamp())
+                    .exceptionally(_ -> false);
+        }
+        return stepCheck.copy();
     }
 
     /** Returns the client for the workers' status, history holds and draining. */
@@ -348,15 +369,22 @@ public final class WorkerClient {
         environment.whenComplete(attempt, result::complete, cause -> {
             LockstepException failure = LockstepException.from(cause);
             long elapsedMillis = environment.getClock().getMonotonicMillis() - startMillis;
-            if (failure.getCode().isRetryable()
-                    && failure.getCode() != ErrorCode.OVERLOADED
-                    && elapsedMillis < RETRY_TIMEOUT_MILLIS) {
-                Duration delay = Duration.ofMillis(Math.clamp(elapsedMillis / 2, 10, 500));
-                environment.getScheduler().schedule(delay, () -> startAttempt(call, result, startMillis));
-            } else {
-                result.completeExceptionally(failure);
-            }
+            environment.whenComplete(shouldRetry(failure, elapsedMillis), isRetried -> {
+                if (isRetried) {
+                    Duration delay = Duration.ofMillis(Math.clamp(elapsedMillis / 2, 10, 500));
+                    environment.getScheduler().schedule(delay, () -> startAttempt(call, result, startMillis));
+                } else {
+                    result.completeExceptionally(failure);
+                }
+            }, result::completeExceptionally);
         });
+    }
+
+    private CompletableFuture<Boolean> shouldRetry(LockstepException failure, long elapsedMillis) {
+        if (!failure.getCode().isRetryable() || failure.getCode() == ErrorCode.OVERLOADED) {
+            return CompletableFuture.completedFuture(false);
+        }
+        return elapsedMillis >= RETRY_TIMEOUT_MILLIS && ReplicaCaller.isUnanswered(failure) ? shouldAwaitStep(elapsedMillis) : CompletableFuture.completedFuture(elapsedMillis < RETRY_TIMEOUT_MILLIS);
     }
 
     private void pollTopology() {

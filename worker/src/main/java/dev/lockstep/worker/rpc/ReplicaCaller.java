@@ -52,6 +52,11 @@ public final class ReplicaCaller {
         return call.result;
     }
 
+    /** Returns whether a {@code failure} of {@link #call} wraps one of the transport, instead of being a replica's refusal. */
+    public static boolean isUnanswered(LockstepException failure) {
+        return failure.getCause() != null;
+    }
+
     private final class HedgedCall<Q, R> {
         final CompletableFuture<R> result = new CompletableFuture<>();
         private final List<Address> order;
