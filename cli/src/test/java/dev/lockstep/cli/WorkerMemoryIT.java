@@ -132,7 +132,8 @@ final class WorkerMemoryIT {
         assertThat(database.queryLong(CONTENT_QUERY)).isEqualTo(10);
         Database.waitUntil(() -> copyRows("drafts", 1000));
         assertThat(database.queryLong("SELECT count(*) FROM drafts")).isEqualTo(1000);
-        database.execute("CREATE MATERIALIZED VIEW draft_total AS SELECT count(*) AS row_count, sum(length(body)) FROM drafts");
+        Database.waitUntil(() -> database.execute(
+                "CREATE MATERIALIZED VIEW draft_total AS SELECT count(*) AS row_count, sum(length(body)) FROM drafts"));
         Database.waitUntil(() -> database.execute("UPDATE drafts SET body = repeat(body, 20) WHERE id % 2 = 0"));
         assertThat(database.queryRows("SELECT * FROM draft_total")).containsExactly("1000|10500000");
     }

@@ -8,24 +8,24 @@ import dev.lockstep.client.LockstepClient;
 import dev.lockstep.client.Subscription;
 import dev.lockstep.client.SubscriptionRequest;
 import dev.lockstep.dataflow.control.SemanticsVersion;
+import dev.lockstep.dataflow.read.ReadRequest;
 import dev.lockstep.dataflow.runtime.ResourceLimits;
+import dev.lockstep.expression.Expressions;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.query.ReadOptions;
 import dev.lockstep.query.Snapshot;
 import dev.lockstep.transport.runtime.NodeEnvironment;
 import dev.lockstep.worker.DataflowOptions;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.stream.IntStream;
-import dev.lockstep.dataflow.read.ReadRequest;
-import dev.lockstep.expression.Expressions;
-import java.time.Duration;
 import java.util.concurrent.Executor;
+import java.util.stream.IntStream;
 import org.assertj.core.api.InstanceOfAssertFactories;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -88,7 +88,8 @@ class PoolsTest {
         int viewId = catalog.getRelation(view).id();
         ReadOptions strict = ReadOptions.STRICT.withRelations(catalog, List.of(viewId));
         Snapshot earlier = gateway.acquireSnapshot(strict).join();
-        ReadRequest request = new ReadRequest(viewId, earlier.timestamp(), Expressions.TRUE, List.of(), ReadRequest.START);
+        ReadRequest request =
+                new ReadRequest(viewId, earlier.timestamp(), Expressions.TRUE, List.of(), ReadRequest.START);
 
         CompletableFuture<Void> release = new CompletableFuture<>();
         List<CompletableFuture<?>> results;
@@ -96,7 +97,9 @@ class PoolsTest {
             blockComputeThreads(release);
             long blockTimestamp = gateway.fetchStrictSnapshot().join().timestamp();
             TestCluster.waitUntil(() -> gateway.getPublishedTimestamp() > blockTimestamp + 500);
-            results = List.of(gateway.acquireSnapshot(strict), gateway.openScan(earlier, request).fetchPages());
+            results = List.of(
+                    gateway.acquireSnapshot(strict),
+                    gateway.openScan(earlier, request).fetchPages());
             TestCluster.waitUntil(() -> gateway.getPublishedTimestamp() > blockTimestamp + 13_000);
         } finally {
             release.complete(null);

@@ -232,7 +232,10 @@ public final class Timeline {
 
     /** {@code elapsedMillis} is the duration of the whole wait at the timeout. */
     private void scheduleTimeout(long timestamp, CompletableFuture<Void> waiter, long elapsedMillis) {
-        Cancellable timer = environment.getScheduler().schedule(Duration.ofMillis(WAIT_TIMEOUT_MILLIS), () -> handleTimeout(timestamp, waiter, elapsedMillis));
+        Cancellable timer = environment
+                .getScheduler()
+                .schedule(
+                        Duration.ofMillis(WAIT_TIMEOUT_MILLIS), () -> handleTimeout(timestamp, waiter, elapsedMillis));
         waiter.thenRun(timer::cancel);
     }
 

@@ -123,8 +123,8 @@ public final class WorkerClient {
         if (stepCheck.isDone()) {
             stepCheck = coordinator
                     .getClusterStatus()
-                    .thenApply(status -> status.isServing()
-                            && status.getCompletedTimestamp() <= liveOutput.getPublishedTimestamp())
+                    .thenApply(status ->
+                            status.isServing() && status.getCompletedTimestamp() <= liveOutput.getPublishedTimestamp())
                     .exceptionally(_ -> false);
         }
         return stepCheck.copy();
@@ -369,14 +369,17 @@ public final class WorkerClient {
         environment.whenComplete(attempt, result::complete, cause -> {
             LockstepException failure = LockstepException.from(cause);
             long elapsedMillis = environment.getClock().getMonotonicMillis() - startMillis;
-            environment.whenComplete(shouldRetry(failure, elapsedMillis), isRetried -> {
-                if (isRetried) {
-                    Duration delay = Duration.ofMillis(Math.clamp(elapsedMillis / 2, 10, 500));
-                    environment.getScheduler().schedule(delay, () -> startAttempt(call, result, startMillis));
-                } else {
-                    result.completeExceptionally(failure);
-                }
-            }, result::completeExceptionally);
+            environment.whenComplete(
+                    shouldRetry(failure, elapsedMillis),
+                    isRetried -> {
+                        if (isRetried) {
+                            Duration delay = Duration.ofMillis(Math.clamp(elapsedMillis / 2, 10, 500));
+                            environment.getScheduler().schedule(delay, () -> startAttempt(call, result, startMillis));
+                        } else {
+                            result.completeExceptionally(failure);
+                        }
+                    },
+                    result::completeExceptionally);
         });
     }
 
@@ -384,7 +387,9 @@ public final class WorkerClient {
         if (!failure.getCode().isRetryable() || failure.getCode() == ErrorCode.OVERLOADED) {
             return CompletableFuture.completedFuture(false);
         }
-        return elapsedMillis >= RETRY_TIMEOUT_MILLIS && ReplicaCaller.isUnanswered(failure) ? shouldAwaitStep(elapsedMillis) : CompletableFuture.completedFuture(elapsedMillis < RETRY_TIMEOUT_MILLIS);
+        return elapsedMillis >= RETRY_TIMEOUT_MILLIS && ReplicaCaller.isUnanswered(failure)
+                ? shouldAwaitStep(elapsedMillis)
+                : CompletableFuture.completedFuture(elapsedMillis < RETRY_TIMEOUT_MILLIS);
     }
 
     private void pollTopology() {
