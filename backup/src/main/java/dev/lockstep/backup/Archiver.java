@@ -23,6 +23,7 @@ final class Archiver {
     private static final Duration SEGMENT_INTERVAL = Duration.ofSeconds(1);
     private static final Duration SYNCHRONOUS_SEGMENT_INTERVAL = Duration.ofMillis(100);
     private static final long BASE_RETRY_DELAY_MILLIS = 2_000;
+    private static final long BASE_CHECK_INTERVAL_MILLIS = 500;
     private static final long LOG_TIMEOUT_MILLIS = 60_000;
 
     private final ClusterConnection cluster;
@@ -33,6 +34,7 @@ final class Archiver {
     private final BaseWriter baseWriter;
     private @Nullable SegmentAppender log;
     private CompletableFuture<?> baseTask = completedFuture(true);
+    private long nextBaseCheckMillis = Long.MIN_VALUE;
     private volatile long nextBaseMillis = Long.MIN_VALUE;
     private volatile @Nullable LogSegment lastSegment;
     private volatile @Nullable Base lastBase;
@@ -54,6 +56,7 @@ final class Archiver {
 
     /** Appends the next segment, starts a base if one is due, and returns the interval until the next one. */
     Duration advanceArchive(ArchiveProtocol.ClusterState state) {
+        checkBaseExists();
         if (log == null) {
             lastBase = archive.getBases().findLastObject().orElse(null);
             log = new SegmentAppender(cluster, archive, state.history().incarnationId());
@@ -92,6 +95,20 @@ final class Archiver {
                 archivedTimestamp,
                 segment == null || segment.lastGap().startTimestamp() == 0 ? null : segment.lastGap(),
                 baseError);
+    }
+
+    /** Writes still succeed in a location that was emptied or unmounted, but its segments could not be restored. */
+    private void checkBaseExists() {
+        if (lastBase == null || cluster.getMonotonicMillis() < nextBaseCheckMillis) {
+            return;
+        }
+        if (archive.getBases().findHeadNumber() < 0 && archive.getBases().findLastNumber() < 0) {
+            throw LockstepException.format(
+                    ErrorCode.DATA_CORRUPTED,
+                    "%s has lost all its bases; mount it again, or empty it and restart the log nodes",
+                    archive);
+        }
+        nextBaseCheckMillis = cluster.getMonotonicMillis() + BASE_CHECK_INTERVAL_MILLIS;
     }
 
     private static boolean isRestorable(LogSegment segment, Base base) {

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongFunction;
 import java.util.random.RandomGenerator;
@@ -135,7 +136,8 @@ final class BaseWriter {
 
     /** The live blobs of a mostly dead pack are copied again, so that a long-lived run does not keep its neighbors forever. */
     private void copyBlobs(SequencedSet<BlobId> blobs) {
-        writtenPacks.removeIf(pack -> !pack.isMostlyLive(blobs));
+        Set<String> existingPacks = archive.listStatePacks(number);
+        writtenPacks.removeIf(pack -> !existingPacks.contains(pack.name()) || !pack.isMostlyLive(blobs));
         writtenPacks.forEach(pack -> pack.blobs().forEach(blobs::remove));
         for (List<BlobId> batch : Iterables.partition(blobs, BATCH_BLOB_COUNT)) {
             writtenPacks.addAll(

@@ -162,6 +162,34 @@ class ArchiveTest {
     }
 
     @Test
+    void copiesBlobsOfMissingPacksAgain() {
+        writeBackup(tools, null);
+        store.getObjects().tailMap("state/").clear();
+        writeBackup(tools, Duration.ZERO);
+
+        assertThat(verifyArchive()).hasSize(1);
+        assertThat(restoreCluster(startEmptyCluster(), null).check()).isEqualTo(SealCheck.MATCHED);
+    }
+
+    @Test
+    void reportsUnmountedArchiveAndContinuesItWithoutGap() {
+        tools.startAgents(ARCHIVE_RETENTION, Duration.ofHours(1));
+        waitUntilArchived();
+        Map<String, byte[]> objects = new TreeMap<>(store.getObjects());
+        store.getObjects().clear();
+        long unmountTimestamp = simulation.getWallMillis();
+        simulation.runFor(Duration.ofSeconds(10));
+
+        ArchiveStatus status = fetchStatus().archive();
+        assertThat(status.error()).contains("has lost");
+        assertThat(status.archivedTimestamp()).isLessThan(unmountTimestamp + 2_000);
+
+        objects.forEach(store.getObjects()::putIfAbsent);
+        waitUntilArchived();
+        assertThat(verifyArchive()).hasSize(1);
+    }
+
+    @Test
     void endsLeasesOfKilledBackup() {
         var _ = tools.startCommand((connection, archive) -> new Backup(connection, archive).writeBackup(null));
         simulation.runUntil(() -> listArchiveLeases().size() == 2, TIMEOUT);

@@ -20,6 +20,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -166,6 +167,11 @@ public final class Archive {
     /** Passes the blobs of the packs to {@code receiver}, in order. */
     public void readPacks(Collection<String> packNames, Consumer<Blob> receiver) {
         threads.transferAll(packNames.iterator(), this::readPack, blobs -> blobs.forEach(receiver));
+    }
+
+    /** Returns the names of the packs that exist and were written for the bases through {@code lastNumber}. */
+    public Set<String> listStatePacks(long lastNumber) {
+        return listPacks(STATE_DIRECTORY, lastNumber + 1).collect(Collectors.toSet());
     }
 
     /** Deletes what only bases before {@code oldest} need, and the packs that interrupted writers left before it. */
