@@ -2,6 +2,7 @@ package dev.lockstep.gateway.ingest;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Multimaps;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.gateway.read.CatalogCache;
@@ -223,7 +224,8 @@ public final class IngestService {
         isSubmissionScheduled = false;
         submissionNumber++;
         fairQueue.submitEntries(flows, environment.getClock().getMonotonicMillis());
-        List<Submission> batch = List.copyOf(submissions);
+        // The fair queue interleaves the streams, but workers read only adjacent segments of a blob together.
+        List<Submission> batch = List.copyOf(Multimaps.index(submissions, submission -> submission.entry().streamId()).values());
         submissions.clear();
         if (!batch.isEmpty()) {
             long startNanos = environment.getClock().getNanos();

@@ -1,5 +1,6 @@
 package dev.lockstep.worker.input;
 
+import java.util.Comparator;
 import dev.lockstep.log.BlobSlice;
 import dev.lockstep.sequencer.TimestampRecord;
 import dev.lockstep.sequencer.protocol.SequencerProtocol;
@@ -28,6 +29,7 @@ public final class InputPrefetcher {
     private static final int MAX_CONCURRENT_READS = 12;
     private static final Duration CHUNK_EXPIRY = Duration.ofSeconds(10);
     private static final Duration PROPOSAL_EXPIRY = Duration.ofSeconds(1);
+    private static final Comparator<AssignedSegment> BLOB_ORDER = Comparator.<AssignedSegment>comparingLong(segment -> segment.slice().blob().uniqueId()).thenComparingInt(segment -> segment.slice().offset());
 
     /** A record with the segments of one part of its input that this group's shards decode, in no particular order. */
     public record Input(TimestampRecord record, int partIndex, int partCount, List<FetchedSegment> segments) {}
@@ -173,8 +175,7 @@ public final class InputPrefetcher {
 
     private static List<Read> mergeSegments(List<AssignedSegment> segments) {
         List<Read> reads = new ArrayList<>();
-        for (AssignedSegment segment : segments) {
-            if (reads.isEmpty() || !reads.getLast().canAppend(segment)) {
+        for (AssignedSegment segment : segments.stream().sorted(BLOB_ORDER).toList()) { if (reads.isEmpty() || !reads.getLast().canAppend(segment)) {
                 reads.add(new Read(new ArrayList<>()));
             }
             reads.getLast().segments.add(segment);
