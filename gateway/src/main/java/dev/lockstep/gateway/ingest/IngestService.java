@@ -225,7 +225,9 @@ public final class IngestService {
         submissionNumber++;
         fairQueue.submitEntries(flows, environment.getClock().getMonotonicMillis());
         // The fair queue interleaves the streams, but workers read only adjacent segments of a blob together.
-        List<Submission> batch = List.copyOf(Multimaps.index(submissions, submission -> submission.entry().streamId()).values());
+        List<Submission> batch = List.copyOf(
+                Multimaps.index(submissions, submission -> submission.entry().streamId())
+                        .values());
         submissions.clear();
         if (!batch.isEmpty()) {
             long startNanos = environment.getClock().getNanos();

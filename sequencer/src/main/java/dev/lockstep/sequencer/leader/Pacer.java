@@ -19,7 +19,7 @@ import java.util.function.IntSupplier;
  * <p>The interval lets streams of input collect. Clients that wait for each commit send nothing in the meantime, so if
  * only such input waits, a fraction of the interval suffices.
  *
- * <p>Larger steps cost less for each transaction, so the interval grows, up to twice the configured one, while the shards would
+ * <p>Larger steps cost less for each transaction, so the interval grows, by up to a half, while the shards would
  * otherwise compute for more than half of the time (journal/pacing.md).
  *
  * <p>The catch-up steps after an outage have no input and no catalog change, so they follow each other as fast as the workers
@@ -42,7 +42,6 @@ final class Pacer {
     private static final int SYNCHRONOUS_INTERVAL_DIVISOR = 10;
     private static final long MAX_SLACK_MILLIS = 100;
     private static final int INTERVAL_PER_COMPUTE_TIME = 2;
-    private static final int MAX_INTERVAL_FACTOR = 2;
 
     private final Clock clock;
     private final long intervalMillis;
@@ -127,9 +126,7 @@ final class Pacer {
     /** Returns the interval between timestamps for streams of input. */
     long getIntervalMillis() {
         return Math.clamp(
-                INTERVAL_PER_COMPUTE_TIME * computeMicros / 1_000,
-                intervalMillis,
-                MAX_INTERVAL_FACTOR * intervalMillis);
+                INTERVAL_PER_COMPUTE_TIME * computeMicros / 1_000, intervalMillis, intervalMillis + intervalMillis / 2);
     }
 
     void recordCommit(long timestamp, long inputBytes, boolean isCatchUpStep) {

@@ -44,7 +44,7 @@ class PacerTest {
         Pacer pacer = pacers.getFirst();
         pacer.recordIssue();
 
-        Map.of(4_000, 20, 14_000, 28, 90_000, 40).forEach((computeMicros, expectedMillis) -> {
+        Map.of(4_000, 20, 14_000, 28, 90_000, 30).forEach((computeMicros, expectedMillis) -> {
             pacer.setComputeMicros(computeMicros);
             assertThat(pacer.getDueMillis(true, false, false) - pacer.getLastIssueMillis())
                     .isEqualTo((long) expectedMillis);

@@ -1,6 +1,5 @@
 package dev.lockstep.worker.input;
 
-import java.util.Comparator;
 import dev.lockstep.log.BlobSlice;
 import dev.lockstep.sequencer.TimestampRecord;
 import dev.lockstep.sequencer.protocol.SequencerProtocol;
@@ -14,6 +13,7 @@ import dev.lockstep.worker.topology.Layout;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +29,9 @@ public final class InputPrefetcher {
     private static final int MAX_CONCURRENT_READS = 12;
     private static final Duration CHUNK_EXPIRY = Duration.ofSeconds(10);
     private static final Duration PROPOSAL_EXPIRY = Duration.ofSeconds(1);
-    private static final Comparator<AssignedSegment> BLOB_ORDER = Comparator.<AssignedSegment>comparingLong(segment -> segment.slice().blob().uniqueId()).thenComparingInt(segment -> segment.slice().offset());
+    private static final Comparator<AssignedSegment> BLOB_ORDER = Comparator.<AssignedSegment>comparingLong(
+                    segment -> segment.slice().blob().uniqueId())
+            .thenComparingInt(segment -> segment.slice().offset());
 
     /** A record with the segments of one part of its input that this group's shards decode, in no particular order. */
     public record Input(TimestampRecord record, int partIndex, int partCount, List<FetchedSegment> segments) {}
@@ -175,7 +177,8 @@ public final class InputPrefetcher {
 
     private static List<Read> mergeSegments(List<AssignedSegment> segments) {
         List<Read> reads = new ArrayList<>();
-        for (AssignedSegment segment : segments.stream().sorted(BLOB_ORDER).toList()) { if (reads.isEmpty() || !reads.getLast().canAppend(segment)) {
+        for (AssignedSegment segment : segments.stream().sorted(BLOB_ORDER).toList()) {
+            if (reads.isEmpty() || !reads.getLast().canAppend(segment)) {
                 reads.add(new Read(new ArrayList<>()));
             }
             reads.getLast().segments.add(segment);
