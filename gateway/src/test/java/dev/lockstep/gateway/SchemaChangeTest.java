@@ -11,6 +11,9 @@ import dev.lockstep.client.Producer;
 import dev.lockstep.client.QueryOptions;
 import dev.lockstep.client.SubscriptionRequest;
 import dev.lockstep.core.TableDefinition;
+import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.catalog.PreparedPlan;
+import dev.lockstep.plan.physical.PhysicalPlan;
 import dev.lockstep.query.SqlSession;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -250,6 +253,35 @@ class SchemaChangeTest {
         execute("CREATE TABLE @_versions (id bigint PRIMARY KEY)");
         execute(replace + "DROP TABLE @; INSERT INTO @_versions VALUES (1)");
         assertThat(query("TABLE @_rows")).containsExactly(List.of(7L, 7L));
+    }
+
+    @Test
+    void refusesAPastReadOfAViewThatGetsOtherColumnsMeanwhile() {
+        long before =
+                client.query(List.of("TABLE " + name), QueryOptions.STRICT).timestamp();
+        String read = "SELECT * FROM %s_rows AS OF %d".formatted(name, before);
+        SqlSession session = new SqlSession(cluster.gateways.getLast(), Gateway.SUPERUSER_NAME);
+        session.executeScript("BEGIN;" + read, _ -> {});
+        execute("CREATE OR REPLACE MATERIALIZED VIEW @_rows AS TABLE @");
+        cluster.gateways.getLast().fetchCatalog().join();
+        assertThatThrownBy(
+                        () -> session.executeScript(read, rows -> rows.cursor().fetchBatch()))
+                .hasMessageContaining("got other columns");
+        assertThat(query(read)).containsExactlyInAnyOrder(List.of(1L, 10L), List.of(2L, 20L));
+    }
+
+    @Test
+    void discardsThePreparedPlanOfALostSession() {
+        Gateway gateway = cluster.gateways.getLast();
+        TestCluster.waitUntil(() -> {
+            Catalog next = gateway.fetchCatalog().join().buildNextVersion().build();
+            PreparedPlan abandoned = new PreparedPlan(next.getVersion(), PhysicalPlan.EMPTY, List.of(), List.of(), 0);
+            return gateway.changeCatalog(next.withPreparedPlan(abandoned))
+                    .handle((_, failure) -> failure == null)
+                    .join();
+        });
+        execute("CREATE OR REPLACE MATERIALIZED VIEW @_rows AS SELECT id, balance FROM @ WHERE id = 1");
+        assertThat(query("TABLE @_rows")).containsExactly(List.of(1L, 10L));
     }
 
     private void execute(String script) {

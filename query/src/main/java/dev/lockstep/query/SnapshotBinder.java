@@ -85,6 +85,7 @@ record SnapshotBinder(
             }
             if (rebound != null && snapshot.isAsOf()) {
                 checkPlainViewsExisted(snapshot);
+                checkViewNames(snapshot);
             }
             List<Integer> viewIds = rebound == null ? List.of() : listViewIds(rebound, snapshot.catalog());
             if (rebound != null
@@ -144,6 +145,22 @@ record SnapshotBinder(
                 throw LockstepException.format(
                         ErrorCode.UNDEFINED_TABLE,
                         "view \"%s\" was created after timestamp=%d",
+                        view.name(),
+                        snapshot.timestamp());
+            }
+        }
+    }
+
+    /** The sequencers may have discarded the definition of the view that had a name at the snapshot. */
+    private void checkViewNames(Snapshot snapshot) {
+        for (Grant grant : binder.getLastGrants()) {
+            long version = snapshot.catalog().getRenameVersion(grant.relationId());
+            if (version != 0
+                    && snapshot.catalog().getRelation(grant.relationId()) instanceof CatalogView view
+                    && !waiter.await(backend.isCatalogCommitted(version, snapshot.timestamp()))) {
+                throw LockstepException.format(
+                        ErrorCode.UNDEFINED_TABLE,
+                        "view \"%s\" got its name after timestamp=%d",
                         view.name(),
                         snapshot.timestamp());
             }

@@ -1,11 +1,13 @@
 package dev.lockstep.gateway.read;
 
+import dev.lockstep.core.Column;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.dataflow.control.FailureCause;
 import dev.lockstep.dataflow.output.OutputChecksum;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogRelation;
+import dev.lockstep.plan.catalog.CatalogView;
 import dev.lockstep.worker.client.WorkerClient;
 import dev.lockstep.worker.output.CompletedTimestamp;
 import dev.lockstep.worker.output.ViewSelection;
@@ -89,6 +91,20 @@ public final class ViewStates {
     static LockstepException createCompactedError(long timestamp) {
         return LockstepException.format(
                 ErrorCode.TIMESTAMP_COMPACTED, "timestamp=%d is older than what is kept", timestamp);
+    }
+
+    /** Throws UNAVAILABLE if a view has got other columns since {@code catalog}, because no delta leads from those rows to its own. */
+    void checkSameColumns(Catalog catalog, int viewId) {
+        Catalog newest = catalogs.getCatalog();
+        if (newest.getCreationVersion(viewId) > catalog.getVersion()
+                && newest.getRelation(viewId) instanceof CatalogView view
+                && !Column.haveSameWords(
+                        view.columns(), catalog.getRelation(viewId).columns())) {
+            throw LockstepException.format(
+                    ErrorCode.UNAVAILABLE,
+                    "view \"%s\" got other columns during the transaction; repeat it",
+                    view.name());
+        }
     }
 
     /** Fails with UNDEFINED_TABLE if the newest catalog lacks the view. */
