@@ -2,8 +2,8 @@
 
 ## Problem
 
-A restarted replica replayed the age of its checkpoint, up to 10 s plus the time to write one, and then all input of its own restore. Replay gains only one to two seconds
-a second. An increment of 15 s loads in an estimated 0.6 s of CPU, and its replay takes 7 s.
+A restarted replica replayed the age of its checkpoint, up to 10 s plus the time to write one, and then all input of its own restore.
+An increment of 15 s loads in an estimated 0.6 s of CPU, and its replay takes 7 s.
 
 ## Options
 
@@ -17,6 +17,19 @@ The interval is a fifth only while a replica loads parts, so a healthy cluster w
 also for one with nothing to load.
 
 ## Measurements
+
+A whole cluster on an idle 32-core AMD EPYC machine, at scale 1 and 300,000 transactions/s with 500 subscribers. One worker was killed, and started 2 s later. The builds ran
+alternately; the second also has the warm-up below and an unsynced cache. The runs ended before the check of the answers.
+
+| Seconds | Before | After |
+|---|---|---|
+| Restore | 7.4, 7.4, 7.6 | 7.8, 8.0, 8.0 |
+| Age of the restored state at its end | 17.4, 20.6, 15.6 | 9.7, 10.0, 9.6 |
+| Catch-up | 22.7, 26.8, 23.3 | 18.9, 17.1, 18.3 |
+| From the start until it serves | 33.1, 38.4, 34.4 | 30.4, 28.6, 29.7 |
+
+The goal is 10 s, and the expected age was 3 s. The checkpoint that began during the restore did not commit before the preload ended. The likely cause, not yet tested, is the quarter rate of
+checkpoints while a replica is missing. The catch-up gains only half a second each second, which is now the larger problem.
 
 One run of two workers with two shards, at scale 0.03 and 9,000 transactions/s. Other jobs raised the machine's load average from 20 to 110 during it, so the times compare poorly.
 
