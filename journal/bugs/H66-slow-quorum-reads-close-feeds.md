@@ -19,7 +19,7 @@ disconnected once, after 6 s, for a reason that was not determined. Resuming tak
 
 **Second fix.** Closing a feed helps only if another gateway can serve it. A gateway now reports an outage while it reaches neither the leader nor a majority of the sequencers, or while it stalls although
 a strict read has shown a later seal, which proves that another gateway publishes. A stall of the whole cluster counts only after 25 s. The Java client moves on the same signal after 1 s, which probably was the
-unexplained disconnect. The bound on revocations is unchanged, because it holds back each write. This fix was tested in the simulation only.
+unexplained disconnect. The bound on revocations is unchanged, because it holds back each write. On real processes, an HTTP feed stayed open while both workers were paused for 12 s. Slow disks were tested in the simulation only.
 
 **Tests.** `GatewayPartitionTest` has slow quorum reads, slow disks, paused workers and a gateway without workers; `ChannelFeedSinkTest` has the held events. The former expected failure delayed a gateway's messages by
 2 s each way, and required a publication within 5 s. No sealed output can meet that, since it needs three such messages, so that test now bounds only the reported outage.

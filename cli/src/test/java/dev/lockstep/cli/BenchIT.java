@@ -41,6 +41,17 @@ final class BenchIT {
     }
 
     @Test
+    void sendsTheTrafficOverHttp() throws IOException, InterruptedException {
+        JsonNode report = runWithViews(
+                (DEBIT + "," + CREDIT).replace("}}", ",\"booked_at\":null}}"),
+                "CREATE MATERIALIZED VIEW books AS SELECT book, sum(amount) FROM entries GROUP BY book;",
+                "--http-input");
+
+        assertThat(report.get("failures")).isEmpty();
+        assertThat(report.get("table_rows_checked").asInt()).isGreaterThanOrEqualTo(4_000);
+    }
+
+    @Test
     void measuresTheLatencyOfFxTicks() throws IOException, InterruptedException {
         JsonNode report = CHECKOUT.runForJson(
                 "bench --fx-ticks --scale 0.0002 --allow-shortfall --duration 2s --warm-up 1s --subscribers 20 --settlement-rows 0");
@@ -107,14 +118,16 @@ final class BenchIT {
     }
 
     /** No change gives {@code booked_at}, so the check of the table must compute its default. */
-    private JsonNode runWithViews(String changes, String viewsSql) throws IOException, InterruptedException {
+    private JsonNode runWithViews(String changes, String viewsSql, String... options)
+            throws IOException, InterruptedException {
         Path schema = Files.writeString(
                 directory.resolve("schema.sql"),
                 "CREATE TABLE entries (book text, amount integer, booked_at timestamptz DEFAULT now());");
         Path views = Files.writeString(directory.resolve("views.sql"), viewsSql);
         Path traffic = Files.writeString(directory.resolve("traffic.jsonl"), "{\"changes\":[" + changes + "]}\r\n\r\n");
         return CHECKOUT.runForJson(
-                "bench --allow-shortfall --history 2s --rate 500 --duration 2s --warm-up 1s --subscribers 20 --schema %s --views %s --transactions %s"
-                        .formatted(schema, views, traffic));
+                "bench --allow-shortfall --history 2s --rate 500 --duration 2s --warm-up 1s --subscribers 20 --schema %s --views %s --transactions %s %s"
+                        .formatted(schema, views, traffic, String.join(" ", options))
+                        .strip());
     }
 }

@@ -18,6 +18,8 @@ import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.transport.runtime.SocketTransport;
+import dev.lockstep.verifier.protocol.Gateway;
+import dev.lockstep.verifier.protocol.ProducerEpoch;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -38,6 +40,7 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.util.ArrayDeque;
 import java.util.Base64;
@@ -45,6 +48,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -73,7 +77,7 @@ final class HttpSegmentSender extends SimpleChannelInboundHandler<HttpContent> i
     private byte[] lastReplyLine = new byte[0];
     private long replyCount;
 
-    private HttpSegmentSender(URI url, JsonLineEncoder encoder) {
+    private HttpSegmentSender(URI url, ProducerEpoch epoch, JsonLineEncoder encoder) {
         this.encoder = encoder;
         channel = new Bootstrap()
                 .group(eventLoop)
@@ -86,7 +90,7 @@ final class HttpSegmentSender extends SimpleChannelInboundHandler<HttpContent> i
         HttpRequest request = new DefaultHttpRequest(
                 HttpVersion.HTTP_1_1,
                 HttpMethod.POST,
-                "/v1/transactions?sequence=1&producer=bench-" + UUID.randomUUID());
+                "/v1/transactions?sequence=1&producer=%s&producer_epoch=%s".formatted(epoch.producerId(), epoch.id()));
         request.headers()
                 .set(HttpHeaderNames.HOST, url.getHost() + ":" + url.getPort())
                 .set(
@@ -109,10 +113,23 @@ final class HttpSegmentSender extends SimpleChannelInboundHandler<HttpContent> i
         return client -> {
             Map<Integer, TableDefinition> tablesById = Maps.uniqueIndex(
                     Lists.transform(tables, table -> client.getTable(table.name())), TableDefinition::id);
+            URI url = urls.get(senderCount.getAndIncrement() % urls.size());
             return new HttpSegmentSender(
-                    urls.get(senderCount.getAndIncrement() % urls.size()),
-                    new JsonLineEncoder(id -> Objects.requireNonNull(tablesById.get(id))));
+                    url, openEpoch(url), new JsonLineEncoder(id -> Objects.requireNonNull(tablesById.get(id))));
         };
+    }
+
+    private static ProducerEpoch openEpoch(URI url) {
+        try {
+            return new Gateway(new Gateway.Urls(url, url), Optional.empty())
+                    .getHttp()
+                    .openEpoch("bench-" + UUID.randomUUID(), 1);
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        } catch (InterruptedException interruption) {
+            Thread.currentThread().interrupt();
+            throw new IllegalStateException("interrupted while opening a producer epoch", interruption);
+        }
     }
 
     @Override

@@ -9,6 +9,8 @@ import dev.lockstep.change.ChangeShape;
 import dev.lockstep.core.ByteWriter;
 import dev.lockstep.core.ColumnCodec;
 import dev.lockstep.core.DataType;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Words;
@@ -82,6 +84,13 @@ final class JsonLineEncoder {
     }
 
     private Template createTemplate(ChangeShape shape) {
+        if (shape.getKind().isInsert() && !shape.getSetColumns().isEmpty()) {
+            // A gateway may commit a segment's lines at several timestamps, and the check of the tables knows only the
+            // last.
+            throw new LockstepException(
+                    ErrorCode.FEATURE_NOT_SUPPORTED,
+                    "--http-input needs a value for each column whose default is computed at the commit");
+        }
         TableDefinition table = tablesById.apply(shape.getTableId());
         Template template = new Template(new ArrayList<>(), new ArrayList<>());
         String opening = "{\"op\":\"%s\",\"table\":%s"
