@@ -12,7 +12,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 class ArchiveSimulationTest {
     @Test
     void restoresRandomTimestampAfterFaults() {
-        Seeds.assertSeedsPass(3, simulation -> new ArchiveWorkload(simulation, createShape(simulation.getRandom())));
+        Seeds.assertSeedsPass(6, simulation -> new ArchiveWorkload(simulation, createShape(simulation.getRandom())));
     }
 
     @ParameterizedTest
