@@ -20,6 +20,11 @@ It must be replicated state and not only an option: a leader that restarts witho
 The first version delayed acknowledgments and seals, on the belief that every read waits for the seal. One of the first 14 seeds showed a client of the fenced primary with a later timestamp: scans of tables do not wait. The same run showed a second
 hole, seals with timestamp 0 for an unknown checksum. Delaying strict timestamps would close the first, but the gateways' catalog lease lasts 100 ms, so they wait for the publication instead.
 
+## A false mismatch
+
+In one seed a view failed only on the standby, which dropped its sum, and then moved to another pool. The primary kept the departed view's sum forever, so the checksums had equal scopes and different sums, and the
+standby stopped. A pool now drops the sum of a view that leaves it.
+
 ## Measurements
 
 One run: treasury at scale 0.01 and 20,000 transactions/s, a directory, and both clusters on 8 cores of a busy machine.

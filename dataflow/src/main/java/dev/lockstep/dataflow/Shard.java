@@ -295,7 +295,7 @@ public final class Shard implements AutoCloseable {
                 configuration.shardIndex() == COORDINATOR_INDEX
                         ? MovingViews.addMarkers(viewErrors, previousCatalog, getLatestCatalog())
                         : viewErrors,
-                checksums.addStep(getActiveCatalog(), deltas, viewErrors));
+                checksums.addStep(getActiveCatalog(), configuration.pool(), deltas, viewErrors));
     }
 
     private StepOutput createOutput(List<ViewDelta> deltas, List<ViewError> viewErrors, OutputChecksum checksum) {

@@ -32,12 +32,13 @@ public final class ViewChecksums {
         }
     }
 
-    /** Adds a timestamp's output, and returns the checksum of the views in {@code catalog} that have not failed. */
-    public OutputChecksum addStep(Catalog catalog, List<ViewDelta> deltas, List<ViewError> errors) {
+    /** Adds a timestamp's output, and returns the checksum of the views of {@code pool} in {@code catalog} that have not failed. */
+    public OutputChecksum addStep(Catalog catalog, String pool, List<ViewDelta> deltas, List<ViewError> errors) {
         if (catalog.getVersion() != catalogVersion) {
             catalogVersion = catalog.getVersion();
             Arrays.stream(sumsByView.keySet().toIntArray())
-                    .filter(viewId -> catalog.findRelation(viewId) == null)
+                    .filter(viewId -> catalog.findRelation(viewId) == null
+                            || !catalog.getPlacement(viewId).pool().equals(pool))
                     .forEach(this::removeView);
             deltas.stream()
                     .filter(delta -> catalog.findRelation(delta.viewId()) != null)
