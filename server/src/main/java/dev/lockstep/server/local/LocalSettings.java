@@ -100,13 +100,13 @@ record LocalSettings(ClusterDirectory directory, ClusterLayout layout, boolean h
         long heapMebibytes = Math.clamp(getMemoryBytes() / MEBIBYTE / nodeCount, 256, maxHeapMebibytes);
         int processorCount = Math.clamp(2L * getCoreCount() / nodeCount, 1, getCoreCount());
         String options = "-Xmx%dm -XX:ActiveProcessorCount=%d".formatted(heapMebibytes, processorCount);
+        boolean hasSmallHeap = SMALL_HEAP_OPTION
+                .matcher(System.getenv().getOrDefault("LOCKSTEP_JAVA_OPTIONS", ""))
+                .find();
         if (processorCount >= MIN_CONCURRENT_COLLECTOR_PROCESSORS
                 && heapMebibytes == maxHeapMebibytes
-                && !(node.role() == NodeRole.WORKER
-                        && SMALL_HEAP_OPTION
-                                .matcher(System.getenv().getOrDefault("LOCKSTEP_JAVA_OPTIONS", ""))
-                                .find())) {
-            return options + " -XX:+UseZGC -Xms1g";
+                && !(node.role() == NodeRole.WORKER && hasSmallHeap)) {
+            return options + " -XX:+UseZGC" + (hasSmallHeap ? "" : " -Xms1g");
         }
         return isCrowdedWorker(node) ? options + CROWDED_WORKER_OPTIONS : options;
     }
