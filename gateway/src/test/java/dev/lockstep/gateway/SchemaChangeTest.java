@@ -284,6 +284,51 @@ class SchemaChangeTest {
         assertThat(query("TABLE @_rows")).containsExactly(List.of(1L, 10L));
     }
 
+    @Test
+    void refusesAWideningThatConcurrentDdlTurnsIntoARewrite() {
+        execute("ALTER TABLE @ ADD code varchar(10)");
+        SqlSession session = beginBlock("ALTER TABLE @ ALTER code TYPE varchar(20)");
+        execute("ALTER TABLE @ ALTER code TYPE varchar(30)");
+        assertCommitConflicts(session);
+        assertThat(query("TABLE @")).hasSize(2);
+    }
+
+    @Test
+    void refusesARewriteIfAnotherTableHasTakenTheName() {
+        execute("CREATE TABLE @_a AS SELECT 1 AS id; CREATE TABLE @_b AS SELECT 2 AS id");
+        SqlSession session = beginBlock("ALTER TABLE @_a ADD PRIMARY KEY (id)");
+        execute("ALTER TABLE @_a RENAME TO @_old; ALTER TABLE @_b RENAME TO @_a");
+        assertCommitConflicts(session);
+        assertThat(query("TABLE @_a")).containsExactly(List.of(2L));
+    }
+
+    @Test
+    void refusesToFillATableThatAConcurrentTransactionHasCreated() {
+        String create = "CREATE TABLE IF NOT EXISTS @_copy AS TABLE @";
+        SqlSession session = beginBlock(create);
+        execute(create);
+        assertCommitConflicts(session);
+        assertThat(query("TABLE @_copy")).hasSize(2);
+    }
+
+    @Test
+    void refusesToCreateASkippedCopyWithoutItsRows() {
+        execute("CREATE TABLE @_copy AS TABLE @");
+        SqlSession session = beginBlock("ALTER TABLE @ ADD tier int; CREATE TABLE IF NOT EXISTS @_copy AS TABLE @");
+        execute("DROP TABLE @_copy");
+        assertCommitConflicts(session);
+    }
+
+    private SqlSession beginBlock(String script) {
+        SqlSession session = new SqlSession(cluster.gateways.getLast(), Gateway.SUPERUSER_NAME);
+        session.executeScript("BEGIN;" + script.replace("@", name), _ -> {});
+        return session;
+    }
+
+    private static void assertCommitConflicts(SqlSession session) {
+        assertThatThrownBy(() -> session.executeScript("COMMIT", _ -> {})).hasMessageContaining("could not serialize");
+    }
+
     private void execute(String script) {
         client.execute(script.replace("@", name));
     }

@@ -22,11 +22,13 @@ import dev.lockstep.plan.logical.LogicalPlans;
 import dev.lockstep.query.write.PendingWrites;
 import dev.lockstep.sql.binder.TableReplacer;
 import dev.lockstep.sql.statement.Statement.ChangeCatalog;
+import dev.lockstep.sql.statement.Statement.TableRewrite;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -83,7 +85,31 @@ final class PendingCatalog {
     ChangeCatalog apply(Function<Catalog, ChangeCatalog> statement) {
         ChangeCatalog change = bind(statement);
         statements.add(statement);
+        requireSameEffect(change, this::findRewrittenTableId);
         return change;
+    }
+
+    /**
+     * Makes the last statement conflict if binding it again gives another {@code effect} than {@code change} has. Its rows are copied only
+     * after the first binding.
+     */
+    void requireSameEffect(ChangeCatalog change, Function<ChangeCatalog, Object> effect) {
+        Object expected = effect.apply(change);
+        statements.add(statements.removeLast().andThen(rebound -> {
+            if (!effect.apply(rebound).equals(expected)) {
+                throw WriteFailure.forConflict(
+                                "concurrent DDL has changed which rows %s must copy".formatted(rebound.commandTag()))
+                        .toException();
+            }
+            return rebound;
+        }));
+    }
+
+    /** Returns the committed table whose rows {@code change} must copy. */
+    private Optional<Integer> findRewrittenTableId(ChangeCatalog change) {
+        return Optional.ofNullable(change.rewrite())
+                .map(TableRewrite::tableId)
+                .filter(id -> base.findRelation(id) != null);
     }
 
     /**

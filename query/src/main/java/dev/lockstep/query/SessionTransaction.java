@@ -160,6 +160,11 @@ final class SessionTransaction implements WriteContext {
         return change;
     }
 
+    /** Makes the commit conflict if IF NOT EXISTS then decides otherwise for the last statement, whose result was {@code change}. */
+    void requireSameCreation(ChangeCatalog change) {
+        requireNonNull(pendingCatalog).requireSameEffect(change, bound -> bound.catalog() != null);
+    }
+
     /** Copies the committed rows of {@code table} to the new table that has its name. One that this transaction has created has none. */
     private void rewriteTable(PendingCatalog pending, CatalogTable table, List<Expression> values) {
         if (pending.isUncommitted(table.id())) {

@@ -541,6 +541,9 @@ public final class SqlSession {
         try (RowCursor rows = create.withData() ? openWriteSource(create.query()) : null) {
             Statement.ChangeCatalog change =
                     changeCatalog(new ParsedStatement(create.definition(), text, 0), List.of());
+            if (rows != null) {
+                openTransaction().requireSameCreation(change);
+            }
             if (rows == null || change.catalog() == null) {
                 return new Command("CREATE TABLE AS", change.notices());
             }
