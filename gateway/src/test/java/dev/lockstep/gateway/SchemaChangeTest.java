@@ -319,6 +319,14 @@ class SchemaChangeTest {
         assertCommitConflicts(session);
     }
 
+    @Test
+    void refusesAPrimaryKeyAfterAnUpdateOfTheNewTable() {
+        assertThatThrownBy(
+                        () -> execute(
+                                "CREATE TABLE @_copy AS TABLE @; UPDATE @_copy SET id = id + 10; ALTER TABLE @_copy ADD PRIMARY KEY (id)"))
+                .hasMessageContaining("that this transaction has written");
+    }
+
     private SqlSession beginBlock(String script) {
         SqlSession session = new SqlSession(cluster.gateways.getLast(), Gateway.SUPERUSER_NAME);
         session.executeScript("BEGIN;" + script.replace("@", name), _ -> {});

@@ -168,7 +168,9 @@ final class SessionTransaction implements WriteContext {
     /** Copies the committed rows of {@code table} to the new table that has its name. One that this transaction has created has none. */
     private void rewriteTable(PendingCatalog pending, CatalogTable table, List<Expression> values) {
         if (pending.isUncommitted(table.id())) {
+            // The workers apply all writes under the last definition, and never assign a column of its key.
             boolean keepsRows = table.evolution().initialValues().isEmpty()
+                    && !writes.hasKeylessUpdate(table.id())
                     && values.equals(table.listColumnValues(table.columns().size()));
             if (!keepsRows && writes.getWrittenTableIds().contains(table.id())) {
                 throw SqlErrors.createUnsupported("rewriting a table that this transaction has written");

@@ -27,6 +27,7 @@ import dev.lockstep.query.Waiter;
 import dev.lockstep.query.budget.QueryMemory;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -58,6 +59,7 @@ public final class PendingWrites {
     private final ChangeSegmentBuilder builder = new ChangeSegmentBuilder();
     private final Map<Integer, ChangeDraft> draftsByTableId = new HashMap<>();
     private final Map<Integer, TableDefinition> writtenTables = new HashMap<>();
+    private final Set<Integer> updatedKeylessTableIds = new HashSet<>();
     private final List<ChangeSegment> heldChunks = new ArrayList<>();
 
     /** The number of the builder's changes of each statement, through the last one that has begun. */
@@ -85,6 +87,11 @@ public final class PendingWrites {
 
     public Set<Integer> getWrittenTableIds() {
         return writtenTables.keySet();
+    }
+
+    /** Returns whether the table was updated while it had no primary key. Such a statement may assign any column. */
+    public boolean hasKeylessUpdate(int tableId) {
+        return updatedKeylessTableIds.contains(tableId);
     }
 
     /** Returns the tables of the rows that were changed before a query. */
@@ -225,6 +232,7 @@ public final class PendingWrites {
             outcomes = createOutcomes();
         }
         writtenTables.clear();
+        updatedKeylessTableIds.clear();
         heldChunks.clear();
         changeCounts.clear();
         statement = null;
@@ -288,6 +296,9 @@ public final class PendingWrites {
         PendingStatement current = requireNonNull(statement);
         if (current.changeCount == 0) {
             outcomes.registerChange(current, kind);
+            if (kind == ChangeKind.UPDATE_WHERE && !current.table.hasPrimaryKey()) {
+                updatedKeylessTableIds.add(current.table.id());
+            }
         }
         current.changeCount++;
         changeCounts.set(changeCounts.size() - 1, changeCounts.getLast() + 1);
