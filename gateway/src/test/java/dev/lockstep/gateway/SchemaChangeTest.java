@@ -327,6 +327,21 @@ class SchemaChangeTest {
                 .hasMessageContaining("that this transaction has written");
     }
 
+    @Test
+    void refusesToReplaceATableThatWasWrittenAfterItsCopy() {
+        execute("CREATE TABLE @_log AS SELECT 1 AS id");
+        String swap =
+                "ALTER TABLE @_log RENAME TO @_old; CREATE TABLE @_log (id bigint); INSERT INTO @_log TABLE @_old";
+        for (String script :
+                List.of(swap + "; DROP TABLE @_old", swap, "CREATE TABLE @_new AS TABLE @_log; DROP TABLE @_log")) {
+            SqlSession session = beginBlock(script);
+            execute("INSERT INTO @_log VALUES (2)");
+            assertCommitConflicts(session);
+        }
+        execute(swap + "; DROP TABLE @_old");
+        assertThat(query("TABLE @_log")).hasSize(4);
+    }
+
     private SqlSession beginBlock(String script) {
         SqlSession session = new SqlSession(cluster.gateways.getLast(), Gateway.SUPERUSER_NAME);
         session.executeScript("BEGIN;" + script.replace("@", name), _ -> {});

@@ -180,7 +180,19 @@ final class PendingCatalog {
     /** Makes the commit depend on the table's rows being those of {@code snapshot}. */
     void recordCopy(int tableId, Snapshot snapshot) {
         checkUnchanged(tableId, snapshot.catalog());
-        copySnapshots.put(tableId, snapshot);
+        copySnapshots.merge(
+                tableId, snapshot, (first, second) -> first.timestamp() <= second.timestamp() ? first : second);
+    }
+
+    /** Applies {@link #recordCopy} to the tables among {@code sourceIds} that the statements drop or rename, because their copies replace them. */
+    void recordReplacedSources(Set<Integer> sourceIds, Snapshot snapshot) {
+        for (int id : sourceIds) {
+            if (base.findRelation(id) instanceof CatalogTable before
+                    && !(catalog.findRelation(id) instanceof CatalogTable after
+                            && after.name().equals(before.name()))) {
+                recordCopy(id, snapshot);
+            }
+        }
     }
 
     boolean hasChanges() {

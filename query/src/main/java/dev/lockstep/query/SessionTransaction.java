@@ -38,6 +38,7 @@ final class SessionTransaction implements WriteContext {
     private final PendingWrites writes;
     private final SessionSettings settings;
     private final Set<Grant> writeGrants = new HashSet<>();
+    private final Set<Integer> copiedRelationIds = new HashSet<>();
     private final List<HeldCursor> heldCursors = new ArrayList<>(0);
     private @Nullable PendingCatalog pendingCatalog;
     private @Nullable Snapshot snapshot;
@@ -261,6 +262,11 @@ final class SessionTransaction implements WriteContext {
                 : query.withPlan(pendingCatalog.replaceUncommittedColumns(query.plan()));
     }
 
+    /** Notes a query whose result the transaction stores. */
+    void addCopySource(LogicalPlan plan) {
+        copiedRelationIds.addAll(LogicalPlans.getScannedRelationIds(plan));
+    }
+
     /** Notes a query that reads rows at the snapshot. */
     void addQuery() {
         if (findReadSnapshot() != null) {
@@ -306,6 +312,7 @@ final class SessionTransaction implements WriteContext {
         if (savepoint.writeCount() != writeCount) {
             writes.clear();
             writeGrants.clear();
+            copiedRelationIds.clear();
             if (pendingCatalog != null) {
                 pendingCatalog.forgetWrites();
             }
@@ -346,6 +353,9 @@ final class SessionTransaction implements WriteContext {
         if (pendingCatalog != null && pendingCatalog.hasChanges()) {
             writes.resolveStatements();
             if (hasWrites) {
+                if (snapshot != null && !snapshot.isAsOf()) {
+                    pendingCatalog.recordReplacedSources(copiedRelationIds, snapshot);
+                }
                 return OptionalLong.of(
                         pendingCatalog.commitWithWrites(writes, this::checkWriteGrants, findReadSnapshot()));
             }

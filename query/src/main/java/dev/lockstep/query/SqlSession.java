@@ -534,6 +534,7 @@ public final class SqlSession {
     private RowCursor openWriteSource(Select query) {
         LogicalPlan plan = LogicalPlans.transform(
                 query.plan(), node -> LogicalPlans.mapExpressions(node, TransactionTime::bindNow));
+        openTransaction().addCopySource(plan);
         return runSelect(query.withPlan(plan), ReadOptions.STRICT).cursor();
     }
 
