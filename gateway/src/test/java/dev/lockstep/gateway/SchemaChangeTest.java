@@ -342,6 +342,13 @@ class SchemaChangeTest {
         assertThat(query("TABLE @_log")).hasSize(4);
     }
 
+    @Test
+    void rewritesATableToWhichTheTransactionHasAddedAColumn() {
+        execute(
+                "ALTER TABLE @ ADD tier int DEFAULT 3; ALTER TABLE @ ALTER tier SET DEFAULT 4; ALTER TABLE @ ALTER note TYPE text USING id + tier");
+        assertThat(query("SELECT note, tier FROM @ ORDER BY id")).containsExactly(List.of("4", 3L), List.of("5", 3L));
+    }
+
     private SqlSession beginBlock(String script) {
         SqlSession session = new SqlSession(cluster.gateways.getLast(), Gateway.SUPERUSER_NAME);
         session.executeScript("BEGIN;" + script.replace("@", name), _ -> {});

@@ -158,13 +158,18 @@ final class PendingCatalog {
             if (node instanceof LogicalPlan.TableScan(int id, List<DataType> types)
                     && base.findRelation(id) instanceof CatalogTable stored
                     && stored.columns().size() < types.size()) {
-                int storedCount = stored.columns().size();
-                return new LogicalPlan.Project(
-                        new LogicalPlan.TableScan(id, types.subList(0, storedCount)),
-                        catalog.getTable(id).listColumnValues(storedCount).subList(0, types.size()));
+                return createCommittedScan(catalog.getTable(id), types);
             }
             return node;
         });
+    }
+
+    /** Returns a scan of the first columns of {@code table}, which have {@code types}, with the initial values of those that are not committed. */
+    LogicalPlan createCommittedScan(CatalogTable table, List<DataType> types) {
+        int storedCount = base.getTable(table.id()).columns().size();
+        return new LogicalPlan.Project(
+                new LogicalPlan.TableScan(table.id(), types.subList(0, storedCount)),
+                table.listColumnValues(storedCount).subList(0, types.size()));
     }
 
     int getStatementCount() {

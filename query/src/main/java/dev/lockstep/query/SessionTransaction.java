@@ -181,9 +181,8 @@ final class SessionTransaction implements WriteContext {
         Snapshot source = acquireWriteSnapshot();
         pending.recordCopy(table.id(), source);
         TableDefinition target = pending.getCatalog().getTable(table.name()).definition();
-        LogicalPlan plan =
-                new LogicalPlan.Project(new LogicalPlan.TableScan(table.id(), table.getColumnTypes()), values);
-        Statement.Select query = toCommittedColumns(new Statement.Select(plan, target.columns(), List.of(), null));
+        LogicalPlan plan = new LogicalPlan.Project(pending.createCommittedScan(table, table.getColumnTypes()), values);
+        Statement.Select query = new Statement.Select(plan, target.columns(), List.of(), null);
         new WriteTranslator(openWrites(), this::getNowTimestamp)
                 .addInsert(target, new QueryRunner(backend, waiter, source).run(query), null);
         writes.resolveStatements();
