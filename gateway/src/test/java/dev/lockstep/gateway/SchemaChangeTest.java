@@ -349,6 +349,13 @@ class SchemaChangeTest {
         assertThat(query("SELECT note, tier FROM @ ORDER BY id")).containsExactly(List.of("4", 3L), List.of("5", 3L));
     }
 
+    @Test
+    void convertsAColumnWithoutADefaultToATypeThatNeedsAnExplicitCast() {
+        execute("UPDATE @ SET note = '7'");
+        execute("ALTER TABLE @ ALTER note TYPE int USING note::int; INSERT INTO @ VALUES (3, 30)");
+        assertThat(query("SELECT sum(note), count(note) FROM @")).containsExactly(List.of(14L, 2L));
+    }
+
     private SqlSession beginBlock(String script) {
         SqlSession session = new SqlSession(cluster.gateways.getLast(), Gateway.SUPERUSER_NAME);
         session.executeScript("BEGIN;" + script.replace("@", name), _ -> {});

@@ -245,11 +245,13 @@ final class AlterBinder {
         if (set.conversion() != null || !isWidening(column.type(), altered.type())) {
             convertColumn(table, index, altered, set.conversion());
         }
+        Expression defaultValue = table.declaredDefaults().get(index);
         putTable(table.withColumn(
                 index,
                 altered,
-                new RowExpressionBinder(context)
-                        .assignToColumn(table.declaredDefaults().get(index), altered)));
+                CatalogTable.isNull(defaultValue)
+                        ? new Literal(null, altered.type())
+                        : new RowExpressionBinder(context).assignToColumn(defaultValue, altered)));
     }
 
     private void convertColumn(CatalogTable table, int index, Column altered, @Nullable ExpressionSyntax conversion) {
