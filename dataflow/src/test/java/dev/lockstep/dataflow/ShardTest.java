@@ -329,6 +329,35 @@ final class ShardTest {
         }
     }
 
+    /** Checkpoints of build 2bbc5462 hold the left rows of such a join only for an order comparison. */
+    @ParameterizedTest
+    @CsvSource({"SEMI, <, 10", "ANTI, >=, 10", "SEMI, <>, 0", "ANTI, <>, 0", "SEMI, =, 0"})
+    void joinWithoutComparisonsKeepsItsReleasedStateLayout(JoinKind kind, String comparison, long expectedRowCount) {
+        PhysicalPlanBuilder builder = new PhysicalPlanBuilder();
+        PhysicalNode groups = builder.add(
+                new Operator.Aggregate(),
+                builder.add(new Operator.Combine(List.of(number(0)), List.of(), true), scanByKey(builder, FACTS)));
+        PhysicalNode index = builder.add(new Operator.Index(List.of(0)), builder.addScan(OTHERS, List.of(0, 1)));
+        Expression residual =
+                call(comparison, number(0), number(groups.valueTypes().size() + 1));
+        PhysicalNode joined = builder.add(
+                new Operator.Join(kind, List.of(0), List.of(0), residual, List.of(0), Operator.RightAccess.UNIQUE),
+                groups,
+                index);
+        builder.add(createSink(JOIN_VIEW, List.of(number(0), number(0)), List.of(), false), joined);
+        try (ReplicatedEngine engine = new ReplicatedEngine(ShardConfiguration.of(0, 1), random)) {
+            step(engine, builder.build());
+            insertRows(FACTS, 0, 10, id -> id);
+            step(engine, null);
+
+            assertThat(engine.getShards().getFirst().getStatistics().operators())
+                    .filteredOn(operator ->
+                            operator.stateName().equals(joined.fingerprint().toString()))
+                    .extracting(OperatorStatistics::rowCount)
+                    .containsExactly(expectedRowCount);
+        }
+    }
+
     @Test
     void rebuildsOnlyTheChainedJoinsOfAnEarlierRevision() {
         PhysicalPlan plan = createPlan(builder -> {

@@ -107,7 +107,8 @@ public final class LookupJoin extends JoinOperator {
 
     private boolean comparesLeftWithRight(Expression.Call comparison) {
         List<Expression> operands = comparison.arguments();
-        return Expressions.getReferencedColumns(operands.getFirst()).length() <= leftCount
+        return comparison.function().isOrderComparison()
+                && Expressions.getReferencedColumns(operands.getFirst()).length() <= leftCount
                 && Expressions.getReferencedColumns(operands.getLast()).nextSetBit(0) >= leftCount;
     }
 
