@@ -26,3 +26,5 @@ product: [R120](bugs/R120-end-of-outage-shortens-history.md).
 - `WorkerMemoryIT` wrote right after a refused `UPDATE` had filled the workers' headroom. The gateway learns the headroom about a second late, so the write could get the documented
   `overloaded`. The first guess was a slow machine, but three runs on two busy cores passed: it takes a fast one. Repeating the `UPDATE` reproduced it. The refusal is now the
   class's last test, and also checks that writes resume.
+- `PendingUpgradeTest` took over 70 s whenever it got the JVM of `SuspendedViewTest`: its upgrade rebuilt a view that the other had left suspended in their shared cluster, and its `AS OF`
+  timestamp expired meanwhile. It now has its own cluster.

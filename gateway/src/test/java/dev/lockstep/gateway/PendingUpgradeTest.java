@@ -10,10 +10,12 @@ import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogView;
 import dev.lockstep.query.ViewRebuilds;
 import dev.lockstep.testing.KnownBug;
+import dev.lockstep.worker.DataflowOptions;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -21,9 +23,16 @@ import org.junit.jupiter.api.Test;
  * looks for none later, so normally only the new gateway upgrades. The stored plans yield 777, and the texts 111.
  */
 class PendingUpgradeTest {
-    private final TestCluster cluster = TestCluster.getShared();
+    private static TestCluster cluster;
+
     private final Gateway gateway = cluster.gateways.getFirst();
     private final TestHttpClient http = cluster.createHttpClient(0);
+
+    /** An upgrade rebuilds all suspended views, so in the shared cluster it would also backfill those of other tests. */
+    @BeforeAll
+    static void startCluster() throws IOException {
+        cluster = new TestCluster(DataflowOptions.DEFAULT);
+    }
 
     @Test
     void servesNoViewWithAnOldBinding() throws IOException {
