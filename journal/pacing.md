@@ -43,10 +43,51 @@ rejected on paper: the margin that it needs equals the wait that it saves.
 | | 24 ms | 6 | 9 | 10.1; 5.7 | 15 | 53 | 110, 103 |
 
 The 880 ms are one episode of 3 s with slow log writes, whose cause was not found. We had planned to issue timestamps as soon as the workers are ready, but that buys milliseconds with cores. The interval
-instead grows while the shards are busy. Its limit was first 40 ms, and is now 30, because the p99 is still above 100 ms. That value is interpolated, not measured.
+instead grows while the shards are busy. Its limit was first 40 ms, and is now 30, because the p99 is still above 100 ms. That value was interpolated; the next section measures it.
 
 The last three rows have an input read of 2.5 to 6.9 ms instead of 0.4. The fair queue interleaved the streams of a submission, so nearly each segment became a read of its own. A submission is now grouped by stream,
-and a worker sorts its segments by blob before it merges them. That was not measured at the peak, and small runs do not show the effect, because the queue does not interleave light streams.
+and a worker sorts its segments by blob before it merges them. The input read at the peak then took 0.2 to 0.3 ms. Small runs do not show the effect, because the queue does not interleave light streams.
+
+## Against build 2bbc5462
+
+`bench --workload treasury --scale 1 --duration 60s` ran alternately on one 32-core machine. Each cell lists three runs in order, and every check held. The comparison spans all changes between the two commits, not only pacing.
+
+| | 2bbc5462 | 2e31b79e |
+|---|---|---|
+| Withheld CPU time, s | 28, 2, 37 | 3, 5, 1 |
+| Server cores | 11.65, 10.31, 11.60 | 8.51, 9.16, 8.53 |
+| of which workers | 7.37, 6.84, 7.70 | 5.72, 6.13, 5.76 |
+| gateways | 2.77, 2.02, 2.25 | 1.72, 1.80, 1.70 |
+| log nodes | 0.89, 0.88, 0.99 | 0.51, 0.65, 0.52 |
+| sequencers | 0.62, 0.57, 0.66 | 0.56, 0.58, 0.55 |
+| Visible p50, ms | 56, 51, 68 | 53, 60, 55 |
+| Visible p99, ms | 124, 109, 200 | 117, 138, 117 |
+| The same between settlements | 120, 103, 200 | 115, 136, 115 |
+| Maximum, ms | 232, 179, 401 | 180, 216, 189 |
+| Longest stall, ms | 101, 89, 123 | 96, 110, 116 |
+| Acknowledgment p99, ms | 69, 61, 114 | 72, 85, 73 |
+| Disk bytes per input byte | Not reported | 17.6, 19.3, 16.5 |
+
+CPU time fell, but latency did not. The host disturbed two of the old build's runs, so the medians' difference of 26% in cores overstates the gain. Against its one undisturbed run, the new build uses 11 to 17% fewer cores,
+and its p50, p99 and longest stall are higher in all three runs. Earlier runs of 7bef34a4, with 2 to 9 s withheld, had p99s of 114, 143 and 165 ms on 10.5, 10.2 and 11.0 cores.
+The input is 14.2 MB/s. For each of its bytes, log nodes write 13.2 to 14.1, workers 3.1 to 5.1, and sequencers 0.2.
+
+| Stage of 2e31b79e | Mean, ms |
+|---|---|
+| Batch | 14.0, 11.7, 13.5 |
+| Log write | 5.2, 7.8, 5.0 |
+| Sequencer queue | 4.0, 10.2, 6.4 |
+| Commit | 2.8, 4.5, 2.9 |
+| Input read | 0.2, 0.3, 0.3 |
+| Input queue | 1.1, 16.4, 1.5 |
+| Compute | 16.1, 17.4, 16.8 |
+| Exchange | 0.1, 0.1, 0.1 |
+| Output | 1.8, 1.9, 1.9 |
+| Seal | 2.3, 4.0, 2.6 |
+| Fan-out | 5.3, 5.5, 5.0 |
+| From the timestamp to its publication | 25.5, 30.8, 27.0 |
+
+The second run's input queue grew by far more than its time to publication, which suggests that only one replica was behind. Its cause was not investigated.
 
 ## Compilation
 
