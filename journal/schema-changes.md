@@ -79,3 +79,14 @@ autocommit `UPDATE` of 200 rows on another connection, which is 35 to 57 ms with
 - Reserving ids for a prepared plan made a transaction take its own new table for a committed one. One of 24 seeds of `RandomMigrationTest` found it.
 - Whether a backfill runs had been the same on all shards, so `LocalEngine` asked only the first. The readiness of a prepared plan is not.
 - A row that was inserted into a new table before `ADD COLUMN` in the same transaction got the column's last default, not its initial value. Review found that.
+
+## A copy and a removal in one transaction
+
+A copy reads the snapshot, and a `DELETE` acts on the rows at the commit, so it could remove rows that the copy lacked. So could `TRUNCATE`, an `UPDATE` that marks rows as copied, `DROP COLUMN`,
+and a `DROP` below a copied view.
+
+| Option | Verdict |
+|---|---|
+| A new snapshot for each copy | It only narrows the window to PostgreSQL's. |
+| A conflict whenever the table is written | Chosen for DDL. For `DELETE`, archiving old rows beside a producer would never commit. |
+| Treat the statement as if a query followed it | Chosen for writes. The existing row digests then require the matched rows to be those of the snapshot. |

@@ -189,12 +189,15 @@ final class PendingCatalog {
                 tableId, snapshot, (first, second) -> first.timestamp() <= second.timestamp() ? first : second);
     }
 
-    /** Applies {@link #recordCopy} to the tables among {@code sourceIds} that the statements drop or rename, because their copies replace them. */
+    /** Applies {@link #recordCopy} to the tables among {@code sourceIds} that the statements drop, rename or remove a column from, because their copies replace them. */
     void recordReplacedSources(Set<Integer> sourceIds, Snapshot snapshot) {
         for (int id : sourceIds) {
             if (base.findRelation(id) instanceof CatalogTable before
                     && !(catalog.findRelation(id) instanceof CatalogTable after
-                            && after.name().equals(before.name()))) {
+                            && after.name().equals(before.name())
+                            && after.definition()
+                                    .listVisibleColumns()
+                                    .containsAll(before.definition().listVisibleColumns()))) {
                 recordCopy(id, snapshot);
             }
         }
@@ -383,7 +386,7 @@ final class PendingCatalog {
             copySnapshots.forEach((tableId, source) -> {
                 if (!listNewerTables(Set.of(tableId), snapshot, TableStatistics::changeTimestamp, source)
                         .isEmpty()) {
-                    throw WriteFailure.forConflict("table \"%s\" was written during its rewrite"
+                    throw WriteFailure.forConflict("table \"%s\" was written after the transaction had copied it"
                                     .formatted(
                                             source.catalog().getTable(tableId).name()))
                             .toException();

@@ -11,10 +11,12 @@ import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.plan.catalog.CatalogUser;
 import dev.lockstep.plan.catalog.CatalogView;
+import dev.lockstep.plan.catalog.Dependencies;
 import dev.lockstep.plan.catalog.Grant;
 import dev.lockstep.plan.logical.LogicalPlan;
 import dev.lockstep.plan.logical.LogicalPlans;
 import dev.lockstep.query.read.QueryRunner;
+import dev.lockstep.query.write.PendingStatement;
 import dev.lockstep.query.write.PendingWrites;
 import dev.lockstep.query.write.WriteContext;
 import dev.lockstep.query.write.WriteTranslator;
@@ -261,9 +263,30 @@ final class SessionTransaction implements WriteContext {
                 : query.withPlan(pendingCatalog.replaceUncommittedColumns(query.plan()));
     }
 
-    /** Notes a query whose result the transaction stores. */
+    /** Notes a query at the snapshot whose result the transaction stores. With AS OF, the client has chosen to omit later writes. */
     void addCopySource(LogicalPlan plan) {
-        copiedRelationIds.addAll(LogicalPlans.getScannedRelationIds(plan));
+        Snapshot source = findReadSnapshot();
+        if (source != null) {
+            copiedRelationIds.addAll(
+                    Dependencies.findInputs(source.catalog(), LogicalPlans.getScannedRelationIds(plan)));
+        }
+    }
+
+    /** Returns whether the transaction stores the result of a query that reads the table, or a view of it. */
+    boolean isCopied(CatalogTable table) {
+        return copiedRelationIds.contains(table.id());
+    }
+
+    /**
+     * Must follow {@code statement}, which removes or overwrites rows of {@code table}. If that table was copied, the transaction commits only if
+     * the statement finds exactly the rows that it would have found at the snapshot, so that it destroys nothing which the copy has not seen.
+     */
+    PendingStatement requireCopiedRows(CatalogTable table, PendingStatement statement) {
+        if (isCopied(table)) {
+            writes.resolveStatements();
+            addQuery();
+        }
+        return statement;
     }
 
     /** Notes a query that reads rows at the snapshot. */
@@ -352,7 +375,7 @@ final class SessionTransaction implements WriteContext {
         if (pendingCatalog != null && pendingCatalog.hasChanges()) {
             writes.resolveStatements();
             if (hasWrites) {
-                if (snapshot != null && !snapshot.isAsOf()) {
+                if (snapshot != null) {
                     pendingCatalog.recordReplacedSources(copiedRelationIds, snapshot);
                 }
                 return OptionalLong.of(

@@ -10,6 +10,7 @@ import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.WorkBudget;
 import dev.lockstep.dataflow.write.WriteFailure;
 import dev.lockstep.expression.Expression.Literal;
+import dev.lockstep.expression.Expressions;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.plan.logical.LogicalPlan;
@@ -473,9 +474,9 @@ public final class SqlSession {
             case Statement.InsertSelect insert ->
                 new Write(insertResult(insert.table(), insert.query(), insert.onConflict()));
             case Statement.CreateTableAs create -> createTableAs(create, parsed.text());
-            case Statement.Update update -> new Write(createTranslator().addUpdate(update));
-            case Statement.Delete delete -> new Write(createTranslator().addDelete(delete));
-            case Statement.Truncate truncate -> new Command(createTranslator().addTruncate(truncate));
+            case Statement.Update update -> new Write(updateRows(update));
+            case Statement.Delete delete -> new Write(deleteRows(delete));
+            case Statement.Truncate truncate -> truncateTables(truncate);
             case Statement.CopyFrom copy ->
                 new StatementResult.CopyIn(copy, new CopyWriter(copy, current.openWrites(), current::getNowTimestamp));
             case Statement.ChangeCatalog _ -> {
@@ -534,8 +535,32 @@ public final class SqlSession {
     private RowCursor openWriteSource(Select query) {
         LogicalPlan plan = LogicalPlans.transform(
                 query.plan(), node -> LogicalPlans.mapExpressions(node, TransactionTime::bindNow));
+        RowCursor rows = runSelect(query.withPlan(plan), ReadOptions.STRICT).cursor();
         openTransaction().addCopySource(plan);
-        return runSelect(query.withPlan(plan), ReadOptions.STRICT).cursor();
+        return rows;
+    }
+
+    private PendingStatement updateRows(Statement.Update update) {
+        PendingStatement statement = createTranslator().addUpdate(update);
+        return WriteTranslator.hasOnlyIncrements(update)
+                ? statement
+                : openTransaction().requireCopiedRows(update.table(), statement);
+    }
+
+    private PendingStatement deleteRows(Statement.Delete delete) {
+        return openTransaction()
+                .requireCopiedRows(delete.table(), createTranslator().addDelete(delete));
+    }
+
+    private Command truncateTables(Statement.Truncate truncate) {
+        for (CatalogTable table : truncate.tables()) {
+            if (openTransaction().isCopied(table)) {
+                deleteRows(new Statement.Delete(table, Expressions.TRUE, null));
+            } else {
+                createTranslator().addTruncate(table);
+            }
+        }
+        return new Command("TRUNCATE TABLE");
     }
 
     private Command createTableAs(Statement.CreateTableAs create, String text) {

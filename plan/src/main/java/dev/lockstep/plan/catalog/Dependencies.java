@@ -25,6 +25,13 @@ public final class Dependencies {
         return ids;
     }
 
+    /** Returns {@code relationIds} and the ids of all relations that they read, directly or not. */
+    public static Set<Integer> findInputs(Catalog catalog, Collection<Integer> relationIds) {
+        Set<Integer> ids = new HashSet<>(relationIds);
+        listInputViews(catalog, relationIds, _ -> true).forEach(view -> ids.addAll(view.dependencyIds()));
+        return ids;
+    }
+
     /** Returns {@code views} in an order in which each follows those that it reads. Only a replacement can make a view read a newer one. */
     static List<CatalogView> sortViews(Catalog catalog, List<CatalogView> views) {
         if (views.stream().allMatch(view -> view.dependencyIds().stream().allMatch(id -> id < view.id()))) {

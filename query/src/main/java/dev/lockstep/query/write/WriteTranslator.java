@@ -128,14 +128,15 @@ public record WriteTranslator(PendingWrites writes, LongSupplier nowTimestamp) {
         return writes.endStatement();
     }
 
-    /** Returns the command tag, which has no row count. */
-    public String addTruncate(Statement.Truncate truncate) {
-        for (CatalogTable table : truncate.tables()) {
-            writes.beginStatement(table.definition(), "TRUNCATE");
-            writes.addChange(ChangeShape.forTruncate(table.definition()));
-            writes.endStatement();
-        }
-        return "TRUNCATE TABLE";
+    public void addTruncate(CatalogTable table) {
+        writes.beginStatement(table.definition(), "TRUNCATE");
+        writes.addChange(ChangeShape.forTruncate(table.definition()));
+        writes.endStatement();
+    }
+
+    /** Returns whether {@code update} only adds constants to columns, and so overwrites no value. */
+    public static boolean hasOnlyIncrements(Statement.Update update) {
+        return update.assignments().stream().allMatch(assignment -> Increments.findAddend(assignment) != null);
     }
 
     /** Evaluates an expression that has no column references, and throws its runtime error. */
