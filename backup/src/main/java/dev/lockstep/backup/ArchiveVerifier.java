@@ -44,6 +44,13 @@ public final class ArchiveVerifier {
         return verifier.ranges;
     }
 
+    /** Reads the segments in an inclusive range and their input, or throws an error that names a damaged object. */
+    static void verifyLog(Archive archive, Base base, long firstNumber, long lastNumber) {
+        List<String> inputPacks = new ArrayList<>();
+        archive.readSegments(base, firstNumber, lastNumber, segment -> inputPacks.addAll(segment.inputPacks()));
+        archive.readPacks(inputPacks, _ -> {});
+    }
+
     private void verifyBase(Base base, long lastSegmentNumber) {
         archive.checkLink(base, archive.getSegments().readObject(base.segmentNumber()));
         Set<String> packs = new LinkedHashSet<>(base.listPackNames());
@@ -51,13 +58,7 @@ public final class ArchiveVerifier {
         verifiedPacks = packs;
         if (ranges.isEmpty() || base.segmentNumber() > verifiedSegmentNumber) {
             LogSegment last = archive.findSegmentBeforeGap(base, Long.MAX_VALUE, lastSegmentNumber);
-            List<String> inputPacks = new ArrayList<>();
-            archive.readSegments(
-                    base,
-                    Math.max(base.firstSegmentNumber(), verifiedSegmentNumber),
-                    last.number(),
-                    segment -> inputPacks.addAll(segment.inputPacks()));
-            archive.readPacks(inputPacks, _ -> {});
+            verifyLog(archive, base, Math.max(base.firstSegmentNumber(), verifiedSegmentNumber), last.number());
             verifiedSegmentNumber = last.number();
             ranges.add(new RestorableRange(base.timestamp(), last.endTimestamp()));
         }

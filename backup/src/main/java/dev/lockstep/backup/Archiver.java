@@ -26,6 +26,9 @@ final class Archiver {
     private static final long BASE_CHECK_INTERVAL_MILLIS = 500;
     private static final long LOG_TIMEOUT_MILLIS = 60_000;
 
+    /** About 1 GB, so a day of bases at the default interval verifies about 300 GB. */
+    private static final int VERIFIED_PACKS_PER_BASE = 256;
+
     private final ClusterConnection cluster;
     private final ArchiveSettings settings;
     private final Archive archive;
@@ -51,7 +54,7 @@ final class Archiver {
         this.archive = archive;
         this.baseArchive = archive.withThreads(baseThreads);
         this.baseExecutor = baseExecutor;
-        this.baseWriter = new BaseWriter(cluster, baseArchive);
+        this.baseWriter = new BaseWriter(cluster, baseArchive, VERIFIED_PACKS_PER_BASE);
     }
 
     /** Appends the next segment, starts a base if one is due, and returns the interval until the next one. */

@@ -1,5 +1,7 @@
 package dev.lockstep.backup;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.lockstep.backup.archive.Archive;
 import dev.lockstep.backup.archive.Base;
 import dev.lockstep.core.ErrorCode;
@@ -8,7 +10,7 @@ import dev.lockstep.sequencer.protocol.ArchiveProtocol.ClusterState;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
-/** One backup of a running cluster. It writes the same objects as the continuous archive, and only those that are new. */
+/** One backup of a running cluster. It writes the same objects as the continuous archive, and only those that are new. It verifies the others that it needs. */
 public final class Backup {
     private static final long SEAL_TIMEOUT_MILLIS = 5_000;
 
@@ -19,7 +21,7 @@ public final class Backup {
     public Backup(ClusterConnection cluster, Archive archive) {
         this.cluster = cluster;
         this.archive = archive;
-        this.baseWriter = new BaseWriter(cluster, archive);
+        this.baseWriter = new BaseWriter(cluster, archive, Integer.MAX_VALUE);
     }
 
     /**
@@ -44,6 +46,11 @@ public final class Backup {
                 cluster.sleep(ClusterConnection.POLL_INTERVAL);
             }
             cluster.releaseInput();
+            ArchiveVerifier.verifyLog(
+                    archive,
+                    base,
+                    base.firstSegmentNumber(),
+                    requireNonNull(log.getLastSegment()).number());
             if (retention != null) {
                 archive.deleteObjectsBefore(archive.findBase(base.timestamp() - retention.toMillis()));
             }

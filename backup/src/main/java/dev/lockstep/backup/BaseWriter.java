@@ -27,9 +27,13 @@ import java.util.TreeMap;
 import java.util.function.LongFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Adds bases to an archive whose log a {@link SegmentAppender} writes. Keep it after a failure, since it reuses the packs of that attempt. */
 final class BaseWriter {
+    private static final Logger LOGGER = LoggerFactory.getLogger(BaseWriter.class);
+
     /** A failure loses at most the packs of this many blobs. */
     private static final int BATCH_BLOB_COUNT = 1_024;
 
@@ -37,9 +41,12 @@ final class BaseWriter {
     private final Archive archive;
     private final RandomGenerator random;
     private final List<PackIndex> writtenPacks = new ArrayList<>();
+    private final int maxVerifiedPackCount;
     private long number = -1;
 
-    BaseWriter(ClusterConnection cluster, Archive archive) {
+    /** @param maxVerifiedPackCount the number of reused packs that each base reads again; consecutive bases take the packs in turn */
+    BaseWriter(ClusterConnection cluster, Archive archive, int maxVerifiedPackCount) {
+        this.maxVerifiedPackCount = maxVerifiedPackCount;
         this.cluster = cluster;
         this.archive = archive;
         this.random = cluster.createRandom();
@@ -138,10 +145,26 @@ final class BaseWriter {
     private void copyBlobs(SequencedSet<BlobId> blobs) {
         Set<String> existingPacks = archive.listStatePacks(number);
         writtenPacks.removeIf(pack -> !existingPacks.contains(pack.name()) || !pack.isMostlyLive(blobs));
+        removeDamagedPacks();
         writtenPacks.forEach(pack -> pack.blobs().forEach(blobs::remove));
         for (List<BlobId> batch : Iterables.partition(blobs, BATCH_BLOB_COUNT)) {
             writtenPacks.addAll(
                     archive.writePacks(Archive.STATE_DIRECTORY, number, cluster.readBlobs(batch.iterator()), random));
+        }
+    }
+
+    private void removeDamagedPacks() {
+        List<String> names = IntStream.range(0, Math.min(maxVerifiedPackCount, writtenPacks.size()))
+                .mapToObj(index -> writtenPacks
+                        .get(Math.floorMod(number * maxVerifiedPackCount + index, writtenPacks.size()))
+                        .name())
+                .toList();
+        Set<String> damagedNames = archive.findDamagedPacks(names);
+        if (writtenPacks.removeIf(pack -> damagedNames.contains(pack.name()))) {
+            LOGGER.warn(
+                    "Copying the blobs of the corrupt packs={} of {} again; earlier bases that use them cannot be restored",
+                    damagedNames,
+                    archive);
         }
     }
 }

@@ -172,6 +172,26 @@ class ArchiveTest {
     }
 
     @Test
+    void copiesBlobsOfCorruptSharedPacksAgain() {
+        writeBackup(tools, null);
+        store.getObjects().tailMap("state/").values().forEach(bytes -> bytes[bytes.length / 2] ^= 1);
+
+        writeBackup(tools, null);
+
+        assertThat(restoreCluster(startEmptyCluster(), null).check()).isEqualTo(SealCheck.MATCHED);
+    }
+
+    @Test
+    void failsBackupThatNeedsCorruptInputOfEarlierOne() {
+        writeBackup(tools, null);
+        Map.Entry<String, byte[]> pack =
+                store.getObjects().headMap("log/", false).lastEntry();
+        pack.getValue()[0] ^= 1;
+
+        assertThatThrownBy(() -> writeBackup(tools, null)).hasMessageContaining(pack.getKey() + " is corrupt");
+    }
+
+    @Test
     void reportsUnmountedArchiveAndContinuesItWithoutGap() {
         tools.startAgents(ARCHIVE_RETENTION, Duration.ofHours(1));
         waitUntilArchived();

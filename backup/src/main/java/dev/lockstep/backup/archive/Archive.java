@@ -15,7 +15,9 @@ import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
@@ -169,6 +171,16 @@ public final class Archive {
         threads.transferAll(packNames.iterator(), this::readPack, blobs -> blobs.forEach(receiver));
     }
 
+    /** Reads the packs, and returns the names of those that are missing or corrupt. */
+    public Set<String> findDamagedPacks(Collection<String> packNames) {
+        Set<String> damagedNames = new TreeSet<>();
+        threads.transferAll(
+                packNames.iterator(),
+                name -> Optional.of(name).filter(this::isDamaged),
+                name -> name.ifPresent(damagedNames::add));
+        return damagedNames;
+    }
+
     /** Returns the names of the packs that exist and were written for the bases through {@code lastNumber}. */
     public Set<String> listStatePacks(long lastNumber) {
         return listPacks(STATE_DIRECTORY, lastNumber + 1).collect(Collectors.toSet());
@@ -221,6 +233,18 @@ public final class Archive {
                 name,
                 blobs.stream().map(Blob::id).toList(),
                 blobs.stream().mapToLong(blob -> blob.data().length).toArray());
+    }
+
+    private boolean isDamaged(String name) {
+        try {
+            store.readObject(name);
+            return false;
+        } catch (LockstepException failure) {
+            if (failure.getCode() != ErrorCode.DATA_CORRUPTED) {
+                throw failure;
+            }
+            return true;
+        }
     }
 
     private List<Blob> readPack(String name) {

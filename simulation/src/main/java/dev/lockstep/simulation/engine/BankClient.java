@@ -92,11 +92,15 @@ abstract class BankClient {
         }));
     }
 
-    /** Fails the run unless a retry, if need be on the new primary, can fix {@code failure} or its code is one of {@code expectedCodes}. */
-    static void checkFailure(Throwable failure, Collection<ErrorCode> expectedCodes) {
+    final void checkFailure(Throwable failure, Collection<ErrorCode> expectedCodes) {
+        checkFailure(failure, expectedCodes, oracle.hasStandby());
+    }
+
+    /** Fails the run unless a retry can fix {@code failure}, with {@code hasStandby} also on the other cluster, or its code is one of {@code expectedCodes}. */
+    static void checkFailure(Throwable failure, Collection<ErrorCode> expectedCodes, boolean hasStandby) {
         LockstepException exception = LockstepException.from(failure);
-        boolean isDemoted =
-                exception.getMessage().equals(Standby.createWriteRefusal().getMessage());
+        boolean isDemoted = hasStandby
+                && exception.getMessage().equals(Standby.createWriteRefusal().getMessage());
         if (!exception.getCode().isRetryable() && !isDemoted && !expectedCodes.contains(exception.getCode())) {
             throw new AssertionError(
                     "a client got code=%s: %s".formatted(exception.getCode(), exception.getMessage()), failure);

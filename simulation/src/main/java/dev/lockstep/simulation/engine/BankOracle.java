@@ -43,6 +43,7 @@ final class BankOracle {
     private final NavigableMap<Long, Long> seenTimestampsByNanos = new TreeMap<>(Map.of(Long.MIN_VALUE, 0L));
 
     private boolean isClosed;
+    private boolean hasStandby;
 
     BankOracle(Simulation simulation) {
         this.simulation = simulation;
@@ -69,6 +70,7 @@ final class BankOracle {
     /** Returns the oracle of a cluster whose log equals this one's through {@code timestamp}, and then diverges. */
     BankOracle forkAt(long timestamp) {
         BankOracle fork = new BankOracle(simulation);
+        fork.hasStandby = hasStandby;
         fork.pools.copyPrefix(pools, timestamp);
         fork.states.putAll(states.headMap(timestamp, true));
         fork.positions.putAll(Maps.filterValues(positions, position -> position.timestamp <= timestamp));
@@ -78,6 +80,7 @@ final class BankOracle {
 
     /** Returns the oracle of a standby, which knows this one's submissions until {@link #detachSubmissions}. */
     BankOracle createFollower() {
+        hasStandby = true;
         BankOracle follower = forkAt(getCheckedTimestamp());
         follower.transactions = transactions;
         follower.sqlTransactions = sqlTransactions;
@@ -91,6 +94,11 @@ final class BankOracle {
 
     boolean isClosed() {
         return isClosed;
+    }
+
+    /** Returns whether the cluster is one of a primary and its standby, which can change their roles. */
+    boolean hasStandby() {
+        return hasStandby;
     }
 
     void detachSubmissions() {

@@ -60,7 +60,7 @@ public final class EngineWorkload implements Workload {
                 createSubscriber(300),
                 createSubscriber(300));
         clients.forEach(BankClient::start);
-        this.schemaChanger = new SchemaChanger(simulation, engine::pickGateway);
+        this.schemaChanger = new SchemaChanger(simulation, oracle, engine::pickGateway);
         schemaChanger.setHasLimitedView(shape.resizing() != EngineShape.Resizing.NONE);
         schemaChanger.start();
     }

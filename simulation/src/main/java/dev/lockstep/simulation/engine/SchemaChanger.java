@@ -19,10 +19,12 @@ import java.util.stream.Stream;
 public final class SchemaChanger {
     private final Simulation simulation;
     private final Supplier<Gateway> gateways;
+    private final BankOracle oracle;
     private boolean hasLimitedView;
     private Supplier<String> poolChooser = () -> Pools.DEFAULT;
 
-    SchemaChanger(Simulation simulation, Supplier<Gateway> gateways) {
+    SchemaChanger(Simulation simulation, BankOracle oracle, Supplier<Gateway> gateways) {
+        this.oracle = oracle;
         this.simulation = simulation;
         this.gateways = gateways;
     }
@@ -42,17 +44,14 @@ public final class SchemaChanger {
         Catalog catalog = gateway.getCachedCatalog();
         boolean hasSchema = catalog.findRelation(BankRelation.TOTAL.getSqlName()) != null;
         if (catalog.getVersion() > 0) {
-            runStatements(
-                    simulation,
-                    gateway,
-                    catalog,
-                    hasSchema
-                            ? Stream.concat(Stream.of(toggleView(catalog)), maintainLimitedView(gateway, catalog))
-                                    .toList()
-                            : Stream.of(BankRelation.values())
-                                    .filter(relation -> relation != BankRelation.PAIRS || hasLimitedView)
-                                    .map(relation -> relation.getDefinition(poolChooser.get()))
-                                    .toList());
+            List<String> statements = hasSchema
+                    ? Stream.concat(Stream.of(toggleView(catalog)), maintainLimitedView(gateway, catalog))
+                            .toList()
+                    : Stream.of(BankRelation.values())
+                            .filter(relation -> relation != BankRelation.PAIRS || hasLimitedView)
+                            .map(relation -> relation.getDefinition(poolChooser.get()))
+                            .toList();
+            commitCatalog(simulation, gateway, applyStatements(catalog, statements), oracle.hasStandby());
         }
         simulation.schedule(Duration.ofMillis(hasSchema ? simulation.getRandom().nextInt(8_000) : 300), this::start);
     }
@@ -63,9 +62,13 @@ public final class SchemaChanger {
     }
 
     static void commitCatalog(Simulation simulation, Gateway gateway, Catalog next) {
+        commitCatalog(simulation, gateway, next, false);
+    }
+
+    private static void commitCatalog(Simulation simulation, Gateway gateway, Catalog next, boolean hasStandby) {
         gateway.changeCatalog(next).whenComplete((_, failure) -> {
             if (failure != null) {
-                simulation.schedule(Duration.ZERO, () -> BankClient.checkFailure(failure, List.of()));
+                simulation.schedule(Duration.ZERO, () -> BankClient.checkFailure(failure, List.of(), hasStandby));
             }
         });
     }
