@@ -39,6 +39,7 @@ import dev.lockstep.dataflow.runtime.StreamOperator;
 import dev.lockstep.dataflow.table.BaseTable;
 import dev.lockstep.dataflow.table.BaseTables;
 import dev.lockstep.dataflow.table.MissedUpdates;
+import dev.lockstep.dataflow.table.TimeRange;
 import dev.lockstep.dataflow.write.WriteVote;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.physical.PhysicalNode;
@@ -409,6 +410,15 @@ public final class Shard implements AutoCloseable {
     public ShardStatistics getStatistics() {
         checkBetweenSteps();
         return ShardStatistics.collect(store, tables, plans, control);
+    }
+
+    /** See {@link BaseTable#listTimeRanges}. An unknown table or column has none. */
+    public List<TimeRange> listTimeRanges(int tableId, int column) {
+        checkBetweenSteps();
+        BaseTable table = tables.findTable(tableId);
+        return table == null || column >= table.getDefinition().columns().size()
+                ? List.of()
+                : table.listTimeRanges(column);
     }
 
     /** Frees the native memory. */

@@ -10,6 +10,7 @@ import dev.lockstep.core.Pools;
 import dev.lockstep.dataflow.ShardStatistics;
 import dev.lockstep.dataflow.control.FailureCause;
 import dev.lockstep.dataflow.read.ReadRequest;
+import dev.lockstep.dataflow.table.TimeRange;
 import dev.lockstep.dataflow.write.WriteOutcome;
 import dev.lockstep.gateway.access.AdministratorPassword;
 import dev.lockstep.gateway.ingest.IngestService;
@@ -426,6 +427,11 @@ public final class Gateway implements Backend {
     @Override
     public CompletableFuture<WriteOutcome> fetchWriteOutcome(long timestamp, long transactionId) {
         return EventLoopCalls.callOnEventLoop(environment, () -> writeOutcomes.fetchOutcome(timestamp, transactionId));
+    }
+
+    @Override
+    public CompletableFuture<List<List<TimeRange>>> fetchTimeRanges(int tableId, int column) {
+        return EventLoopCalls.callOnEventLoop(environment, () -> workers.fetchTimeRanges(tableId, column));
     }
 
     @Override

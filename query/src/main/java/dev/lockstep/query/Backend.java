@@ -4,6 +4,7 @@ import dev.lockstep.core.Cursor;
 import dev.lockstep.dataflow.ShardStatistics;
 import dev.lockstep.dataflow.control.FailureCause;
 import dev.lockstep.dataflow.read.ReadRequest;
+import dev.lockstep.dataflow.table.TimeRange;
 import dev.lockstep.dataflow.write.WriteOutcome;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.Grant;
@@ -171,6 +172,11 @@ public interface Backend {
 
     /** Returns the workers' outcome of a conditional transaction that was saved at {@code timestamp}. */
     CompletableFuture<WriteOutcome> fetchWriteOutcome(long timestamp, long transactionId);
+
+    /** Returns the distribution of a timestamp column on each shard. Without any, a new retention deletes its rows at one timestamp. */
+    default CompletableFuture<List<List<TimeRange>>> fetchTimeRanges(int tableId, int column) {
+        return CompletableFuture.completedFuture(List.of());
+    }
 
     /** Starts a transaction that has no producer. */
     TransactionWriter beginTransaction();

@@ -332,10 +332,12 @@ final class PendingCatalog {
     private <T> T attemptCommits(Function<Catalog, T> committer) {
         int expiredPauseCount = 0;
         for (int attempt = 1; ; attempt++) {
-            Catalog next = planNextVersion();
+            Catalog planned = planNextVersion();
+            Catalog next = RetentionChanges.addRamps(backend, waiter, base, planned);
             try {
                 T result = committer.apply(next);
                 waiter.awaitCommit(backend.awaitWriteCatalogs());
+                RetentionChanges.awaitRamps(backend, waiter, base, next);
                 return result;
             } catch (LockstepException failure) {
                 if (failure.getCode() != ErrorCode.CATALOG_CONFLICT || attempt == MAX_ATTEMPT_COUNT) {

@@ -27,6 +27,7 @@ import dev.lockstep.worker.output.Subscription;
 import dev.lockstep.worker.read.GroupStatistics;
 import dev.lockstep.worker.read.ReadService;
 import dev.lockstep.worker.read.ShardRead;
+import dev.lockstep.worker.read.ShardTimeRanges;
 import dev.lockstep.worker.replay.OutcomeReader;
 import dev.lockstep.worker.replay.ReplayService;
 import dev.lockstep.worker.rpc.ReplicaCaller;
@@ -164,6 +165,11 @@ public final class WorkerNode {
                 (_, request) -> getRunningReplica(request.generation(), _ -> request.groupIndex())
                         .getReads()
                         .getStatistics());
+        messenger.register(
+                ShardTimeRanges.TYPE,
+                (_, request) -> getRunningReplica(request.generation(), _ -> request.groupIndex())
+                        .getReads()
+                        .listTimeRanges(request));
     }
 
     private interface MessageHandler<M> {

@@ -88,6 +88,9 @@ public abstract sealed class BaseTable permits KeyedTable, KeylessTable {
     /** Passes on the current rows in a range of positions, in chunks of at most {@link TableDelta#MAX_ROW_COUNT}. */
     public abstract void scanRange(long fromPosition, long toPosition, Consumer<Batch> consumer);
 
+    /** Estimates the distribution of a timestamp column, without NULLs. It reads no offloaded rows, and replicas may differ. */
+    public abstract List<TimeRange> listTimeRanges(int column);
+
     abstract void applyChanges(TableChanges changes, ApplyContext context);
 
     /** Deletes the rows that have expired by {@code column} at {@code cutoff}, among those that the queue has due. */

@@ -13,6 +13,7 @@ import dev.lockstep.state.RowTable;
 import dev.lockstep.state.StateStore;
 import dev.lockstep.state.TableLayout;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -231,6 +232,21 @@ public final class KeyedTable extends BaseTable {
         for (int row = rows.getNextRow(0); row != RowTable.ABSENT; row = rows.getNextRow(row + 1)) {
             queue.add(rows.get(row, storedColumnByTable[column]), row);
         }
+    }
+
+    @Override
+    public List<TimeRange> listTimeRanges(int column) {
+        int stride = 1 + rows.getRowCount() / TimeRange.MAX_COUNT;
+        LongArrayList sample = new LongArrayList();
+        for (int row = rows.getNextRow(0), index = 0; row != RowTable.ABSENT; row = rows.getNextRow(row + 1), index++) {
+            if (index % stride == 0) {
+                sample.add(rows.get(row, storedColumnByTable[column]));
+            }
+        }
+        long[] times = sample.longStream().filter(Words::isInline).sorted().toArray();
+        return IntStream.range(0, times.length)
+                .mapToObj(index -> new TimeRange(times[Math.max(0, index - 1)], times[index], stride))
+                .toList();
     }
 
     @Override

@@ -20,8 +20,11 @@ import dev.lockstep.state.chunk.ChunkLog;
 import dev.lockstep.state.chunk.ColumnBounds;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
@@ -320,6 +323,30 @@ public final class KeylessTable extends BaseTable {
                     ~run.fromSequence());
             scheduledRunEnds.put(run.fromSequence(), run.toSequence());
         });
+    }
+
+    @Override
+    public List<TimeRange> listTimeRanges(int column) {
+        List<TimeRange> ranges = new ArrayList<>();
+        Batch rows = new Batch(getDefinition().columns().size());
+        log.visitContent(
+                sequence -> {
+                    rows.clear();
+                    readChunk(sequence, store.getTimestamp(), index -> index == column, rows);
+                    LongSummaryStatistics times = Arrays.stream(rows.getColumn(column), 0, rows.getRowCount())
+                            .filter(Words::isInline)
+                            .summaryStatistics();
+                    ranges.add(new TimeRange(times.getMin(), times.getMax(), times.getCount()));
+                },
+                run -> ranges.add(
+                        run.bounds().hasColumn(column)
+                                ? new TimeRange(
+                                        run.bounds().getMinimum(column),
+                                        run.bounds().getMaximum(column),
+                                        run.rowCount())
+                                : new TimeRange(run.minSortKey(), run.minSortKey(), run.rowCount())));
+        ranges.removeIf(range -> range.minimum() > range.maximum());
+        return TimeRange.limitCount(ranges);
     }
 
     @Override

@@ -16,12 +16,25 @@ import org.jspecify.annotations.Nullable;
  * @param columnIndex a timestamp or timestamptz column
  * @param zone in which a timestamp column is read and its default is computed; null for a timestamptz column, and for a retention
  *     that was stored before catalog format 4, whose column is read in UTC
+ * @param ramp if not null, the period holds only from the end of this ramp
  */
 public record TableRetention(
-        int columnIndex, Duration period, @Nullable SqlTimeZone zone) {
+        int columnIndex,
+        Duration period,
+        @Nullable SqlTimeZone zone,
+        @Nullable RetentionRamp ramp) {
+    /** Creates a retention without a ramp. */
+    public TableRetention(int columnIndex, Duration period, @Nullable SqlTimeZone zone) {
+        this(columnIndex, period, zone, null);
+    }
+
     /** Creates a retention without a zone. */
     public TableRetention(int columnIndex, Duration period) {
         this(columnIndex, period, null);
+    }
+
+    public TableRetention withRamp(RetentionRamp newRamp) {
+        return new TableRetention(columnIndex, period, zone, newRamp);
     }
 
     /**
@@ -30,6 +43,9 @@ public record TableRetention(
      */
     public long getCutoffMicros(long timestamp) {
         long instant = TimeUnit.MILLISECONDS.toMicros(timestamp - period.toMillis());
+        if (ramp != null && timestamp < ramp.getEndTimestamp()) {
+            instant = Math.min(instant, ramp.getCutoffMicros(timestamp));
+        }
         return zone == null || zone.isUtc()
                 ? instant
                 : Math.min(zone.toLocal(instant), zone.toLocal(zone.findNextTransition(instant)) - 1);
@@ -52,13 +68,15 @@ public record TableRetention(
     void writeTo(ByteWriter writer) {
         writer.writeVarint(columnIndex)
                 .writeVarint(period.toMillis())
-                .writeNullable(zone, (value, _) -> writer.writeString(TimeZoneNames.getUnambiguousName(value)));
+                .writeNullable(zone, (value, _) -> writer.writeString(TimeZoneNames.getUnambiguousName(value)))
+                .writeNullable(ramp, RetentionRamp::writeTo);
     }
 
     static TableRetention readFrom(ByteReader reader, int formatVersion) {
         return new TableRetention(
                 reader.readVarintAsInt(),
                 Duration.ofMillis(reader.readVarint()),
-                formatVersion >= 4 ? reader.readNullable(_ -> TimeZoneNames.getZone(reader.readString())) : null);
+                formatVersion >= 4 ? reader.readNullable(_ -> TimeZoneNames.getZone(reader.readString())) : null,
+                formatVersion >= 5 ? reader.readNullable(RetentionRamp::readFrom) : null);
     }
 }

@@ -8,6 +8,7 @@ import dev.lockstep.dataflow.ShardStatistics;
 import dev.lockstep.dataflow.output.OutputChecksum;
 import dev.lockstep.dataflow.read.ReadPage;
 import dev.lockstep.dataflow.read.ReadRequest;
+import dev.lockstep.dataflow.table.TimeRange;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.log.BlobSlice;
 import dev.lockstep.sequencer.SequencerClient;
@@ -24,6 +25,7 @@ import dev.lockstep.worker.output.OutputMessage;
 import dev.lockstep.worker.output.ViewSelection;
 import dev.lockstep.worker.read.GroupStatistics;
 import dev.lockstep.worker.read.ShardRead;
+import dev.lockstep.worker.read.ShardTimeRanges;
 import dev.lockstep.worker.replay.ReplayRead;
 import dev.lockstep.worker.rpc.Futures;
 import dev.lockstep.worker.rpc.ReplicaCaller;
@@ -285,6 +287,21 @@ public final class WorkerClient {
                                         SCAN_HEDGE_DELAY)
                                 .handle((_, failure) -> failure == null))
                         .toList()))
+                .toList()));
+    }
+
+    /** Returns the distribution of a timestamp column on every shard. */
+    public CompletableFuture<List<List<TimeRange>>> fetchTimeRanges(int tableId, int column) {
+        return callWithRetries(layout -> Futures.collectAll(IntStream.range(0, layout.getShardCount())
+                .mapToObj(shard -> {
+                    int group = layout.getGroupOfShard(shard);
+                    return caller.call(
+                                    layout.getReplicas(group),
+                                    ShardTimeRanges.TYPE,
+                                    new ShardTimeRanges.Request(layout.generation(), group, shard, tableId, column),
+                                    SCAN_HEDGE_DELAY)
+                            .thenApply(ShardTimeRanges::ranges);
+                })
                 .toList()));
     }
 

@@ -120,6 +120,12 @@ public final class ReadService {
         }
     }
 
+    public CompletableFuture<ShardTimeRanges> listTimeRanges(ShardTimeRanges.Request request) {
+        return threads.get(request.shardIndex() % threads.size())
+                .runRead(
+                        shard -> new ShardTimeRanges(shard.listTimeRanges(request.tableId(), request.column())), false);
+    }
+
     /** Calls that overlap share one answer. */
     public CompletableFuture<GroupStatistics> getStatistics() {
         if (statistics == null || statistics.isDone()) {
