@@ -12,6 +12,7 @@ import dev.lockstep.transport.simulation.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -31,6 +32,33 @@ class SequencerFailureTest {
                     .as("seed=%d", seed)
                     .isLessThan(750);
         }
+    }
+
+    @Test
+    void rarelyRepeatsAnElectionWhenVotesWaitForSlowDisks() {
+        List<Long> durationsMillis = new ArrayList<>();
+        for (int seed = 0; seed < 60; seed++) {
+            TestCluster cluster = new TestCluster(seed, 5, 3);
+            Random random = new Random(seed);
+            for (SimulatedNode machine : cluster.sequencerMachines) {
+                machine.getDisk().setLatency(Duration.ofMillis(25));
+                // The pause shifts the phase of the member's timers.
+                machine.pause();
+                cluster.simulation.runFor(Duration.ofMillis(random.nextInt(60, 110)));
+                machine.resume();
+            }
+            cluster.simulation.runFor(Duration.ofSeconds(1));
+            InputEntry entry = cluster.createEntry("producer", 1, 1, 0);
+            long startMillis = cluster.simulation.getWallMillis();
+
+            cluster.getFollowerMachines().getFirst().pause();
+            cluster.getLeaderMachine().pause();
+            cluster.submitEntry(entry);
+
+            durationsMillis.add(cluster.simulation.getWallMillis() - startMillis);
+        }
+
+        assertThat(durationsMillis).filteredOn(millis -> millis >= 1_200).hasSizeLessThan(6);
     }
 
     @Test

@@ -35,9 +35,7 @@ final class RaftPeers implements Transport {
     private final GroupIdentity identity;
     private final LeadershipTransfer transfer;
     private final Map<Member, Long> lastAppendMillis = new HashMap<>();
-
-    /** Whether a preferred member has asked for pre-votes during this member's current round of them. */
-    private boolean isYielding;
+    private final PreVoteFilter preVotes;
 
     RaftPeers(
             Messenger messenger,
@@ -46,7 +44,9 @@ final class RaftPeers implements Transport {
             RestartGate gate,
             Member local,
             GroupIdentity identity,
-            LeadershipTransfer transfer) {
+            LeadershipTransfer transfer,
+            PreVoteFilter preVotes) {
+        this.preVotes = preVotes;
         this.identity = identity;
         this.transfer = transfer;
         this.messenger = messenger;
@@ -63,14 +63,14 @@ final class RaftPeers implements Transport {
             return;
         }
         Body body = RaftModels.convertMessage(message);
-        isYielding &= !(body instanceof Candidacy);
+        preVotes.recordSentMessage(body);
         if (body instanceof Append append && isRedundant((Member) target, append)) {
             return;
         }
         if (body instanceof Append || body instanceof Install) {
             sendEnvelope((Member) target, message.getTerm(), body);
-        } else if (!isBelowFloor(body)) {
-            storage.runWhenDurable(() -> sendEnvelope((Member) target, message.getTerm(), body));
+        } else {
+            sendWhenDurable((Member) target, message.getTerm(), body);
         }
     }
 
@@ -106,8 +106,11 @@ final class RaftPeers implements Transport {
             // MicroRaft ignores this term, so a member with the longest log but an old term would never be elected.
             node.toFollower(envelope.term());
         }
-        if (passTieBreak(sender, envelope, node.state().term())) {
+        if (preVotes.acceptEnvelope(sender, envelope, node.state().term())) {
             node.handle(models.createMessage(sender, envelope.term(), envelope.body()));
+        }
+        if (node.state().preCandidateState() != null && preVotes.claimRepeatedRequest(sender, envelope.body())) {
+            sendWhenDurable(sender, node.state().term() + 1, new Candidacy(true, false, storage.getLastPosition()));
         }
         if (envelope.body() instanceof RaftProtocol.AppendSuccess) {
             sendUnsentEntries(node, sender);
@@ -156,22 +159,6 @@ final class RaftPeers implements Transport {
         return false;
     }
 
-    /**
-     * Returns false for a granted pre-vote after a preferred member's request. Members that time out together would
-     * otherwise grant each other's pre-votes, and then split the vote.
-     */
-    private boolean passTieBreak(Member sender, Envelope envelope, int localTerm) {
-        isYielding |= envelope.body() instanceof Candidacy candidacy
-                && envelope.term() > localTerm
-                && isPreferred(sender, candidacy);
-        return !(isYielding && envelope.body().equals(new Ballot(true, true)));
-    }
-
-    private boolean isPreferred(Member sender, Candidacy candidacy) {
-        int order = candidacy.position().compareTo(storage.getLastPosition());
-        return order > 0 || (order == 0 && sender.index() < local.index());
-    }
-
     private boolean isCurrent(Roster roster, int index) {
         return roster.getIncarnation(index)
                 .equals(storage.getMetadata().roster().getIncarnation(index));
@@ -179,6 +166,12 @@ final class RaftPeers implements Transport {
 
     private boolean isBelowFloor(Body body) {
         return body instanceof Candidacy candidacy && gate.isBelowFloor(candidacy.position());
+    }
+
+    private void sendWhenDurable(Member target, int term, Body body) {
+        if (!isBelowFloor(body)) {
+            storage.runWhenDurable(() -> sendEnvelope(target, term, body));
+        }
     }
 
     private void sendEnvelope(Member target, int term, Body body) {

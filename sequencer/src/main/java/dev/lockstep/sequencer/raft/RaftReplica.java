@@ -183,9 +183,10 @@ public final class RaftReplica {
     private void startNode(Member member) {
         checkPosition(member);
         RaftModels models = new RaftModels(getMembers().size());
-        RaftPeers peers = new RaftPeers(messenger, storage, samples, gate, member, identity, transfer);
-        RaftStoreAdapter store = new RaftStoreAdapter(storage);
         RaftRuntime runtime = new RaftRuntime(environment, storage, samples);
+        PreVoteFilter preVotes = new PreVoteFilter(environment.getClock(), runtime, storage, member);
+        RaftPeers peers = new RaftPeers(messenger, storage, samples, gate, member, identity, transfer, preVotes);
+        RaftStoreAdapter store = new RaftStoreAdapter(storage);
         RaftNode node = runtime.createNodeBuilder(configuration.snapshotEntryCount())
                 .setGroupId(RaftModels.GROUP_ID)
                 .setRestoredState(store.restoreState(member, models))

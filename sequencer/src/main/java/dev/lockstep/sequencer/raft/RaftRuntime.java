@@ -74,6 +74,11 @@ final class RaftRuntime implements RaftNodeExecutor {
                 });
     }
 
+    /** Returns the real time that a candidate has at least to collect its votes. */
+    long getElectionTimeoutMillis() {
+        return ELECTION_TIMEOUT_TICKS * getTickMillis();
+    }
+
     /** Counts an election for each new term that has a leader. */
     void observeTerm(RaftTerm term) {
         if (term.getLeaderEndpoint() != null && term.getTerm() > lastLeaderTerm) {
