@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 public final class Subscription implements AutoCloseable {
     private final FeedProtocol protocol;
     private final SubscriptionListener listener;
+    private final boolean mergesTimestamps;
     private final SeenHistory history;
     private final EventLoop eventLoop;
     private final Connection connection;
@@ -23,6 +24,7 @@ public final class Subscription implements AutoCloseable {
     private Subscription(Connector connector, SubscriptionRequest request, SubscriptionListener listener) {
         this.protocol = new FeedProtocol(request, this::deliverEvent);
         this.listener = listener;
+        this.mergesTimestamps = request.minInterval().isPositive();
         this.history = connector.getHistory();
 
         this.eventLoop = connector.selectEventLoop();
@@ -99,6 +101,11 @@ public final class Subscription implements AutoCloseable {
                 history.recordCursor(page.cursor());
             }
             protocol.handleMessage(message);
+        }
+
+        @Override
+        public boolean toleratesDelay() {
+            return mergesTimestamps;
         }
 
         @Override

@@ -14,6 +14,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import java.net.InetSocketAddress;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 public final class Connection {
     /** Above a sequencer election, during which every gateway stalls alike. */
     private static final long STALL_TIMEOUT_MILLIS = 1000;
+
+    /** A handshake that takes longer waits for the network, and no longer counts against the {@link ReconnectQueue}'s limit. */
+    private static final long MAX_QUEUE_HOLD_MILLIS = 200;
 
     /** The protocol that runs on the connection. */
     public interface Handler {
@@ -42,6 +46,11 @@ public final class Connection {
         /** Returns how long a responsive gateway may publish no timestamp before the connection tries another. */
         default long getStallTimeoutMillis() {
             return STALL_TIMEOUT_MILLIS;
+        }
+
+        /** Returns whether the connection may reconnect after the others, because its user has asked for delayed results. */
+        default boolean toleratesDelay() {
+            return false;
         }
 
         /** Returns whether leaving a responsive gateway loses nothing that cannot be repeated. */
@@ -73,7 +82,7 @@ public final class Connection {
 
     /** Starts connecting, or throws if the client is closed. Thread-safe. */
     public void start() {
-        connector.addConnection(this, () -> eventLoop.execute(this::open));
+        connector.addConnection(this, () -> eventLoop.execute(() -> open(connector.selectGateway(), () -> {})));
     }
 
     /** Closes the connection because the client is closed. Thread-safe. */
@@ -84,11 +93,28 @@ public final class Connection {
         });
     }
 
-    private void open() {
-        if (!isClosed) {
-            Attempt next = new Attempt(connector.selectGateway());
+    /** Runs {@code handshakeListener} at least once, when the attempt is authenticated or has ended. */
+    private void open(InetSocketAddress gateway, Runnable handshakeListener) {
+        if (isClosed) {
+            handshakeListener.run();
+        } else {
+            Attempt next = new Attempt(gateway, handshakeListener);
             attempt = next;
             next.connect();
+        }
+    }
+
+    /** The gateway is selected before any wait, during which the suspicion of the failed one could expire. */
+    private void reconnect() {
+        InetSocketAddress gateway = connector.selectGateway();
+        if (handler.toleratesDelay()) {
+            connector.getReconnectQueue(eventLoop).submitHandshake(() -> {
+                CompletableFuture<Void> handshake = new CompletableFuture<>();
+                open(gateway, () -> handshake.complete(null));
+                return handshake.orTimeout(MAX_QUEUE_HOLD_MILLIS, TimeUnit.MILLISECONDS);
+            });
+        } else {
+            open(gateway, () -> {});
         }
     }
 
@@ -126,18 +152,20 @@ public final class Connection {
     private void scheduleAttempt() {
         long delayMillis = detector.drawBackoffMillis(connector.getGatewayCount());
         if (!eventLoop.isShuttingDown()) {
-            eventLoop.schedule(this::open, delayMillis, TimeUnit.MILLISECONDS);
+            eventLoop.schedule(this::reconnect, delayMillis, TimeUnit.MILLISECONDS);
         }
     }
 
     /** One socket, from its connect call to its failure. */
     private final class Attempt extends SimpleChannelInboundHandler<Message> {
         private final InetSocketAddress gateway;
+        private final Runnable handshakeListener;
         private ScramClient.@Nullable Exchange authentication = connector.startAuthentication();
         private @Nullable Channel channel;
         private boolean isGatewayVerified;
 
-        Attempt(InetSocketAddress gateway) {
+        Attempt(InetSocketAddress gateway, Runnable handshakeListener) {
+            this.handshakeListener = handshakeListener;
             this.gateway = gateway;
         }
 
@@ -197,6 +225,7 @@ public final class Connection {
             connector.getHistory().recordPosition(position);
             if (authentication != null) {
                 authentication = null;
+                handshakeListener.run();
                 setReading(isReading);
                 handler.handleOpen();
             }
@@ -259,6 +288,7 @@ public final class Connection {
 
         void abandon() {
             attempt = null;
+            handshakeListener.run();
             requireNonNull(channel).close();
         }
     }

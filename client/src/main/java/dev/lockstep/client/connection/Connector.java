@@ -40,6 +40,7 @@ public final class Connector implements AutoCloseable {
     private final AtomicInteger nextGatewayIndex =
             new AtomicInteger(ThreadLocalRandom.current().nextInt());
     private final Map<InetSocketAddress, Long> failureNanosByGateway = new ConcurrentHashMap<>();
+    private final Map<EventLoop, ReconnectQueue> reconnectQueues = new ConcurrentHashMap<>();
     private final Set<Connection> connections = new HashSet<>();
     private final SeenHistory history = new SeenHistory();
     private boolean isClosed;
@@ -74,6 +75,10 @@ public final class Connector implements AutoCloseable {
 
     private boolean isInEventLoop() {
         return StreamSupport.stream(eventLoops.spliterator(), false).anyMatch(EventExecutor::inEventLoop);
+    }
+
+    ReconnectQueue getReconnectQueue(EventLoop eventLoop) {
+        return reconnectQueues.computeIfAbsent(eventLoop, ReconnectQueue::new);
     }
 
     int getGatewayCount() {
