@@ -123,6 +123,7 @@ public final class NodeCommand implements Callable<Integer> {
                         dataDirectory),
                 access.sequencers(),
                 roleOptions.createSettings(role, access.sequencers(), dataDirectory, accessOptions));
+        ClassArchive.createAfterWarmUp();
         Thread.currentThread().join();
         return 0;
     }
