@@ -343,6 +343,11 @@ public final class Shard implements AutoCloseable {
         return new CheckpointWriter(store, configuration.getRange(), base, plans.encodeState(control.getState()));
     }
 
+    /** Makes the next checkpoint an increment for every table, so that older parts that a replica has cached or loaded stay usable. */
+    public void deferChainRewrites() {
+        store.getRewriteBackoff().deferRewrites();
+    }
+
     /** Notes that the other replica writes a checkpoint of the last timestamp, so that the next can be incremental. */
     public void markCheckpoint() {
         checkBetweenSteps();

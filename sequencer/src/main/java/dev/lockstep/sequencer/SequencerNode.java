@@ -273,6 +273,12 @@ public final class SequencerNode {
         return leader != null && leader.getIssuer().isBufferingInput();
     }
 
+    /** Returns whether this node leads, and has committed so much input since the last checkpoint that its replay would take seconds. */
+    public boolean hasLongReplay() {
+        Leadership leader = getLeadership();
+        return leader != null && leader.getIssuer().hasLongReplay();
+    }
+
     /** Returns the number of gateways that the leader has heard from, or 0 on another node. */
     public int getGatewayCount() {
         Leadership leader = getLeadership();

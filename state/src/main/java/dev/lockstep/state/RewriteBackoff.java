@@ -13,6 +13,12 @@ public final class RewriteBackoff {
     private long limitBytes = Long.MAX_VALUE;
     private int delayCount;
     private int remainingCount;
+    private boolean isDeferred;
+
+    /** Makes the next checkpoint extend all chains. */
+    public void deferRewrites() {
+        isDeferred = true;
+    }
 
     /** Returns how many live bytes the checkpoint after the complete one at {@code baseTimestamp} may rewrite. */
     public long takeLimitBytes(long baseTimestamp) {
@@ -24,6 +30,10 @@ public final class RewriteBackoff {
             delayCount = 0;
         }
         attemptBytes = 0;
+        if (isDeferred) {
+            isDeferred = false;
+            return 0;
+        }
         if (remainingCount == 0) {
             return Long.MAX_VALUE;
         }

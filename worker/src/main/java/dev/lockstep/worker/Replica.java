@@ -492,6 +492,7 @@ final class Replica implements ReplicaSupervisor.Listener {
         }
         if (poolStep.checkpoint()) {
             boolean isNeeded = completedTimestamp > topology.checkpoint().timestamp();
+            checkpointer.setRecoveringReplica(topology.isDegraded() || topology.isCheckpointAwaited());
             checkpointer.handleCheckpoint(
                     completedTimestamp,
                     output.checksum(),

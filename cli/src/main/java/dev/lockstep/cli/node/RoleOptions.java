@@ -88,7 +88,7 @@ final class RoleOptions {
     @Option(
             names = "--checkpoint-interval",
             paramLabel = "DURATION",
-            description = "Sequencer: the time between checkpoints.")
+            description = "Sequencer: the time between checkpoints; half of it under heavy input.")
     private @Nullable Duration checkpointInterval;
 
     @Option(names = "--replace", paramLabel = "HOST:PORT", description = "Sequencer: take over from this dead member.")

@@ -30,6 +30,8 @@ final class Backlog {
 
     private static final int CHECKPOINT_FULL_TIMESTAMP_COUNT = 64;
 
+    private static final int LONG_REPLAY_FULL_TIMESTAMP_COUNT = 8;
+
     private final LongSupplier maxTimestampBytes;
     private final NavigableMap<Long, Long> bytesByTimestamp = new TreeMap<>();
     private long sizeBytes;
@@ -40,6 +42,9 @@ final class Backlog {
     private double allowedBytes;
     private int countSinceCheckpoint;
     private long bytesSinceCheckpoint;
+
+    /** The input since the last checkpoint, buffered or not. */
+    private long replayBytes;
 
     Backlog(LongSupplier maxTimestampBytes) {
         this.maxTimestampBytes = maxTimestampBytes;
@@ -52,6 +57,11 @@ final class Backlog {
     /** Returns whether the workers are down, or are computing what was buffered meanwhile. */
     boolean isBuffering() {
         return isOutage || allowedCount > 0;
+    }
+
+    /** Returns whether the input since the last checkpoint is seconds of work. */
+    boolean hasLongReplay() {
+        return replayBytes >= LONG_REPLAY_FULL_TIMESTAMP_COUNT * maxTimestampBytes.getAsLong();
     }
 
     boolean isFull() {
@@ -88,6 +98,7 @@ final class Backlog {
         boolean continues = isBuffering() && !hasCheckpoint;
         countSinceCheckpoint = continues ? countSinceCheckpoint + Long.signum(inputBytes) : 0;
         bytesSinceCheckpoint = continues ? bytesSinceCheckpoint + inputBytes : 0;
+        replayBytes = hasCheckpoint ? 0 : replayBytes + inputBytes;
         return countSinceCheckpoint >= CHECKPOINT_COUNT
                 || bytesSinceCheckpoint >= CHECKPOINT_FULL_TIMESTAMP_COUNT * maxTimestampBytes.getAsLong();
     }

@@ -39,6 +39,11 @@ final class Pacer {
     private static final long MAX_CATCH_UP_STEP_MILLIS = 60_000;
     private static final int CATCH_UP_DIVISOR = 16;
     private static final int SLACK_INTERVAL_FACTOR = 3;
+
+    /** A recovering worker should replay at this multiple of real time, as far as {@link #FAST_REPLAY_INTERVAL_FACTOR} intervals allow. */
+    private static final int FAST_REPLAY_SPEED = 5;
+
+    private static final int FAST_REPLAY_INTERVAL_FACTOR = 2;
     private static final int SYNCHRONOUS_INTERVAL_DIVISOR = 10;
     private static final long MAX_SLACK_MILLIS = 100;
     private static final int INTERVAL_PER_COMPUTE_TIME = 2;
@@ -173,6 +178,10 @@ final class Pacer {
         return false;
     }
 
+    boolean hasLongReplay() {
+        return backlog.hasLongReplay();
+    }
+
     boolean isBufferingInput() {
         return backlog.isBuffering();
     }
@@ -214,7 +223,9 @@ final class Pacer {
 
     private long getSlackIntervalMillis(long inputIntervalMillis) {
         long slackMillis = Math.max(SLACK_INTERVAL_FACTOR * inputIntervalMillis, stepMillis + stepMillis / 2);
-        long neededMillis = Math.min(slackMillis, replayStepMillis + replayStepMillis / 2);
+        long neededMillis = Math.max(
+                Math.min(slackMillis, replayStepMillis + replayStepMillis / 2),
+                Math.min(FAST_REPLAY_INTERVAL_FACTOR * inputIntervalMillis, FAST_REPLAY_SPEED * replayStepMillis));
         return Math.min(neededMillis, Math.max(intervalMillis, stepMillis) + MAX_SLACK_MILLIS);
     }
 }

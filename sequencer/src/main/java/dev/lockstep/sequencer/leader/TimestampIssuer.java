@@ -206,6 +206,10 @@ public final class TimestampIssuer {
                 && pacer.exceedsOrdinaryBacklog(state.readRecords(completedTimestamp, MAX_INSPECTED_RECORD_COUNT));
     }
 
+    public boolean hasLongReplay() {
+        return pacer.hasLongReplay();
+    }
+
     public boolean isBufferingInput() {
         return pacer.isBufferingInput();
     }

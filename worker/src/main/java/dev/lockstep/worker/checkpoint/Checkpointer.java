@@ -43,6 +43,9 @@ public final class Checkpointer implements AutoCloseable {
     /** A replica that does not write calls {@link Shard#warmUpCheckpoint} at one mark in this many. */
     private static final int WARM_UP_INTERVAL = 4;
 
+    /** Bounds the growth of the chains while a replica stays away or restores repeatedly. */
+    private static final long MAX_REWRITE_DEFERRAL_MILLIS = 60_000;
+
     /** What a checkpointer works with: the replica's generation and group, its shards, its history and the action that stops it. */
     public record Source(
             long generation, int groupIndex, List<ShardThread> threads, FeedHistory history, Runnable stopper) {}
@@ -56,6 +59,11 @@ public final class Checkpointer implements AutoCloseable {
     private final Supplier<UploadSchedule> schedule;
     private long markCount;
     private long markedTimestamp;
+
+    /** The last checkpoint timestamp at which rewrites were not deferred. */
+    private long rewriteTimestamp;
+
+    private boolean hasRecoveringReplica;
     private long baseTimestamp;
     private List<CheckpointManifest> baseManifests = List.of();
     private long requestedBaseTimestamp;
@@ -206,6 +214,11 @@ public final class Checkpointer implements AutoCloseable {
         return confirmer.getLeasedTimestamp();
     }
 
+    /** Sets whether a replica is missing or recovers. It would have to load a table again if its chain were rewritten meanwhile. */
+    public void setRecoveringReplica(boolean isRecovering) {
+        hasRecoveringReplica = isRecovering;
+    }
+
     public boolean isWriting() {
         return attempt != null && !attempt.isFinished;
     }
@@ -266,8 +279,13 @@ public final class Checkpointer implements AutoCloseable {
         UploadSchedule upload = schedule.get();
         blobs.deferWrites(upload.startDelay());
         source.history.sealChunk();
+        boolean defersRewrites = hasRecoveringReplica && timestamp - rewriteTimestamp < MAX_REWRITE_DEFERRAL_MILLIS;
+        rewriteTimestamp = defersRewrites ? rewriteTimestamp : timestamp;
         confirmer.markCheckpoint(timestamp, () -> {
             if (isWriter) {
+                if (defersRewrites) {
+                    source.threads.forEach(thread -> thread.runBeforeNextStep(Shard::deferChainRewrites));
+                }
                 attempt = new Attempt(timestamp, checksum, loggedFailureId);
                 attempt.start(upload.withRate(
                         upload.bytesPerSecond() * (markedTimestamp > baseTimestamp ? RETRY_RATE_FACTOR : 1)));

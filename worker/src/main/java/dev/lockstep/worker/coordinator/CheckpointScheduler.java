@@ -28,7 +28,10 @@ final class CheckpointScheduler {
     private static final long FLAG_DELAY_MILLIS = 500;
 
     /** Shortens the interval while a replica loads parts, because it then replays the log after the newest checkpoint. */
-    private static final int RESTORE_INTERVAL_DIVISOR = 5;
+    private static final int RESTORE_INTERVAL_DIVISOR = 10;
+
+    /** Shortens the interval under a load that takes about as long to replay as it took to arrive. */
+    private static final int LONG_REPLAY_INTERVAL_DIVISOR = 2;
 
     /** A checkpoint, the blobs of all its {@link CheckpointReport}s, and whether the replicas that keep up have its output checksums. */
     record CompleteCheckpoint(
@@ -141,12 +144,16 @@ final class CheckpointScheduler {
      * Returns whether to start a checkpoint after {@code latestTimestamp}: at each interval, or at once for a stale
      * replica or a rescaling, but only when the previous attempt has ended. An attempt whose writer has died ends by itself.
      */
-    boolean startCheckpointIfDue(Topology topology, Layout serving, long latestTimestamp, boolean isUrgent) {
+    boolean startCheckpointIfDue(
+            Topology topology, Layout serving, long latestTimestamp, boolean isUrgent, boolean hasLongReplay) {
         Checkpoint checkpoint = topology.getCheckpoint(serving);
-        long spreadMillis = UploadSchedule.getSpreadMillis(serving.getGroupCount());
+        long spreadMillis =
+                topology.isCheckpointAwaited() ? 0 : UploadSchedule.getSpreadMillis(serving.getGroupCount());
+        int divisor = Math.max(
+                hasRestoringReplica(serving) ? RESTORE_INTERVAL_DIVISOR : 1,
+                hasLongReplay ? LONG_REPLAY_INTERVAL_DIVISOR : 1);
         // The uploads of many groups are spread over most of an interval, which is extended so that they leave a gap.
-        long delayMillis =
-                intervalMillis / (hasRestoringReplica(serving) ? RESTORE_INTERVAL_DIVISOR : 1) + spreadMillis / 2;
+        long delayMillis = intervalMillis / divisor + spreadMillis / 2;
         boolean isDue = isUrgent || clock.getMonotonicMillis() - requestMillis >= delayMillis;
         if (!isDue
                 || isWaitingForReplicas
@@ -158,7 +165,8 @@ final class CheckpointScheduler {
         return true;
     }
 
-    private boolean hasRestoringReplica(Layout serving) {
+    /** Returns whether a replica is loading the parts of a checkpoint. */
+    boolean hasRestoringReplica(Layout serving) {
         return health.getReplicas(serving)
                 .anyMatch(replica -> replica.phase() == ReplicaStatus.Phase.RESTORING && replica.loadedPartCount() > 0);
     }

@@ -438,13 +438,17 @@ final class PoolCoordinator {
         boolean isUrgent = health.hasStaleReplica(serving, topology)
                 || rescaler.isWaitingForCheckpoint(topology, serving)
                 || (Pools.isDefault(pool) && cluster.isSeedAwaited());
-        next = next.withCheckpointAwaited(
-                isUrgent || (topology.isCheckpointAwaited() && health.hasRecoveringReplica(topology)));
         // A change reaches all workers, and a large cluster would have too many.
-        next = next.withDegraded(serving.getGroupCount() <= GroupTree.FAN_OUT
+        boolean isSmall = serving.getGroupCount() <= GroupTree.FAN_OUT;
+        boolean isRestoring = isSmall && checkpoints.hasRestoringReplica(serving);
+        next = next.withCheckpointAwaited(
+                isUrgent || isRestoring || (topology.isCheckpointAwaited() && health.hasRecoveringReplica(topology)));
+        next = next.withDegraded(isSmall
+                && !isRestoring
                 && !serving.getWorkers().stream().allMatch(worker -> health.isKeepingUp(serving, worker)));
         if (next.equals(topology)
-                && checkpoints.startCheckpointIfDue(topology, serving, sequencer.getLatestTimestamp(), isUrgent)) {
+                && checkpoints.startCheckpointIfDue(
+                        topology, serving, sequencer.getLatestTimestamp(), isUrgent, sequencer.hasLongReplay())) {
             sequencer.requestCheckpoint(pool);
         }
         return next;

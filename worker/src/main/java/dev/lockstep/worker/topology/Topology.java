@@ -33,7 +33,8 @@ import org.jspecify.annotations.Nullable;
  *     new one and has not caught up yet
  * @param seal null until a gateway has reported its frontier
  * @param viewFailures the committed failures that were not logged before a layout's checkpoint; see {@link #listViewFailures}
- * @param isDegraded whether a serving replica is missing or behind, so that clients wait for whatever slows its peer
+ * @param isDegraded whether a serving replica is missing or behind, so that clients wait for whatever slows its peer. It is
+ *     false during a restore, which a throttled checkpoint would prolong
  * @param legacyDeletedBlobs the form of {@code deletedHistory} up to build 2bbc5462
  * @param deletedHistory expired feed history that was deleted from full log disks, although a checkpoint may list it
  * @param evictionVersions by worker, the last version at which its write leases were revoked while it was silent; its earlier replicas must restart
