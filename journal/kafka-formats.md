@@ -19,7 +19,7 @@ Cursors commit to their queue instead of the writer, and the positions are saved
 - The id of a PostgreSQL transaction is `XID:LSN` with each record's own LSN, so only its first part matches between an event and its END.
 - Only commit LSNs are ordered. An event has the previous commit's in `source.sequence`, which tells a repeated event from one of a later transaction. Other connectors have other positions, and are refused:
   matching ids alone would apply a replay twice.
-- A restart within a transaction restores its counters from the offset. In case that or the sequence is wrong, an event is passed as a repetition only up to the highest LSN applied from its topic. Beyond it is a gap.
+- A restart within a transaction restores its counters from the offset, unless the slot is behind it ([W290](bugs/W290-debezium-renumbers-a-transaction.md)). In case that or the sequence is wrong, an event is passed as a repetition only up to the highest LSN applied from its topic. Beyond it is a gap.
 - Snapshots have no count. The end marker is in one partition, an empty table has none, and a table's only row may be marked `first`. No exact rule exists short of a later event in every partition, which an idle table never has.
   The first version waited for the markers, 2 s without a row, and the end offsets after that. A partition whose leader fails over is later than that, and the tables were then available without its rows (W205).
   The operator now confirms the delivery, from Connect's committed offset. Reading Connect's offsets topic, or the row counts of Debezium's notifications, would automate that, at the price of one more topic to configure.

@@ -16,6 +16,7 @@ final class DebeziumLog {
     private final String prefix;
     private final Map<String, Integer> countsByTable = new HashMap<>();
     private long transactionId = 1;
+    private long recordMillis = System.currentTimeMillis();
     private long commitLsn;
     private long lsn = 1000;
 
@@ -71,6 +72,13 @@ final class DebeziumLog {
                         .formatted(transactionId++, lsn, eventCount, collections));
     }
 
+    /** Restarts Debezium with a slot that precedes the last commit, which it repeats without changes. That resets its counters. */
+    DebeziumLog addRestart() {
+        recordMillis++;
+        countsByTable.clear();
+        return addRecord("transaction", 0, "{'status':'END','id':'%1$d:%2$d','ts_ms':%1$d,'event_count':0}".formatted(transactionId - 1, commitLsn));
+    }
+
     /** Sends and removes the records. */
     void sendRecords(KafkaBroker broker) {
         try (Producer<String, String> producer = broker.createProducer(Map.of())) {
@@ -88,7 +96,7 @@ final class DebeziumLog {
     }
 
     private DebeziumLog addRecord(String topicSuffix, int partition, String value) {
-        records.add(new ProducerRecord<>(prefix + "." + topicSuffix, partition, null, value.replace('\'', '"')));
+        records.add(new ProducerRecord<>(prefix + "." + topicSuffix, partition, recordMillis, null, value.replace('\'', '"')));
         return this;
     }
 }

@@ -158,6 +158,39 @@ final class KafkaFormatsIT extends KafkaFixture {
         lockstep.waitForRows("TABLE hole_a", List.of("0|1", "3|2"));
     }
 
+    /** The second transaction has begun before the first, so its LSNs are lower. The last change arrives after the commit. */
+    @Test
+    void appliesAWholeTransactionThatDebeziumHasRenumbered() throws Exception {
+        DebeziumLog log = createSource("resumed");
+        watchBalance("resumed", "resumed_a", "resumed_b");
+        log.setLsn(2000).addChange("a", 0, 0).addChange("b", 0, 0).addCommit().sendRecords(broker);
+        lockstep.waitForRows("TABLE resumed_a", List.of("0|0"));
+        waitForState("resumed_imbalance", "running");
+        log.setLsn(1000).addChange("b", 1, -7).addChange("a", 1, 1).addChange("a", 2, 2);
+        log.addRestart().setLsn(1002).addChange("a", 2, 2).addChange("a", 3, 4);
+        var delayedRecord = log.records.removeLast();
+        log.setLsn(3000).addCommit().sendRecords(broker);
+        waitForError("resumed", "transaction 2 is incomplete");
+
+        lockstep.execute("ALTER SOURCE resumed RETRY");
+        log.records.add(delayedRecord);
+        log.addChange("a", 4, 7777).addCommit().sendRecords(broker);
+
+        lockstep.waitForRows("TABLE resumed_a", List.of("0|0", "1|1", "2|2", "3|4", "4|7777"));
+        assertFirstImbalance("resumed", 7777);
+    }
+
+    @Test
+    void keepsQueuedCommitsThatDebeziumRepeatsWithoutChanges() throws Exception {
+        DebeziumLog log = createSource("emptied");
+        var emptyCommit = log.setLsn(2000).addChange("a", 0, 1).addCommit().addRestart().records.removeLast();
+        log.setLsn(1000).addChange("a", 1, 2).setLsn(3000).addCommit().records.add(emptyCommit);
+
+        log.addRestart().addChange("a", 2, 3).addCommit().sendRecords(broker);
+
+        lockstep.waitForRows("TABLE emptied_a", List.of("0|1", "1|2", "2|3"));
+    }
+
     @Test
     void hidesAnIncompleteSnapshotAndReportsASecondOne() throws Exception {
         DebeziumLog log = createSource("copied");

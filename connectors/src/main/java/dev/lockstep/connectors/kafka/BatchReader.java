@@ -163,7 +163,7 @@ final class BatchReader {
         cursor.readRecord(
                 record.offset(),
                 fingerprint,
-                () -> handler.addRecord(cursor, Utils.toNullableArray(record.key()), value));
+                () -> handler.addRecord(cursor, record.timestamp(), Utils.toNullableArray(record.key()), value));
     }
 
     private void rejectRecord(PartitionCursor cursor, RecordBatch batch, long offset, String error) {

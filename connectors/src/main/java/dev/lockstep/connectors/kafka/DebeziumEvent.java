@@ -15,8 +15,9 @@ sealed interface DebeziumEvent {
      *
      * @param previousCommitLsn the LSN of the last commit before this transaction's, or 0 if it is unknown
      * @param order counts from 1 among the transaction's changes of this table
+     * @param recordMillis the timestamp of the Kafka record
      */
-    record Change(DebeziumChange change, long transactionId, long previousCommitLsn, long lsn, long order)
+    record Change(DebeziumChange change, long transactionId, long previousCommitLsn, long lsn, long order, long recordMillis)
             implements DebeziumEvent {}
 
     /**
@@ -27,26 +28,24 @@ sealed interface DebeziumEvent {
     record SnapshotRow(DebeziumChange change, long lsn, String marker) implements DebeziumEvent {}
 
     /** The END record of a transaction. */
-    record Commit(long transactionId, long lsn, long timeMillis, Map<String, Long> changeCountsByTopic)
+    record Commit(long transactionId, long lsn, long timeMillis, Map<String, Long> changeCountsByTopic, long recordMillis)
             implements DebeziumEvent {}
 
     record Malformed(String error) implements DebeziumEvent {}
 
-    /** Returns whether the upstream's log has earlier before later. */
-    static boolean isBefore(DebeziumEvent earlier, DebeziumEvent later) {
+    /** Returns whether a replay that includes earlier also repeats later, which is of another transaction. The END records after an empty one may be empty too. */
+    static boolean isReplayedBefore(DebeziumEvent earlier, DebeziumEvent later) {
         if (earlier instanceof Change first && later instanceof Change second) {
-            return first.transactionId == second.transactionId
-                    ? first.lsn < second.lsn
-                    : first.previousCommitLsn < second.previousCommitLsn;
+            return first.previousCommitLsn < second.previousCommitLsn;
         }
         return earlier instanceof Commit first
                 && later instanceof Commit second
-                && first.lsn < second.lsn
+                && !first.changeCountsByTopic.isEmpty() && first.lsn < second.lsn
                 && first.timeMillis <= second.timeMillis;
     }
 
     /** Parses a record of the transaction topic. Returns null for BEGIN. */
-    static @Nullable Commit parseBoundary(JsonNode value, String topicPrefix) {
+    static @Nullable Commit parseBoundary(JsonNode value, String topicPrefix, long recordMillis) {
         String status = value.path("status").asText();
         if (status.equals("BEGIN")) {
             return null;
@@ -66,11 +65,11 @@ sealed interface DebeziumEvent {
                     "event_count=%s is not the sum of data_collections, which is %d",
                     value.get("event_count"), totalCount);
         }
-        return new Commit(parseIdPart(value, 0), parseIdPart(value, 1), getNumber(value, "ts_ms"), counts);
+        return new Commit(parseIdPart(value, 0), parseIdPart(value, 1), getNumber(value, "ts_ms"), counts, recordMillis);
     }
 
     /** Parses a record of a table's topic. */
-    static DebeziumEvent parseChange(JsonNode value, byte @Nullable [] key, String topicPrefix, String topic) {
+    static DebeziumEvent parseChange(JsonNode value, byte @Nullable [] key, String topicPrefix, String topic, long recordMillis) {
         DebeziumChange change = DebeziumChange.parseEvent(value, key);
         JsonNode source = value.path("source");
         if (!source.path("connector").asText().equals("postgresql")) {
@@ -98,7 +97,7 @@ sealed interface DebeziumEvent {
                 parseIdPart(transaction, 0),
                 parsePreviousCommit(source.path("sequence").asText()),
                 getNumber(source, "lsn"),
-                getNumber(transaction, "data_collection_order"));
+                getNumber(transaction, "data_collection_order"), recordMillis);
     }
 
     /** Debezium replaces the characters that a topic's name cannot have. */

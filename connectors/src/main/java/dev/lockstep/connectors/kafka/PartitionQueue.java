@@ -8,6 +8,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
+import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /** The records that a cursor has read ahead of the source's writer, each with the positions that it has committed for them. */
@@ -58,7 +59,7 @@ final class PartitionQueue implements PositionStore {
      */
     void setEvent(DebeziumEvent event, long eventBytes) {
         Map<String, @Nullable Long> discardedPositions = openEntry.positions;
-        while (!entries.isEmpty() && DebeziumEvent.isBefore(event, requireNonNull(entries.getLast().event))) {
+        for (int count = countRepeatedEntries(event); count > 0; count--) {
             Entry discarded = entries.removeLast();
             sizeBytes -= discarded.sizeBytes;
             discarded.positions.putAll(discardedPositions);
@@ -67,6 +68,32 @@ final class PartitionQueue implements PositionStore {
         openEntry.event = event;
         openEntry.offset = cursor.getReadOffset();
         openEntry.sizeBytes += eventBytes;
+    }
+
+    /** A replay that has renumbered a transaction's changes cannot replace them, since an earlier END record may count them. */
+    private int countRepeatedEntries(DebeziumEvent event) {
+        int count = 0;
+        int laterTransactionsCount = 0;
+        for (Entry entry : entries.reversed()) {
+            DebeziumEvent queued = requireNonNull(entry.event);
+            if (event instanceof DebeziumEvent.Change change && queued instanceof DebeziumEvent.Change original && change.transactionId() == original.transactionId()) {
+                if (change.lsn() >= original.lsn()) {
+                    return change.order() < original.order() ? laterTransactionsCount : count;
+                }
+            } else if (DebeziumEvent.isReplayedBefore(event, queued)) {
+                laterTransactionsCount++;
+            } else {
+                break;
+            }
+            count++;
+        }
+        return count;
+    }
+
+    /** Returns whether the next event is a change, or there is none before this partition's element of endOffsets. */
+    boolean hasChangeOrReached(Map<TopicPartition, Long> endOffsets) {
+        DebeziumEvent event = peekEvent();
+        return event == null ? cursor.getNextOffset() >= requireNonNull(endOffsets.get(cursor.getPartition())) : event instanceof DebeziumEvent.Change;
     }
 
     @Nullable

@@ -56,7 +56,7 @@ final class RecordApplier implements RecordHandler {
     }
 
     @Override
-    public void addRecord(PartitionCursor cursor, byte @Nullable [] key, byte @Nullable [] value) {
+    public void addRecord(PartitionCursor cursor, long recordMillis, byte @Nullable [] key, byte @Nullable [] value) {
         try {
             reader.addChanges(key, value);
         } catch (LockstepException | IOException failure) {

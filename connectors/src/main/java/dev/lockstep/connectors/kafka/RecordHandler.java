@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns a source's records into transactions. After a record is added or rejected, its cursor commits the next position. */
 interface RecordHandler {
-    void addRecord(PartitionCursor cursor, byte @Nullable [] key, byte @Nullable [] value);
+    void addRecord(PartitionCursor cursor, long recordMillis, byte @Nullable [] key, byte @Nullable [] value);
 
     /** Handles a record that cannot be read from its batch. */
     void rejectRecord(PartitionCursor cursor, String error);

@@ -1,7 +1,5 @@
 package dev.lockstep.connectors.kafka;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.lockstep.connectors.kafka.format.RowWriter;
 import dev.lockstep.connectors.runtime.IntervalTimer;
 import dev.lockstep.connectors.source.SourceState;
@@ -139,7 +137,7 @@ final class SnapshotTracker {
             endOffsets = endOffsetsFetcher.get();
         }
         Map<TopicPartition, Long> offsets = endOffsets;
-        if (offsets == null || !queues.stream().allMatch(queue -> isPastSnapshot(queue, offsets))) {
+        if (offsets == null || !queues.stream().allMatch(queue -> queue.hasChangeOrReached(offsets))) {
             return;
         }
         needsConfirmation = !isDeliveryConfirmed
@@ -149,13 +147,5 @@ final class SnapshotTracker {
             isMarkedPartial = false;
             state.revealTables();
         }
-    }
-
-    private static boolean isPastSnapshot(PartitionQueue queue, Map<TopicPartition, Long> offsets) {
-        DebeziumEvent event = queue.peekEvent();
-        return event == null
-                ? queue.getCursor().getNextOffset()
-                        >= requireNonNull(offsets.get(queue.getCursor().getPartition()))
-                : event instanceof DebeziumEvent.Change;
     }
 }

@@ -49,6 +49,8 @@ final class TransactionAssembler implements RecordHandler {
     private static final String COMMIT_TIME_NAME = "commit time";
     /** Precedes a topic's name in the position that is the highest LSN of its applied changes. */
     private static final String MAX_LSN_PREFIX = "highest lsn in ";
+    /** The record timestamp of the last END record if that was repeated without its changes, or else 0. */
+    private static final String RESTART_TIME_NAME = "restart time";
 
     private final ConnectorContext context;
     private final SourceWriter writer;
@@ -67,6 +69,7 @@ final class TransactionAssembler implements RecordHandler {
     private Supplier<Map<TopicPartition, Long>> endOffsetsFetcher = Map::of;
     private @Nullable PartitionQueue commitQueue;
     private @Nullable Commit openCommit;
+    private @Nullable ResumedTransaction resumedTransaction;
     private long currentAsOf;
     private long progressNanos = System.nanoTime();
 
@@ -119,7 +122,7 @@ final class TransactionAssembler implements RecordHandler {
     }
 
     @Override
-    public void addRecord(PartitionCursor cursor, byte @Nullable [] key, byte @Nullable [] value) {
+    public void addRecord(PartitionCursor cursor, long recordMillis, byte @Nullable [] key, byte @Nullable [] value) {
         String topic = cursor.getPartition().topic();
         try {
             JsonNode decoded = value == null
@@ -128,13 +131,13 @@ final class TransactionAssembler implements RecordHandler {
             if (topic.equals(transactionTopic)) {
                 queueEvent(
                         cursor,
-                        DebeziumEvent.parseBoundary(decoded, topicPrefix),
+                        DebeziumEvent.parseBoundary(decoded, topicPrefix, recordMillis),
                         estimateBytes(decoded.path("data_collections")));
             } else if (!decoded.isNull()) {
                 long rowBytes = estimateBytes(decoded.path("before")) + estimateBytes(decoded.path("after"));
                 queueEvent(
                         cursor,
-                        DebeziumEvent.parseChange(decoded, key, topicPrefix, topic),
+                        DebeziumEvent.parseChange(decoded, key, topicPrefix, topic, recordMillis),
                         rowBytes + (key == null ? 0 : key.length));
             }
         } catch (LockstepException failure) {
@@ -216,14 +219,22 @@ final class TransactionAssembler implements RecordHandler {
     /** Opens the next transaction unless one is open, and returns false if none has arrived. */
     private boolean beginTransaction(PartitionQueue commits) {
         while (openCommit == null && commits.peekEvent() instanceof Commit commit) {
+            long restartMillis = positions.getPosition(RESTART_TIME_NAME);
             if (commit.lsn() > positions.getPosition(COMMIT_LSN_NAME)) {
                 openCommit = commit;
                 appliedCounts.clear();
+                resumedTransaction = restartMillis == 0 ? null : new ResumedTransaction(commit, restartMillis, endOffsetsFetcher.get());
             } else if (commit.timeMillis() > positions.getPosition(COMMIT_TIME_NAME)) {
                 throw saveGap(
                         commits,
                         "is a new commit at an old LSN, so the upstream database was restored or replaced",
                         () -> positions.putPosition(COMMIT_LSN_NAME, 0));
+            }
+            // Debezium passes the transactions before its stored position as empty ones, which resets its counters.
+            if (openCommit == null && commit.changeCountsByTopic().isEmpty()) {
+                positions.putPosition(RESTART_TIME_NAME, commit.recordMillis());
+            } else if (restartMillis != 0) {
+                positions.putPosition(RESTART_TIME_NAME, 0);
             }
             removeEvent(commits);
         }
@@ -232,6 +243,9 @@ final class TransactionAssembler implements RecordHandler {
 
     /** Applies the queued changes of commit, and returns whether they are complete. */
     private boolean applyChanges(Commit commit) {
+        if (resumedTransaction != null) {
+            return applyResumedChanges(commit, resumedTransaction);
+        }
         boolean isComplete = true;
         for (Map.Entry<String, Long> expected : commit.changeCountsByTopic().entrySet()) {
             if (tablesByTopic.containsKey(expected.getKey())) {
@@ -239,6 +253,21 @@ final class TransactionAssembler implements RecordHandler {
             }
         }
         return isComplete;
+    }
+
+    /** A key's changes share a partition, so applying each partition's in order, repetitions included, gives the same rows. */
+    private boolean applyResumedChanges(Commit commit, ResumedTransaction transaction) {
+        for (PartitionQueue queue : tableQueues.values()) {
+            while (findNextChange(queue) instanceof Change next && next.transactionId() == commit.transactionId()) {
+                if (next.change().operation() == DebeziumChange.Operation.TRUNCATE && tableQueues.get(queue.getTopic()).size() > 1) {
+                    throw queue.createError("Debezium has restarted in transaction %d, so its truncation has no order among the records of other partitions; take a new snapshot".formatted(commit.transactionId()));
+                }
+                applyEvent(queue, next.change());
+                positions.raisePosition(MAX_LSN_PREFIX + queue.getTopic(), next.lsn());
+                transaction.addChange(queue.getTopic(), next);
+            }
+        }
+        return transaction.isComplete(tableQueues.values());
     }
 
     private boolean applyTableChanges(Commit commit, String topic, long expectedCount) {
@@ -279,7 +308,7 @@ final class TransactionAssembler implements RecordHandler {
     private boolean isRepeated(PartitionQueue queue, Change change) {
         long commitLsn = openCommit == null ? positions.getPosition(COMMIT_LSN_NAME) : openCommit.lsn();
         boolean isRepeated = (openCommit != null && change.transactionId() == openCommit.transactionId())
-                ? change.order() <= appliedCounts.getOrDefault(queue.getTopic(), 0L)
+                ? resumedTransaction == null && change.order() <= appliedCounts.getOrDefault(queue.getTopic(), 0L)
                 : change.previousCommitLsn() < commitLsn && change.lsn() < commitLsn;
         if (isRepeated && change.lsn() > positions.getPosition(MAX_LSN_PREFIX + queue.getTopic())) {
             throw saveGap(

@@ -17,9 +17,9 @@ final class DebeziumEventTest {
         byte[] record = """
                 {"status":"END","id":"7:900","event_count":2,"ts_ms":5,"data_collections":[{"data_collection":"public.é $x","event_count":2}]}""".getBytes(UTF_8);
 
-        assertThat(DebeziumEvent.parseBoundary(decoder.decodeBytes(record), "bank."))
-                .isEqualTo(new DebeziumEvent.Commit(7, 900, 5, Map.of("bank.public.___x", 2L)));
-        RecordFuzzer.mutateRecord(record, bytes -> DebeziumEvent.parseBoundary(decoder.decodeBytes(bytes), "bank."));
+        assertThat(DebeziumEvent.parseBoundary(decoder.decodeBytes(record), "bank.", 0))
+                .isEqualTo(new DebeziumEvent.Commit(7, 900, 5, Map.of("bank.public.___x", 2L), 0));
+        RecordFuzzer.mutateRecord(record, bytes -> DebeziumEvent.parseBoundary(decoder.decodeBytes(bytes), "bank.", 0));
     }
 
     @Test
@@ -28,9 +28,9 @@ final class DebeziumEventTest {
                 {"op":"c","after":{"id":1},"transaction":{"id":"7:800","data_collection_order":1},
                  "source":{"connector":"postgresql","schema":"s","table":"t","lsn":800,"sequence":"[\\"700\\",\\"800\\"]"}}""".getBytes(UTF_8);
 
-        assertThatThrownBy(() -> DebeziumEvent.parseChange(decoder.decodeBytes(record), null, "bank.", "bank.s.routed"))
+        assertThatThrownBy(() -> DebeziumEvent.parseChange(decoder.decodeBytes(record), null, "bank.", "bank.s.routed", 0))
                 .hasMessageContaining("default topic names");
         RecordFuzzer.mutateRecord(
-                record, bytes -> DebeziumEvent.parseChange(decoder.decodeBytes(bytes), null, "bank.", "bank.s.t"));
+                record, bytes -> DebeziumEvent.parseChange(decoder.decodeBytes(bytes), null, "bank.", "bank.s.t", 0));
     }
 }
