@@ -76,7 +76,11 @@ final class DebeziumLog {
     DebeziumLog addRestart() {
         recordMillis++;
         countsByTable.clear();
-        return addRecord("transaction", 0, "{'status':'END','id':'%1$d:%2$d','ts_ms':%1$d,'event_count':0}".formatted(transactionId - 1, commitLsn));
+        return addRecord(
+                "transaction",
+                0,
+                "{'status':'END','id':'%1$d:%2$d','ts_ms':%1$d,'event_count':0}"
+                        .formatted(transactionId - 1, commitLsn));
     }
 
     /** Sends and removes the records. */
@@ -96,7 +100,8 @@ final class DebeziumLog {
     }
 
     private DebeziumLog addRecord(String topicSuffix, int partition, String value) {
-        records.add(new ProducerRecord<>(prefix + "." + topicSuffix, partition, recordMillis, null, value.replace('\'', '"')));
+        records.add(new ProducerRecord<>(
+                prefix + "." + topicSuffix, partition, recordMillis, null, value.replace('\'', '"')));
         return this;
     }
 }

@@ -183,7 +183,12 @@ final class KafkaFormatsIT extends KafkaFixture {
     @Test
     void keepsQueuedCommitsThatDebeziumRepeatsWithoutChanges() throws Exception {
         DebeziumLog log = createSource("emptied");
-        var emptyCommit = log.setLsn(2000).addChange("a", 0, 1).addCommit().addRestart().records.removeLast();
+        var emptyCommit = log.setLsn(2000)
+                .addChange("a", 0, 1)
+                .addCommit()
+                .addRestart()
+                .records
+                .removeLast();
         log.setLsn(1000).addChange("a", 1, 2).setLsn(3000).addCommit().records.add(emptyCommit);
 
         log.addRestart().addChange("a", 2, 3).addCommit().sendRecords(broker);

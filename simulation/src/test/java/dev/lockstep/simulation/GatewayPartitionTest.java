@@ -111,6 +111,16 @@ class GatewayPartitionTest {
         }
     }
 
+    /** A publication takes three delayed messages of 2 s. */
+    @Test
+    void keepsPublishingWhenTheGatewaysMessagesBecomeSlow() {
+        try (SimulatedCluster _ = engine.getCluster()) {
+            Gateway gateway = startDelayedGateway(Duration.ofSeconds(2), Duration.ZERO);
+            long maxStallMillis = sampleMaximum(gateway::getStallMillis, 30);
+            assertThat(maxStallMillis).isLessThan(7000);
+        }
+    }
+
     /** A Java client moves to another gateway once the reported outage exceeds 1 s. */
     @Test
     void reportsNoOutageWhenTheSequencersDisksBecomeSlow() {

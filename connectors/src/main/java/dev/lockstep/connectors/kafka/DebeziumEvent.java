@@ -17,7 +17,8 @@ sealed interface DebeziumEvent {
      * @param order counts from 1 among the transaction's changes of this table
      * @param recordMillis the timestamp of the Kafka record
      */
-    record Change(DebeziumChange change, long transactionId, long previousCommitLsn, long lsn, long order, long recordMillis)
+    record Change(
+            DebeziumChange change, long transactionId, long previousCommitLsn, long lsn, long order, long recordMillis)
             implements DebeziumEvent {}
 
     /**
@@ -28,7 +29,8 @@ sealed interface DebeziumEvent {
     record SnapshotRow(DebeziumChange change, long lsn, String marker) implements DebeziumEvent {}
 
     /** The END record of a transaction. */
-    record Commit(long transactionId, long lsn, long timeMillis, Map<String, Long> changeCountsByTopic, long recordMillis)
+    record Commit(
+            long transactionId, long lsn, long timeMillis, Map<String, Long> changeCountsByTopic, long recordMillis)
             implements DebeziumEvent {}
 
     record Malformed(String error) implements DebeziumEvent {}
@@ -40,7 +42,8 @@ sealed interface DebeziumEvent {
         }
         return earlier instanceof Commit first
                 && later instanceof Commit second
-                && !first.changeCountsByTopic.isEmpty() && first.lsn < second.lsn
+                && !first.changeCountsByTopic.isEmpty()
+                && first.lsn < second.lsn
                 && first.timeMillis <= second.timeMillis;
     }
 
@@ -65,11 +68,13 @@ sealed interface DebeziumEvent {
                     "event_count=%s is not the sum of data_collections, which is %d",
                     value.get("event_count"), totalCount);
         }
-        return new Commit(parseIdPart(value, 0), parseIdPart(value, 1), getNumber(value, "ts_ms"), counts, recordMillis);
+        return new Commit(
+                parseIdPart(value, 0), parseIdPart(value, 1), getNumber(value, "ts_ms"), counts, recordMillis);
     }
 
     /** Parses a record of a table's topic. */
-    static DebeziumEvent parseChange(JsonNode value, byte @Nullable [] key, String topicPrefix, String topic, long recordMillis) {
+    static DebeziumEvent parseChange(
+            JsonNode value, byte @Nullable [] key, String topicPrefix, String topic, long recordMillis) {
         DebeziumChange change = DebeziumChange.parseEvent(value, key);
         JsonNode source = value.path("source");
         if (!source.path("connector").asText().equals("postgresql")) {
@@ -97,7 +102,8 @@ sealed interface DebeziumEvent {
                 parseIdPart(transaction, 0),
                 parsePreviousCommit(source.path("sequence").asText()),
                 getNumber(source, "lsn"),
-                getNumber(transaction, "data_collection_order"), recordMillis);
+                getNumber(transaction, "data_collection_order"),
+                recordMillis);
     }
 
     /** Debezium replaces the characters that a topic's name cannot have. */

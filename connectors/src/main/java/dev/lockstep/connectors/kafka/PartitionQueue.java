@@ -76,7 +76,9 @@ final class PartitionQueue implements PositionStore {
         int laterTransactionsCount = 0;
         for (Entry entry : entries.reversed()) {
             DebeziumEvent queued = requireNonNull(entry.event);
-            if (event instanceof DebeziumEvent.Change change && queued instanceof DebeziumEvent.Change original && change.transactionId() == original.transactionId()) {
+            if (event instanceof DebeziumEvent.Change change
+                    && queued instanceof DebeziumEvent.Change original
+                    && change.transactionId() == original.transactionId()) {
                 if (change.lsn() >= original.lsn()) {
                     return change.order() < original.order() ? laterTransactionsCount : count;
                 }
@@ -93,7 +95,9 @@ final class PartitionQueue implements PositionStore {
     /** Returns whether the next event is a change, or there is none before this partition's element of endOffsets. */
     boolean hasChangeOrReached(Map<TopicPartition, Long> endOffsets) {
         DebeziumEvent event = peekEvent();
-        return event == null ? cursor.getNextOffset() >= requireNonNull(endOffsets.get(cursor.getPartition())) : event instanceof DebeziumEvent.Change;
+        return event == null
+                ? cursor.getNextOffset() >= requireNonNull(endOffsets.get(cursor.getPartition()))
+                : event instanceof DebeziumEvent.Change;
     }
 
     @Nullable

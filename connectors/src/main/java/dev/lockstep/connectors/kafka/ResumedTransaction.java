@@ -35,7 +35,8 @@ final class ResumedTransaction {
     }
 
     boolean isComplete(Collection<PartitionQueue> queues) {
-        return queues.stream().allMatch(queue -> queue.hasChangeOrReached(endOffsets) && hasAllOrders(queue.getTopic()));
+        return queues.stream()
+                .allMatch(queue -> queue.hasChangeOrReached(endOffsets) && hasAllOrders(queue.getTopic()));
     }
 
     private boolean hasAllOrders(String topic) {

@@ -223,7 +223,9 @@ final class TransactionAssembler implements RecordHandler {
             if (commit.lsn() > positions.getPosition(COMMIT_LSN_NAME)) {
                 openCommit = commit;
                 appliedCounts.clear();
-                resumedTransaction = restartMillis == 0 ? null : new ResumedTransaction(commit, restartMillis, endOffsetsFetcher.get());
+                resumedTransaction = restartMillis == 0
+                        ? null
+                        : new ResumedTransaction(commit, restartMillis, endOffsetsFetcher.get());
             } else if (commit.timeMillis() > positions.getPosition(COMMIT_TIME_NAME)) {
                 throw saveGap(
                         commits,
@@ -259,8 +261,11 @@ final class TransactionAssembler implements RecordHandler {
     private boolean applyResumedChanges(Commit commit, ResumedTransaction transaction) {
         for (PartitionQueue queue : tableQueues.values()) {
             while (findNextChange(queue) instanceof Change next && next.transactionId() == commit.transactionId()) {
-                if (next.change().operation() == DebeziumChange.Operation.TRUNCATE && tableQueues.get(queue.getTopic()).size() > 1) {
-                    throw queue.createError("Debezium has restarted in transaction %d, so its truncation has no order among the records of other partitions; take a new snapshot".formatted(commit.transactionId()));
+                if (next.change().operation() == DebeziumChange.Operation.TRUNCATE
+                        && tableQueues.get(queue.getTopic()).size() > 1) {
+                    throw queue.createError(
+                            "Debezium has restarted in transaction %d, so its truncation has no order among the records of other partitions; take a new snapshot"
+                                    .formatted(commit.transactionId()));
                 }
                 applyEvent(queue, next.change());
                 positions.raisePosition(MAX_LSN_PREFIX + queue.getTopic(), next.lsn());
