@@ -260,7 +260,9 @@ final class TransactionAssembler implements RecordHandler {
     /** A key's changes share a partition, so applying each partition's in order, repetitions included, gives the same rows. */
     private boolean applyResumedChanges(Commit commit, ResumedTransaction transaction) {
         for (PartitionQueue queue : tableQueues.values()) {
-            while (findNextChange(queue) instanceof Change next && next.transactionId() == commit.transactionId()) {
+            for (Change next = findNextChange(queue);
+                    next != null && next.transactionId() == commit.transactionId();
+                    next = findNextChange(queue)) {
                 if (next.change().operation() == DebeziumChange.Operation.TRUNCATE
                         && tableQueues.get(queue.getTopic()).size() > 1) {
                     throw queue.createError(
