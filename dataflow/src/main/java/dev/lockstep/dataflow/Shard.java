@@ -19,6 +19,7 @@ import dev.lockstep.dataflow.graph.PlanManager;
 import dev.lockstep.dataflow.graph.PlanState;
 import dev.lockstep.dataflow.graph.Replacement;
 import dev.lockstep.dataflow.graph.ViewErrors;
+import dev.lockstep.dataflow.index.ShardIndexes;
 import dev.lockstep.dataflow.output.MovingViews;
 import dev.lockstep.dataflow.output.OutputChecksum;
 import dev.lockstep.dataflow.output.StepOutput;
@@ -79,6 +80,7 @@ public final class Shard implements AutoCloseable {
     private final BaseTables tables;
     private final UnavailableTables unavailableTables;
     private final ShardReader reader;
+    private final ShardIndexes indexes;
     private final Outboxes outboxes;
     private final Outbox extraOutbox;
     private final HeapLedger heap;
@@ -114,6 +116,7 @@ public final class Shard implements AutoCloseable {
         tables = new BaseTables(store, shardIndex, shardCount);
         unavailableTables = new UnavailableTables(tables);
         reader = new ShardReader(store, tables);
+        indexes = new ShardIndexes(store, tables, reader);
         outboxes = new Outboxes(shardCount, store.getPool());
         extraOutbox = new Outbox(shardCount, store.getPool());
         routes = Routes.createSeparate(shardCount);
@@ -132,6 +135,7 @@ public final class Shard implements AutoCloseable {
         checksums = new ViewChecksums(store, plans.getActiveCatalog().getVersion());
         control.restoreFailures(planState.control().unloggedFailures());
         reader.recordErrors(listErrors());
+        indexes.finishStep(getLatestCatalog(), getActiveCatalog());
     }
 
     /** Sets how {@link #runStage} divides its payloads. By default each destination shard is a route. */
@@ -266,6 +270,7 @@ public final class Shard implements AutoCloseable {
         stageCount = 0;
         if (!computesViews) {
             vote = null;
+            indexes.finishStep(getLatestCatalog(), getActiveCatalog());
             store.getPool().sweep();
             return createOutput(List.of(), List.of(), OutputChecksum.UNKNOWN);
         }
@@ -290,6 +295,7 @@ public final class Shard implements AutoCloseable {
         reader.recordErrors(viewErrors);
         heap.finishStep();
         plans.releaseRetiredOperators();
+        indexes.finishStep(getLatestCatalog(), getActiveCatalog());
         store.getPool().sweep();
         return createOutput(
                 deltas,
@@ -334,6 +340,17 @@ public final class Shard implements AutoCloseable {
     public ReadPage read(ReadRequest request) {
         checkBetweenSteps();
         return reader.read(request);
+    }
+
+    /** Returns whether {@link #buildIndexSlice} has work. */
+    public boolean isBuildingIndexes() {
+        return indexes.isBuilding();
+    }
+
+    /** See {@link ShardIndexes#buildSlice}. */
+    public boolean buildIndexSlice() {
+        checkBetweenSteps();
+        return indexes.buildSlice();
     }
 
     /** Starts a checkpoint of the last timestamp; {@code base} is this shard's last complete checkpoint, if any. */
@@ -414,7 +431,7 @@ public final class Shard implements AutoCloseable {
 
     public ShardStatistics getStatistics() {
         checkBetweenSteps();
-        return ShardStatistics.collect(store, tables, plans, control);
+        return ShardStatistics.collect(store, tables, plans, control, indexes);
     }
 
     /** See {@link BaseTable#listTimeRanges}. An unknown table or column has none. */

@@ -4,6 +4,8 @@ import dev.lockstep.dataflow.control.PreparationStatus;
 import dev.lockstep.dataflow.graph.Graph;
 import dev.lockstep.dataflow.graph.PlanManager;
 import dev.lockstep.dataflow.graph.ViewErrors;
+import dev.lockstep.dataflow.index.IndexStatistics;
+import dev.lockstep.dataflow.index.ShardIndexes;
 import dev.lockstep.dataflow.runtime.StreamOperator;
 import dev.lockstep.dataflow.sink.SinkOperator;
 import dev.lockstep.dataflow.table.BaseTables;
@@ -22,6 +24,7 @@ import java.util.TreeMap;
  * @param operators the operators of the active plan and of a running backfill
  * @param timestamp the last that the shard has completed
  * @param tables by table id
+ * @param indexes by index id
  */
 public record ShardStatistics(
         long sizeBytes,
@@ -29,7 +32,9 @@ public record ShardStatistics(
         List<OperatorStatistics> operators,
         Map<Integer, ViewUsage> usageByView,
         long timestamp,
+        long catalogVersion,
         Map<Integer, TableStatistics> tables,
+        Map<Integer, IndexStatistics> indexes,
         PreparationStatus preparation) {
     /**
      * @param changeTimestamp a timestamp after which the rows have not changed
@@ -57,7 +62,8 @@ public record ShardStatistics(
         }
     }
 
-    static ShardStatistics collect(StateStore store, BaseTables tables, PlanManager plans, ShardControl control) {
+    static ShardStatistics collect(
+            StateStore store, BaseTables tables, PlanManager plans, ShardControl control, ShardIndexes indexes) {
         Map<Integer, Long> relationSizes = new TreeMap<>();
         Map<Integer, TableStatistics> tableStatistics = new TreeMap<>();
         for (CatalogTable table : plans.getLatestCatalog().getTables()) {
@@ -85,7 +91,9 @@ public record ShardStatistics(
                 operators,
                 control.collectViewUsage(),
                 store.getTimestamp(),
+                plans.getLatestCatalog().getVersion(),
                 tableStatistics,
+                indexes.collectStatistics(),
                 plans.getPreparationStatus());
     }
 }

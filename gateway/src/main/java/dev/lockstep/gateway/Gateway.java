@@ -439,6 +439,11 @@ public final class Gateway implements Backend {
         return EventLoopCalls.callOnEventLoop(environment, workers::getStatistics);
     }
 
+    @Override
+    public CompletableFuture<List<ShardStatistics>> fetchReplicaStatistics() {
+        return EventLoopCalls.callOnEventLoop(environment, workers::getReplicaStatistics);
+    }
+
     private void applyCatalog(Catalog catalog) {
         catalog.listPools().forEach(pools::openReader);
         feeds.applyCatalog(catalog);

@@ -91,14 +91,19 @@ public final class Optimizer {
         return refuseDeepRecursion(() -> planScansAndQuery(catalog, query, timestamp));
     }
 
-    private static QueryPlan planScansAndQuery(Catalog catalog, LogicalPlan query, long timestamp) {
-        LogicalPlan bound = LogicalPlans.transform(
+    /** Returns {@code query} as {@link #planQuery} plans it, with constants in place of the expressions of {@code now()}. */
+    public static LogicalPlan bindNow(LogicalPlan query, long timestamp) {
+        return refuseDeepRecursion(() -> LogicalPlans.transform(
                 query,
                 node -> LogicalPlans.mapExpressions(
                         node,
                         expression -> Expressions.containsNow(expression)
                                 ? ConstantFolder.fold(Expressions.bindNow(expression, timestamp))
-                                : expression));
+                                : expression)));
+    }
+
+    private static QueryPlan planScansAndQuery(Catalog catalog, LogicalPlan query, long timestamp) {
+        LogicalPlan bound = bindNow(query, timestamp);
         Relations relations = new Relations();
         QueryScans scans = new QueryScans(catalog, relations);
         Relation result = Normalizer.normalize(bound, relations, scans, QUERY_RULES);

@@ -183,4 +183,9 @@ public interface Backend {
 
     /** Returns the current statistics of one replica of every shard. */
     CompletableFuture<List<ShardStatistics>> fetchStatistics();
+
+    /** Returns the current statistics of all replicas that answer. */
+    default CompletableFuture<List<ShardStatistics>> fetchReplicaStatistics() {
+        return fetchStatistics();
+    }
 }

@@ -180,8 +180,11 @@ public final class EmbeddedBackend implements Backend, AutoCloseable {
 
     @Override
     public CompletableFuture<List<ShardStatistics>> fetchStatistics() {
-        return callLocked(
-                () -> engine.getShards().stream().map(Shard::getStatistics).toList());
+        return callLocked(() -> {
+            // No thread runs between the calls, and a session that waits for an index polls this one.
+            engine.getShards().forEach(Shard::buildIndexSlice);
+            return engine.getShards().stream().map(Shard::getStatistics).toList();
+        });
     }
 
     @Override
@@ -246,6 +249,7 @@ public final class EmbeddedBackend implements Backend, AutoCloseable {
         failedViews = ViewError.listFailures(
                 outputs.stream().flatMap(output -> output.errors().stream()).toList());
         publishOutputs(outputs);
+        engine.getShards().forEach(Shard::buildIndexSlice);
     }
 
     private void publishOutputs(List<StepOutput> outputs) {

@@ -239,6 +239,7 @@ final class PendingCatalog {
             ViewRebuilds.checkNotDropped(backend, waiter, base, committed);
         }
         ViewRebuilds.awaitRebuilds(backend, waiter, committed.getVersion());
+        IndexBuilds.awaitIndexes(backend, waiter, base, committed);
     }
 
     /** Commits the DDL and {@code writes} in one record, waits until the DDL is active, and returns the timestamp. {@code accessCheck} authorizes the writes against a committed catalog. */
@@ -261,6 +262,7 @@ final class PendingCatalog {
 
         waiter.awaitCommit(backend.awaitCatalogChange(base, requireNonNull(committed.get())));
         waiter.awaitCommit(PoolChanges.awaitViews(backend, base, requireNonNull(committed.get())));
+        IndexBuilds.awaitIndexes(backend, waiter, base, requireNonNull(committed.get()));
         return timestamp;
     }
 

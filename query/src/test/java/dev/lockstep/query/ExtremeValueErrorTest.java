@@ -15,13 +15,22 @@ final class ExtremeValueErrorTest {
     @Test
     @KnownBug(id = "H43", failure = "the filter fails for a row with error=limit_exceeded")
     void reportsNoStepLimitForARowThatAJoinDrops() {
+        assertJoinHidesErrors("selections.id = notes.id % 10");
+    }
+
+    @Test
+    void reportsNoStepLimitForARowThatJoinKeysExclude() {
+        assertJoinHidesErrors("selections.id = notes.id");
+    }
+
+    private void assertJoinHidesErrors(String condition) {
         SqlSession session = backend.openSession();
         runScript(session, """
                 CREATE TABLE notes (id integer PRIMARY KEY, body text);
                 CREATE TABLE selections (id integer PRIMARY KEY);
                 INSERT INTO notes VALUES (1, 'a'), (2, repeat('a', 100000));
                 INSERT INTO selections VALUES (1)""");
-        String query = "SELECT id FROM selections JOIN notes USING (id) WHERE ";
+        String query = "SELECT notes.id FROM selections JOIN notes ON " + condition + " WHERE ";
         assertThat(runScript(session, query + "1 / (100000 - length(body)) = 0"))
                 .containsExactly("1");
 

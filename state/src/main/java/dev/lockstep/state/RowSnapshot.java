@@ -69,6 +69,14 @@ public final class RowSnapshot implements AutoCloseable {
         }
     }
 
+    /** Appends the key and value columns of the rows that had the ids {@code rows} at {@code timestamp}. Each must exist now, or have changed since. */
+    public static void readRows(StateStore store, RowTable table, long timestamp, IntSet rows, Batch result) {
+        try (RowSnapshot snapshot = new RowSnapshot(store, table, timestamp)) {
+            snapshot.undoLog.visitRowEntriesAfter(timestamp, rows, snapshot.undoIndex::addEntry);
+            snapshot.appendRows(rows.toIntArray(), _ -> true, result);
+        }
+    }
+
     /** Indexes a bounded number of new undo entries, and returns whether {@link #readRange} may now be called. */
     public boolean catchUp() {
         boolean isCaughtUp = cursor.visitEntries(sliceEntryCount, this::indexEntry);

@@ -31,7 +31,7 @@ public final class RowTable {
     /** The exclusive upper bound of {@linkplain #getPosition positions}. */
     public static final long POSITION_LIMIT = 1L << Integer.SIZE;
 
-    private static final int FREE_SLICE_ROW_COUNT = 1 << 17;
+    static final int FREE_SLICE_ROW_COUNT = 1 << 17;
 
     private final String name;
 

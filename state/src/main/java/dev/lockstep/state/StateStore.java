@@ -20,6 +20,7 @@ import dev.lockstep.state.memory.Residency;
 import dev.lockstep.state.run.BlockIndexCache;
 import dev.lockstep.state.run.HashRange;
 import dev.lockstep.state.run.RunReader;
+import it.unimi.dsi.fastutil.longs.LongComparator;
 import java.lang.ref.Cleaner;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -53,6 +54,8 @@ public final class StateStore implements AutoCloseable {
     private final NativePoolMemory poolMemory;
     private final BlockHeap undoHeap;
     private final BlockHeap bufferHeap;
+    private final BlockHeap indexHeap;
+    private final List<RowIndex> rowIndexes = new ArrayList<>();
     private final PartSource partSource;
     private final HashRange hashes;
     private final ChunkPartCache chunkParts;
@@ -118,6 +121,7 @@ public final class StateStore implements AutoCloseable {
         this.ownsPool = sharedPool == null;
         this.poolMemory = new NativePoolMemory(allocator);
         this.pool = sharedPool == null ? new ValuePool(poolMemory) : sharedPool;
+        this.indexHeap = new BlockHeap(allocator, MemoryUse.INDEXES, Residency.WARM);
         this.undoHeap = new BlockHeap(allocator, MemoryUse.UNDO_LOGS, Residency.WARM);
         this.bufferHeap = new BlockHeap(allocator, MemoryUse.BUFFERS, Residency.COLD);
         // Every table refers to the pool and the probe buffers, so they are reachable for as long as any of the memory
@@ -263,6 +267,22 @@ public final class StateStore implements AutoCloseable {
         return table;
     }
 
+    /** Returns a new, empty index of a versioned table, whose key words have {@code orders}. The step's writes must be complete. */
+    public RowIndex createRowIndex(RowTable table, List<LongComparator> orders, RowIndex.KeyReader keyReader) {
+        rowIndexes.add(new RowIndex(this, indexHeap, table, orders, keyReader));
+        return rowIndexes.getLast();
+    }
+
+    public List<RowIndex> listRowIndexes() {
+        return List.copyOf(rowIndexes);
+    }
+
+    /** Lets later steps free an index. */
+    public void dropRowIndex(RowIndex index) {
+        rowIndexes.remove(index);
+        deferredFrees.add(new DeferredFree(Long.MIN_VALUE, index::freeSlice));
+    }
+
     /** Returns an empty table that no checkpoint holds. */
     public RowTable createTemporaryTable(TableLayout layout) {
         return new RowTable(this, "temporary", layout);
@@ -325,7 +345,8 @@ public final class StateStore implements AutoCloseable {
 
     /** Returns the chunk log with this name, creating it if needed. The name of a dropped log is not reused. */
     public ChunkLog openLog(String name) {
-        return logs.computeIfAbsent(name, _ -> new ChunkLog(allocator, createWordArray(), chunkParts, name, timestamp));
+        return logs.computeIfAbsent(
+                name, _ -> new ChunkLog(allocator, this::createWordArray, chunkParts, name, timestamp));
     }
 
     /** Removes a chunk log if it exists, and frees it once no checkpoint can still be reading it. */
@@ -351,7 +372,11 @@ public final class StateStore implements AutoCloseable {
                 + deltaTables.values().stream()
                         .mapToLong(DeltaTable::getMemoryBytes)
                         .sum()
-                + logs.values().stream().mapToLong(ChunkLog::getMemoryBytes).sum();
+                + rowIndexes.stream().mapToLong(RowIndex::getSizeBytes).sum()
+                + logs.values().stream()
+                        .mapToLong(
+                                log -> log.getMemoryBytes() + log.getIndexes().getMemoryBytes())
+                        .sum();
     }
 
     public RewriteBackoff getRewriteBackoff() {
@@ -395,7 +420,7 @@ public final class StateStore implements AutoCloseable {
                     log.confirmMark(entry, markTimestamp);
                 }
             }
-            blockIndexes.retainParts(manifest.listRunParts());
+            blockIndexes.retainParts(manifest.getParts());
             confirmedManifest = manifest;
             updateRunTimestamp(markTimestamp);
         }

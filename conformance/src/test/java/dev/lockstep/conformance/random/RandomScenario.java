@@ -2,6 +2,8 @@ package dev.lockstep.conformance.random;
 
 import com.google.common.base.Throwables;
 import dev.lockstep.conformance.database.ViewComparison;
+import dev.lockstep.plan.catalog.CatalogRelation;
+import dev.lockstep.plan.catalog.CatalogView;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -17,11 +19,12 @@ import java.util.function.Function;
 /**
  * One seed's views and transactions. Some views exist before the data, some backfill while transactions run, some read
  * other views, some form families that differ only in constants, and one is dropped. The engine is restored from a
- * checkpoint with another shard count. All views are compared after every transaction.
+ * checkpoint with another shard count. Tables and views have indexes. All views are compared after every transaction.
  */
 final class RandomScenario {
     static final int QUERY_COUNT = 20;
     private static final int LOAD_TRANSACTION_COUNT = 2;
+    private static final int MAX_INDEXED_COLUMN_COUNT = 16;
 
     /** The mismatches of a run, how many distinct queries had rows at some timestamp, and how many transactions met a backfill. */
     record Outcome(List<String> failures, int nonemptyQueryCount, int backfillTransactionCount) {}
@@ -70,6 +73,7 @@ final class RandomScenario {
     private void runSteps(ViewComparison comparison) {
         execute(comparison, workload.formatSchema());
         createViews(comparison, QUERY_COUNT * 2 / 3);
+        createIndexes(comparison);
         comparison.compareViews("on empty tables");
         runTransactions(comparison, 4);
         comparison.getLockstep().runDuringBackfill(3, () -> {
@@ -83,8 +87,28 @@ final class RandomScenario {
         runTransactions(comparison, 2);
         transcript.append("DROP MATERIALIZED VIEW v").append(viewCount - 1).append(";\n");
         comparison.dropView("v" + (viewCount - 1));
+        createIndexes(comparison);
         runTransactions(comparison, 2);
         comparison.compareAdHocQueries();
+    }
+
+    /** Gives half of all columns an index in which they come first. It has its own choices, so that it does not change a seed's queries. */
+    private void createIndexes(ViewComparison comparison) {
+        Choices indexChoices = new Choices(name.hashCode() + viewCount, viewCount);
+        StringBuilder script = new StringBuilder();
+        for (CatalogRelation relation : comparison.getLockstep().getCatalog().getRelations()) {
+            relation.columns().stream()
+                    .limit(MAX_INDEXED_COLUMN_COUNT)
+                    .filter(_ -> indexChoices.isChosen(50)
+                            && !(relation instanceof CatalogView view && !view.materialized()))
+                    .forEach(column -> script.append("CREATE INDEX ON %s (\"%s\", \"%s\");\n"
+                            .formatted(
+                                    relation.name(),
+                                    column.name(),
+                                    indexChoices.pickElement(relation.columns()).name())));
+        }
+        transcript.append(script);
+        comparison.getLockstep().execute(script.toString());
     }
 
     private void runTransactions(ViewComparison comparison, int count) {

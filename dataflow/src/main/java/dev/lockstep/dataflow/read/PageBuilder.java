@@ -1,7 +1,6 @@
 package dev.lockstep.dataflow.read;
 
-import static java.util.Objects.requireNonNull;
-
+import com.google.common.collect.Iterables;
 import com.google.common.primitives.Ints;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.LockstepException;
@@ -16,9 +15,11 @@ import dev.lockstep.dataflow.table.RowSelector;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.expression.evaluation.RowFilter;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,7 @@ final class PageBuilder implements AutoCloseable {
     /** Bounds the time that one page keeps the shard from its next step to about a millisecond. */
     private static final int MAX_EXAMINED_ROW_COUNT = 8192;
 
+    private static final int MIN_LISTED_KEY_COUNT = 16;
     private static final int MAX_PAGE_BYTES = ReadPage.TARGET_BYTES;
 
     /** A reader reserves memory for later pages from the size of the first. */
@@ -48,7 +50,7 @@ final class PageBuilder implements AutoCloseable {
     private final Expression predicate;
     private final ValuePool pool;
 
-    /** A list of keys costs one probe for each row, and no compilation. Any other filter has a selector. */
+    /** A list of keys costs one probe for each row, and no compilation. Any other conjuncts have a selector. */
     private final Equalities.@Nullable KeySet keys;
 
     private final @Nullable RowSelector selector;
@@ -76,10 +78,17 @@ final class PageBuilder implements AutoCloseable {
         this.table = table;
         this.predicate = Expressions.bindNow(request.filter(), request.timestamp());
         this.pool = pool;
-        this.keys = Equalities.findKeySet(predicate, pool);
-        this.selector = keys == null
-                ? new RowSelector(Expressions.guardFallibleConjuncts(predicate), scanRowCount, pool)
-                : null;
+        List<Expression> conjuncts = new ArrayList<>(Expressions.splitConjuncts(predicate));
+        int listIndex = Iterables.indexOf(
+                conjuncts,
+                conjunct -> conjuncts.size() == 1 || conjunct.getChildren().size() >= MIN_LISTED_KEY_COUNT);
+        this.keys = listIndex < 0 ? null : Equalities.findKeySet(conjuncts.remove(listIndex), pool);
+        this.selector = keys != null && conjuncts.isEmpty()
+                ? null
+                : new RowSelector(
+                        Expressions.guardFallibleConjuncts(keys == null ? predicate : Expressions.and(conjuncts)),
+                        scanRowCount,
+                        pool);
         this.columns = Ints.toArray(request.columns());
         this.output = new Batch(columns.length);
     }
@@ -89,6 +98,10 @@ final class PageBuilder implements AutoCloseable {
                 || sizeBytes >= getMaxSizeBytes()
                 || deferredRows != null
                 || budget.getChargedUnits() >= MAX_PAGE_UNITS;
+    }
+
+    ValuePool getPool() {
+        return pool;
     }
 
     BoundsFilter createBoundsFilter() {
@@ -122,6 +135,23 @@ final class PageBuilder implements AutoCloseable {
         if (budget.getChargedUnits() > unitLimit || System.nanoTime() - firstCheckNanos > MAX_CHUNK_NANOS) {
             throw new WorkLimitException();
         }
+    }
+
+    /** Returns at most the number of {@code rows} that pass the filter and {@code isCounted}, without adding any. */
+    int countMatches(Batch rows, IntPredicate isCounted) {
+        if (selector != null && tryCall(() -> selector.selectRows(rows)) == null) {
+            return 0;
+        }
+        IntStream matches = selector == null
+                ? IntStream.range(0, rows.getRowCount())
+                : Arrays.stream(
+                                selector.getMatches().getWeights(),
+                                0,
+                                selector.getMatches().getRowCount())
+                        .mapToInt(Math::toIntExact);
+        return (int) matches.filter(row -> keys == null || keys.words().contains(rows.getWord(keys.column(), row)))
+                .filter(isCounted)
+                .count();
     }
 
     /** Accounts for work, in rows, whether or not it yields any. */
@@ -158,11 +188,20 @@ final class PageBuilder implements AutoCloseable {
             addSelectedRows(rows, selector);
             return;
         }
-        long[] words = rows.getColumn(requireNonNull(keys).column());
         for (int row = 0; row < rows.getRowCount(); row++) {
-            if (Words.isError(words[row])) {
-                handleFilterFailure(rows, row, words[row]);
-            } else if (keys.words().contains(words[row])) {
+            addListedRow(rows, row, Words.TRUE);
+        }
+    }
+
+    /** Applies the list of keys, if any, to a row for which the other conjuncts have {@code result}, which is true or an error. */
+    private void addListedRow(Batch rows, int row, long result) {
+        long key = keys == null ? Words.NULL : rows.getWord(keys.column(), row);
+        if (Words.isError(key)) {
+            handleFilterFailure(rows, row, key);
+        } else if (keys == null || keys.words().contains(key)) {
+            if (Words.isError(result)) {
+                handleFilterFailure(rows, row, result);
+            } else {
                 addRow(rows, row);
             }
         }
@@ -171,13 +210,13 @@ final class PageBuilder implements AutoCloseable {
     private void addSelectedRows(Batch rows, RowSelector selector) {
         selector.selectRows(rows);
         for (int index = 0; index < selector.getErrors().getRowCount(); index++) {
-            handleFilterFailure(
+            addListedRow(
                     rows,
                     (int) selector.getErrors().getWeight(index),
                     selector.getErrors().getWord(0, index));
         }
         for (int index = 0; index < selector.getMatches().getRowCount(); index++) {
-            addRow(rows, (int) selector.getMatches().getWeight(index));
+            addListedRow(rows, (int) selector.getMatches().getWeight(index), Words.TRUE);
         }
     }
 
@@ -206,7 +245,12 @@ final class PageBuilder implements AutoCloseable {
     }
 
     ReadPage build(long nextPosition, List<ViewError> errors) {
-        ReadPage page = ReadPage.of(output, pool, nextPosition, errors);
+        Reduction reduction = request.reduction();
+        ReadPage page = ReadPage.of(
+                reduction == null ? output : new PageReducer(output, request.columns(), pool).reduceRows(reduction),
+                pool,
+                nextPosition,
+                errors);
         return new ReadPage(
                 page.rowCount() + (deferredRows == null ? 0 : deferredRows.getRowCount()),
                 page.rows(),

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param keepsFailingRows whether a row for which the filter fails is returned, instead of failing the read
  * @param changedAfter unless 0, only a keyed table's rows that have changed after this timestamp are read, as they were then and as they are at
  *     {@code timestamp}. If they do not fit one page, or are no longer known, the read fails with LIMIT_EXCEEDED.
+ * @param reduction unless null, the pages may have other rows with the same effect
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record ReadRequest(
@@ -33,7 +34,8 @@ public record ReadRequest(
         long position,
         byte @Nullable [] keys,
         boolean keepsFailingRows,
-        long changedAfter) {
+        long changedAfter,
+        @Nullable Reduction reduction) {
     public static final long START = 0;
 
     /** The position of a request that reads no rows, and only keeps its timestamp readable for a scan that has paused. */
@@ -52,6 +54,18 @@ public record ReadRequest(
             byte @Nullable [] keys,
             boolean keepsFailingRows) {
         this(relationId, timestamp, filter, columns, position, keys, keepsFailingRows, 0);
+    }
+
+    public ReadRequest(
+            int relationId,
+            long timestamp,
+            Expression filter,
+            List<Integer> columns,
+            long position,
+            byte @Nullable [] keys,
+            boolean keepsFailingRows,
+            long changedAfter) {
+        this(relationId, timestamp, filter, columns, position, keys, keepsFailingRows, changedAfter, null);
     }
 
     /** @param areTrimmed whether each key also stands for those with trailing spaces in their varchar columns */
@@ -78,7 +92,12 @@ public record ReadRequest(
 
     public ReadRequest withPosition(long newPosition) {
         return new ReadRequest(
-                relationId, timestamp, filter, columns, newPosition, keys, keepsFailingRows, changedAfter);
+                relationId, timestamp, filter, columns, newPosition, keys, keepsFailingRows, changedAfter, reduction);
+    }
+
+    public ReadRequest withReduction(@Nullable Reduction newReduction) {
+        return new ReadRequest(
+                relationId, timestamp, filter, columns, position, keys, keepsFailingRows, changedAfter, newReduction);
     }
 
     public byte[] encode() {
@@ -89,6 +108,7 @@ public record ReadRequest(
                 .writeNullable(keys, (bytes, _) -> writer.writeBytes(bytes))
                 .writeBoolean(keepsFailingRows)
                 .writeVarint(changedAfter)
+                .writeNullable(reduction, Reduction::write)
                 .toByteArray();
     }
 
@@ -102,6 +122,7 @@ public record ReadRequest(
                 reader.readVarint(),
                 reader.readNullable(ByteReader::readBytes),
                 reader.readBoolean(),
-                reader.readVarint());
+                reader.readVarint(),
+                reader.readNullable(Reduction::read));
     }
 }

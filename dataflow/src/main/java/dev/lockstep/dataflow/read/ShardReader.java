@@ -6,6 +6,7 @@ import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.core.ValuePool;
+import dev.lockstep.dataflow.index.RowIndexes;
 import dev.lockstep.dataflow.output.ViewError;
 import dev.lockstep.dataflow.table.BaseTable;
 import dev.lockstep.dataflow.table.BaseTables;
@@ -20,15 +21,18 @@ import dev.lockstep.state.RowSnapshot;
 import dev.lockstep.state.RowTable;
 import dev.lockstep.state.StateStore;
 import dev.lockstep.state.TableLayout;
+import dev.lockstep.state.chunk.ChunkScan;
 import dev.lockstep.state.chunk.ColumnBounds;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Serves one shard's tables and views as of any timestamp within the store's history, one bounded page at a time, between
@@ -57,6 +61,10 @@ public final class ShardReader {
     private final ViewSources sources;
     private final NavigableMap<Long, List<ViewError>> errorsByTimestamp = new TreeMap<>(Map.of(0L, List.of()));
 
+    private final SearchCache<ChunkSearch> chunkSearches;
+    private final SearchCache<ExtremeRowScan> extremeScans;
+    private BiFunction<Integer, ViewSource, @Nullable RowIndexes> indexFinder = (_, _) -> null;
+    private long lastStepTimestamp;
     private long garbageBytes;
 
     public ShardReader(StateStore store, BaseTables tables) {
@@ -64,6 +72,18 @@ public final class ShardReader {
         this.tables = tables;
         this.sources = new ViewSources(store);
         this.snapshots = new SnapshotCache(store);
+        this.chunkSearches = new SearchCache<>(store);
+        this.extremeScans = new SearchCache<>(store);
+    }
+
+    /** {@code finder} returns the indexes of a relation if they are those of the given source. */
+    public void setIndexFinder(BiFunction<Integer, ViewSource, @Nullable RowIndexes> finder) {
+        indexFinder = finder;
+    }
+
+    /** Returns the current source of a view, if this shard serves it. */
+    public @Nullable ViewSource findViewSource(int viewId) {
+        return sources.findNewestSource(viewId);
     }
 
     /** Serves a view from {@code source} for the current and later timestamps. */
@@ -88,6 +108,10 @@ public final class ShardReader {
             discardHistory(errorsByTimestamp);
         }
         snapshots.expireLeases();
+        // A search outlasts one step of any length.
+        chunkSearches.expireSearches(lastStepTimestamp);
+        extremeScans.expireSearches(lastStepTimestamp);
+        lastStepTimestamp = store.getTimestamp();
     }
 
     /**
@@ -109,16 +133,16 @@ public final class ShardReader {
             checkPosition(request, 0);
         }
         return switch (tables.findTableAt(request.relationId(), request.timestamp())) {
+            case BaseTable _
+            when request.filter().equals(Expressions.FALSE) && request.changedAfter() == 0 ->
+                buildPage(request, 0, _ -> ReadPage.END);
             case KeylessTable table ->
                 buildPage(request, table.getRowCount(), page -> readChunks(table, request, page));
             case KeyedTable table
             when request.changedAfter() != 0 -> buildPage(request, 0, page -> readChangedRows(table, request, page));
             case KeyedTable table
             when request.keys() != null -> buildPage(request, 0, page -> readKeys(table, request, page));
-            case KeyedTable table ->
-                readSource(
-                        new ViewSource(table.getRows(), listKeyColumns(table.getDefinition()), table::toTableOrder),
-                        request);
+            case KeyedTable table -> readSource(table.getSource(), request);
             case null -> readSource(sources.getSource(request.relationId(), request.timestamp()), request);
         };
     }
@@ -159,6 +183,7 @@ public final class ShardReader {
             }
             long position = readChunks(
                     deleted.getTable(),
+                    deleted.getTable().getLog(),
                     later.withPosition(offset - DELETED_ROWS_OFFSET),
                     page,
                     _ -> true,
@@ -218,12 +243,46 @@ public final class ShardReader {
     }
 
     private long readChunks(KeylessTable table, ReadRequest request, PageBuilder page) {
-        return readChunks(table, request, page, page.createBoundsFilter(), page.getNeededColumns()::get, rows -> rows);
+        ChunkSearch search = table.getIndexes().isEmpty() ? null : openSearch(table, request);
+        ChunkScan scan = search == null ? table.getLog() : search.advanceSearch(page);
+        long position = scan == null
+                ? waitForIndex(table, request)
+                : readChunks(
+                        table,
+                        scan,
+                        request,
+                        page,
+                        page.createBoundsFilter(),
+                        page.getNeededColumns()::get,
+                        rows -> rows);
+        if (search != null
+                && position != ReadPage.END
+                && !chunkSearches.tryKeepSearch(request, search)
+                && position == request.position()
+                && scan != table.getLog()) {
+            throw LockstepException.format(
+                    ErrorCode.OVERLOADED,
+                    "too many index lookups of table \"%s\" are waiting for reads",
+                    table.getDefinition().name());
+        }
+        return position;
+    }
+
+    private ChunkSearch openSearch(KeylessTable table, ReadRequest request) {
+        ChunkSearch search = chunkSearches.takeSearch(request);
+        return search == null || search.isOutdated() ? new ChunkSearch(table, request) : search;
+    }
+
+    private long waitForIndex(KeylessTable table, ReadRequest request) {
+        checkPolledReads(table);
+        snapshots.renewLease(request.timestamp(), Map.of());
+        return request.position();
     }
 
     /** {@code filter} and {@code isColumnNeeded} refer to the stored columns, and the request to those that {@code selector} returns. */
     private long readChunks(
             KeylessTable table,
+            ChunkScan scan,
             ReadRequest request,
             PageBuilder page,
             Predicate<ColumnBounds> filter,
@@ -232,32 +291,39 @@ public final class ShardReader {
 
         Batch rows = new Batch(table.getDefinition().columns().size());
 
-        long position = table.seekChunk(Math.max(request.position(), table.getFirstPosition()), filter);
+        long position = scan.seekChunk(Math.max(request.position(), table.getFirstPosition()), filter);
         for (long limit = table.getPositionLimitAt(request.timestamp());
                 position < limit;
-                position = table.seekChunk(position + 1, filter)) {
+                position = scan.seekChunk(position + 1, filter)) {
             // A page ends early rather than keep the shard waiting for a stored part.
-            if (page.isFull() || !prefetchChunk(table, position, request.timestamp())) {
+            if (page.isFull() || !prefetchChunk(table, scan, position, request.timestamp())) {
                 snapshots.renewLease(request.timestamp(), Map.of());
                 return position;
             }
             rows.clear();
-            table.readChunk(position, request.timestamp(), isColumnNeeded, rows);
-            page.countExaminedRows(CHUNK_COST_IN_ROWS + rows.getRowCount());
+            table.decodeChunk(scan.read(position, request.timestamp()), isColumnNeeded, rows, store.getPool());
+            page.countExaminedRows(CHUNK_COST_IN_ROWS
+                    + rows.getRowCount() / (scan == table.getLog() ? 1 : ChunkSearch.CHUNK_ROWS_PER_EXAMINED_ROW));
             page.tryAddRows(selector.apply(rows), Long.MAX_VALUE);
         }
         return ReadPage.END;
     }
 
-    private boolean prefetchChunk(KeylessTable table, long position, long timestamp) {
-        boolean isReadable = table.prefetchChunk(position, timestamp);
-        if (!isReadable && store.getPartSource().hasFailingPoll()) {
+    private boolean prefetchChunk(KeylessTable table, ChunkScan scan, long position, long timestamp) {
+        boolean isReadable = scan.prefetchChunk(position, timestamp);
+        if (!isReadable) {
+            checkPolledReads(table);
+        }
+        return isReadable;
+    }
+
+    private void checkPolledReads(KeylessTable table) {
+        if (store.getPartSource().hasFailingPoll()) {
             throw LockstepException.format(
                     ErrorCode.UNAVAILABLE,
                     "the older rows of table \"%s\" cannot be read from the log nodes",
                     table.getDefinition().name());
         }
-        return isReadable;
     }
 
     /** A position is an index into the request's keys. */
@@ -324,15 +390,27 @@ public final class ShardReader {
 
     private ReadPage readSource(ViewSource source, ReadRequest request) {
         Batch rows = new Batch(source.table().getLayout().getWidth());
-        if (request.position() == ReadRequest.START && tryLookUp(source, request, rows)) {
+        RowSearch search = new RowSearch(store, source, request);
+        Batch found = request.position() != ReadRequest.START ? null : findRows(source, request, search, rows);
+        if (search.isPending()) {
+            snapshots.renewLease(request.timestamp(), Map.of());
+            return buildPage(request, 0, _ -> ReadRequest.START);
+        }
+        if (found != null) {
             return buildPage(
                     request,
-                    rows.getRowCount(),
-                    page -> tryAddStoredRows(source, rows, MAX_LOOKUP_BYTES, page)
+                    found.getRowCount(),
+                    page -> tryAddStoredRows(source, found, MAX_LOOKUP_BYTES, page)
                             ? ReadPage.END
                             : scanRows(source, request, rows, page));
         }
         return buildPage(request, source.table().getRowCount(), page -> scanRows(source, request, rows, page));
+    }
+
+    private @Nullable Batch findRows(ViewSource source, ReadRequest request, RowSearch search, Batch rows) {
+        return request.filter().equals(Expressions.FALSE) || tryLookUp(source, request, rows)
+                ? rows
+                : search.findRows(indexFinder.apply(request.relationId(), source), extremeScans);
     }
 
     private long scanRows(ViewSource source, ReadRequest request, Batch rows, PageBuilder page) {

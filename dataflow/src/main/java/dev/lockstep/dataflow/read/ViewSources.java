@@ -67,6 +67,12 @@ final class ViewSources {
                         timestamp);
     }
 
+    @Nullable
+    ViewSource findNewestSource(int viewId) {
+        Version version = newestVersions.get(viewId);
+        return version == null ? null : version.source;
+    }
+
     void releaseReplacedSources() {
         while (!replacements.isEmpty() && replacements.getFirst().timestamp < store.getDropHorizon()) {
             Version version = replacements.removeFirst();

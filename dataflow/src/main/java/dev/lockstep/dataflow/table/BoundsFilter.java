@@ -123,7 +123,7 @@ public final class BoundsFilter implements Predicate<ColumnBounds> {
         return bounds.hasNull(column) ? Outcome.FALSE_OR_NULL : Outcome.FALSE;
     }
 
-    private static boolean isCheapConstant(Expression expression) {
+    public static boolean isCheapConstant(Expression expression) {
         return Expressions.getReferencedColumns(expression).isEmpty()
                 && !Expressions.containsNow(expression)
                 && ExpressionCosts.hasBoundedCost(expression);

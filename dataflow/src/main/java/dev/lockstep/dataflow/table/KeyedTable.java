@@ -7,12 +7,17 @@ import dev.lockstep.core.DataType;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Words;
+import dev.lockstep.dataflow.index.IndexConditions;
+import dev.lockstep.dataflow.index.RowIndexes;
+import dev.lockstep.dataflow.read.ViewSource;
+import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.value.FixedPoint;
 import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.state.RowTable;
 import dev.lockstep.state.StateStore;
 import dev.lockstep.state.TableLayout;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -26,6 +31,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class KeyedTable extends BaseTable {
 
+    private static final int SCANNED_ROWS_PER_CANDIDATE = 16;
+    private static final int MIN_CANDIDATE_LIMIT = 64;
+    private static final int MAX_CANDIDATE_LIMIT = 1 << 18;
+
     private final RowTable rows;
 
     private final KeyNormalizer keyNormalizer;
@@ -37,6 +46,8 @@ public final class KeyedTable extends BaseTable {
     private int[] tableColumnByStored = {};
     private int[] storedColumnByTable = {};
     private boolean hasStoredPaddings;
+    private @Nullable ViewSource source;
+    private @Nullable RowIndexes indexes;
     private @Nullable KeyedRowWriter writer;
     private @Nullable KeyedChangeApplier applier;
 
@@ -65,6 +76,7 @@ public final class KeyedTable extends BaseTable {
 
     @Override
     void alterColumns(TableDefinition previous, CatalogTable table) {
+        source = null;
         if (table.columns().size() > previous.columns().size()) {
             rows.addColumns(evaluateInitialValues(table, previous.columns().size()));
             mapColumns();
@@ -90,6 +102,38 @@ public final class KeyedTable extends BaseTable {
     /** Returns the stored rows, which the caller must not modify. */
     public RowTable getRows() {
         return rows;
+    }
+
+    /** Returns how to read the table under its current definition. */
+    public ViewSource getSource() {
+        if (source == null) {
+            List<Expression> storedColumns = Arrays.stream(tableColumnByStored)
+                    .<Expression>mapToObj(column -> new Expression.ColumnReference(
+                            column, getDefinition().columns().get(column).type()))
+                    .toList();
+            source = new ViewSource(rows, storedColumns, this::toTableOrder);
+        }
+        return source;
+    }
+
+    public void setIndexes(RowIndexes newIndexes) {
+        indexes = newIndexes;
+    }
+
+    /** Returns the ascending ids of at least the rows for which {@code predicate} is true or fails, or null unless an index makes that faster than a scan. */
+    int @Nullable [] findCandidates(Expression predicate) {
+        IntSet candidates = indexes == null
+                ? null
+                : indexes.findCandidates(
+                        IndexConditions.forWrite(predicate, getPool()),
+                        store.getTimestamp(),
+                        Math.clamp(
+                                rows.getRowCount() / SCANNED_ROWS_PER_CANDIDATE,
+                                MIN_CANDIDATE_LIMIT,
+                                MAX_CANDIDATE_LIMIT));
+        return candidates == null
+                ? null
+                : candidates.intStream().filter(rows::contains).sorted().toArray();
     }
 
     /** Returns the column of {@link #getRows} that holds a column of the table. */

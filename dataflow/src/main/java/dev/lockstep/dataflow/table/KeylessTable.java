@@ -1,5 +1,6 @@
 package dev.lockstep.dataflow.table;
 
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import dev.lockstep.change.ChangeKind;
 import dev.lockstep.change.ChangeList;
@@ -10,14 +11,19 @@ import dev.lockstep.core.TableDefinition;
 import dev.lockstep.core.TypeKind;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Words;
+import dev.lockstep.dataflow.index.ChunkKeys;
+import dev.lockstep.dataflow.index.IndexConditions;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expressions;
+import dev.lockstep.plan.catalog.CatalogIndex;
 import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.state.BlockCodec;
 import dev.lockstep.state.StateStore;
 import dev.lockstep.state.chunk.Chunk;
 import dev.lockstep.state.chunk.ChunkLog;
-import dev.lockstep.state.chunk.ColumnBounds;
+import dev.lockstep.state.chunk.ChunkLookup;
+import dev.lockstep.state.chunk.ChunkScan;
+import dev.lockstep.state.chunk.KeyRanges;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayList;
@@ -25,10 +31,13 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
+import java.util.function.LongUnaryOperator;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -56,6 +65,7 @@ public final class KeylessTable extends BaseTable {
 
     private @Nullable TableDelta delta;
     private long deltaSequence;
+    private List<CatalogIndex> indexes = List.of();
 
     /** By first sequence number, the ends of the offloaded runs that the expiry queue has as one entry, its complement. */
     private final Long2LongMap scheduledRunEnds = new Long2LongOpenHashMap(0);
@@ -178,14 +188,48 @@ public final class KeylessTable extends BaseTable {
         }
     }
 
-    /** See {@link ChunkLog#seekChunk}. */
-    public long seekChunk(long position, Predicate<ColumnBounds> mayMatch) {
-        return log.seekChunk(position, mayMatch);
+    /** Returns the stored chunks, which the caller must not modify. */
+    public ChunkLog getLog() {
+        return log;
     }
 
-    /** Starts reading the rows at a position, and returns whether {@link #readChunk} would not have to wait for them. */
-    public boolean prefetchChunk(long position, long timestamp) {
-        return log.prefetchChunk(position, timestamp);
+    public List<CatalogIndex> getIndexes() {
+        return indexes;
+    }
+
+    public void setIndexes(List<CatalogIndex> newIndexes) {
+        if (!newIndexes.equals(indexes)) {
+            indexes = newIndexes;
+            log.getIndexes()
+                    .setColumns(
+                            Set.copyOf(Lists.transform(
+                                    indexes, index -> index.getColumns().getFirst())),
+                            this::readKeys);
+        }
+    }
+
+    /** A checkpoint may call this during a step. */
+    private long[] readKeys(Chunk chunk, int column) {
+        ValuePool pool = new ValuePool();
+        ChunkReader reader = new ChunkReader(chunk.bytes(), codec, pool);
+        long[] words = new long[reader.getRowCount()];
+        if (!IntStream.rangeClosed(0, column).allMatch(read -> reader.tryReadColumn(words, 0, read == column))) {
+            Arrays.fill(words, pool.importWord(getInitialWord(column), store.getPool()));
+        }
+        LongUnaryOperator encoder =
+                ChunkKeys.createEncoder(getDefinition().columns().get(column).type(), pool);
+        Arrays.setAll(words, row -> encoder.applyAsLong(words[row]));
+        return words;
+    }
+
+    /** Returns a scan of at least the chunks in which {@code predicate} is true or fails for a row, and blocks while an index is read. */
+    private ChunkScan openScan(Expression predicate) {
+        ValuePool pool = new ValuePool();
+        Map<Integer, KeyRanges> keys = indexes.isEmpty()
+                ? Map.of()
+                : ChunkKeys.findKeys(
+                        indexes, getDefinition().columns(), IndexConditions.forWrite(predicate, pool), pool);
+        return keys.isEmpty() ? log : new ChunkLookup(log, store.getTimestamp(), keys).completeLookup();
     }
 
     /** Appends the rows that were at a position at a readable timestamp. Columns that are not needed may be NULL. */
@@ -201,12 +245,13 @@ public final class KeylessTable extends BaseTable {
         Batch rows = new Batch(getDefinition().columns().size());
         BitSet predicateColumns = Expressions.getReferencedColumns(predicate);
         BoundsFilter filter = new BoundsFilter(predicate);
+        ChunkScan scan = openScan(predicate);
         try (RowSelector selector = new RowSelector(predicate, 0, scanPool)) {
             boolean continues = true;
-            for (long sequence = log.seekChunk(log.getFirstSequence(), filter), limit = log.getSequenceLimit();
+            for (long sequence = scan.seekChunk(log.getFirstSequence(), filter), limit = log.getSequenceLimit();
                     continues && sequence < limit;
-                    sequence = log.seekChunk(sequence + 1, filter)) {
-                Chunk chunk = log.read(sequence, store.getTimestamp());
+                    sequence = scan.seekChunk(sequence + 1, filter)) {
+                Chunk chunk = scan.read(sequence, store.getTimestamp());
                 Supplier<Batch> decoder = () -> {
                     rows.clear();
                     decodeChunk(chunk, _ -> true, rows, scanPool);
@@ -220,7 +265,8 @@ public final class KeylessTable extends BaseTable {
         }
     }
 
-    private void decodeChunk(Chunk chunk, IntPredicate isColumnNeeded, Batch rows, ValuePool pool) {
+    /** Appends the rows of one of the log's chunks. Columns that are not needed may be NULL. */
+    public void decodeChunk(Chunk chunk, IntPredicate isColumnNeeded, Batch rows, ValuePool pool) {
         if (chunk.isEmpty()) {
             return;
         }

@@ -25,6 +25,10 @@ public final class PredicateScan {
      * Stops and returns false as soon as the visitor does.
      */
     public static boolean visitMatches(KeyedTable table, Expression predicate, IntPredicate visitor) {
+        int[] candidates = table.findCandidates(predicate);
+        if (candidates != null) {
+            return visitCandidates(table, predicate, candidates, visitor);
+        }
         RowTable rows = table.getRows();
         int[] tableColumns =
                 Expressions.getReferencedColumns(predicate).stream().toArray();
@@ -58,6 +62,25 @@ public final class PredicateScan {
                             && visitSelection(selector.getErrors(), rowIds, visitor);
                 }
                 if (!continues) {
+                    return false;
+                }
+            }
+        }
+        return true;
+    }
+
+    private static boolean visitCandidates(
+            KeyedTable table, Expression predicate, int[] candidates, IntPredicate visitor) {
+        Batch rows = new Batch(table.getDefinition().columns().size());
+        try (RowSelector selector = new RowSelector(predicate, candidates.length, table.getPool())) {
+            for (int from = 0; from < candidates.length; from += CHUNK_ROW_COUNT) {
+                int[] rowIds =
+                        Arrays.copyOfRange(candidates, from, Math.min(candidates.length, from + CHUNK_ROW_COUNT));
+                rows.clear();
+                table.getRows().readRows(rowIds, rowIds.length, rows);
+                selector.selectRows(table.toTableOrder(rows));
+                if (!visitSelection(selector.getMatches(), rowIds, visitor)
+                        || !visitSelection(selector.getErrors(), rowIds, visitor)) {
                     return false;
                 }
             }

@@ -23,6 +23,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -64,6 +65,9 @@ public final class Catalog {
 
     /** By relation id, the comments by column number, which starts at 1. That of the relation itself has the number 0. */
     final PersistentMap<Integer, Map<Integer, String>> comments;
+
+    /** By relation id. */
+    final PersistentMap<Integer, List<CatalogIndex>> indexes;
 
     /** Whether this version is stored as one value in format 2, all of which the next version must replace. */
     final boolean isStoredWhole;
@@ -113,6 +117,7 @@ public final class Catalog {
         users = builder.users;
         connectors = builder.connectors;
         comments = builder.comments;
+        indexes = builder.indexes;
         placements = builder.placements;
         plannedPlacements = builder.plannedPlacements;
         physicalPlan = builder.physicalPlan;
@@ -317,6 +322,24 @@ public final class Catalog {
     /** See {@link #comments}. */
     public Map<Integer, String> getComments(int relationId) {
         return comments.getOrDefault(relationId, Map.of());
+    }
+
+    public List<CatalogIndex> getIndexes() {
+        return indexes.listValues().stream().flatMap(List::stream).toList();
+    }
+
+    public List<CatalogIndex> getIndexes(int relationId) {
+        return indexes.getOrDefault(relationId, List.of());
+    }
+
+    public @Nullable CatalogIndex findIndex(String name) {
+        return Iterables.find(
+                Iterables.concat(indexes.listValues()), index -> index.name().equals(name), null);
+    }
+
+    /** Returns whether a relation or an index has the name. */
+    public boolean hasName(String name) {
+        return findRelation(name) != null || findIndex(name) != null;
     }
 
     public List<CatalogUser> getUsers() {
@@ -540,6 +563,7 @@ public final class Catalog {
         builder.users = users;
         builder.connectors = connectors;
         builder.comments = comments;
+        builder.indexes = indexes;
         builder.placements = placements;
         builder.plannedPlacements = plannedPlacements;
         builder.preparedPlan = preparedPlan;
@@ -573,6 +597,7 @@ public final class Catalog {
         private PersistentMap<Integer, ViewPlacement> placements = PersistentMap.createEmpty();
         private PersistentMap<Integer, ViewPlacement> plannedPlacements = placements;
         private PersistentMap<Integer, Map<Integer, String>> comments = PersistentMap.createEmpty();
+        private PersistentMap<Integer, List<CatalogIndex>> indexes = PersistentMap.createEmpty();
         private long version;
         private int nextId = 1;
         private PhysicalPlan physicalPlan = PhysicalPlan.EMPTY;
@@ -635,6 +660,7 @@ public final class Catalog {
             }
             return setPlacement(id, ViewPlacement.DEFAULT)
                     .setComments(id, Map.of())
+                    .setIndexes(id, List.of())
                     .setRelation(id, null);
         }
 
@@ -648,6 +674,29 @@ public final class Catalog {
 
         public Builder setComments(int relationId, Map<Integer, String> texts) {
             comments = comments.withValue(relationId, texts.isEmpty() ? null : ImmutableSortedMap.copyOf(texts));
+            return this;
+        }
+
+        public Builder addIndex(CatalogIndex index) {
+            return setNextId(Math.max(nextId, index.id() + 1))
+                    .setIndexes(
+                            index.relationId(),
+                            Stream.concat(
+                                            indexes.getOrDefault(index.relationId(), List.of()).stream(),
+                                            Stream.of(index))
+                                    .toList());
+        }
+
+        public Builder removeIndexes(int relationId, Predicate<CatalogIndex> isRemoved) {
+            return setIndexes(
+                    relationId,
+                    indexes.getOrDefault(relationId, List.of()).stream()
+                            .filter(isRemoved.negate())
+                            .toList());
+        }
+
+        Builder setIndexes(int relationId, List<CatalogIndex> newIndexes) {
+            indexes = indexes.withValue(relationId, newIndexes.isEmpty() ? null : newIndexes);
             return this;
         }
 

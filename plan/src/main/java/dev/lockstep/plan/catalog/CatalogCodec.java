@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * header/   table/ID   view/ID   user/NAME   grant/PRIVILEGE/RELATION_ID/USER   connector/NAME   node/ID   group/ID
- * comment/RELATION_ID   prepared/plan   prepared/expiry   placement/ID   pool/NAME   barrier/
+ * comment/RELATION_ID   indexes/RELATION_ID   prepared/plan   prepared/expiry   placement/ID   pool/NAME   barrier/
  * </pre>
  *
  * <p>The last two are derived, and only the sequencers read them.
@@ -48,6 +48,7 @@ public final class CatalogCodec {
     private static final String NODE = "node/";
     private static final String GROUP = "group/";
     private static final String COMMENT = "comment/";
+    private static final String INDEXES = "indexes/";
     private static final String PLACEMENT = "placement/";
     private static final String PREPARED_PLAN = "prepared/plan";
     private static final String PREPARED_EXPIRY = "prepared/expiry";
@@ -163,6 +164,12 @@ public final class CatalogCodec {
                                     (text, _) ->
                                             writer.writeVarint(text.getKey()).writeString(text.getValue()))));
         }
+        for (var change : next.indexes.listChangesSince(base.indexes)) {
+            entries.put(
+                    INDEXES + change.key(),
+                    encodeValue(
+                            change.newValue(), (indexes, writer) -> writer.writeList(indexes, CatalogIndex::writeTo)));
+        }
         collectPreparedPlan(base, next, entries);
         for (var change : next.getPhysicalPlan().listChangesSince(base.getPhysicalPlan())) {
             entries.put(
@@ -251,6 +258,11 @@ public final class CatalogCodec {
                                         (reader, _) -> ImmutableMap.copyOf(reader.readList(
                                                 _ -> Map.entry(reader.readVarintAsInt(), reader.readString()))))
                                 .orElse(ImmutableMap.of())));
+        selectEntries(entries, INDEXES)
+                .forEach((id, value) -> next.setIndexes(
+                        Integer.parseInt(id),
+                        decodeValue(value, (reader, _) -> reader.readList(CatalogIndex::readFrom))
+                                .orElse(List.of())));
         selectEntries(entries, PLACEMENT)
                 .forEach((id, value) -> next.setPlacement(
                         Integer.parseInt(id),

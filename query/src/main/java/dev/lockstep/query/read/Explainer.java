@@ -12,13 +12,14 @@ import dev.lockstep.query.StatementResult.Rows;
 import dev.lockstep.query.Waiter;
 import dev.lockstep.sql.statement.Statement.ExplainQuery;
 import dev.lockstep.sql.statement.Statement.ExplainView;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 
 /** Answers EXPLAIN with the operators of the dataflow and their current state sizes. */
 public record Explainer(Backend backend, Waiter waiter) {
-    /** Shows the operators that the query would use, or share, if it became a materialized view now. */
+    /** Shows the operators that the query would use, or share, if it became a materialized view now, and then how it reads its relations ad hoc. */
     public Rows explainQuery(ExplainQuery statement) {
         Catalog current = waiter.await(backend.fetchCatalog());
         CatalogView view = new CatalogView(
@@ -32,8 +33,11 @@ public record Explainer(Backend backend, Waiter waiter) {
                 List.copyOf(LogicalPlans.getScannedRelationIds(statement.plan())),
                 CatalogView.DEFAULT_HISTORY_RETENTION);
         Catalog catalog = current.buildNextVersion().putRelation(view).build();
-        return createRows(PlanPrinter.printView(
+        List<String> lines = new ArrayList<>(PlanPrinter.printView(
                 Optimizer.attachPlan(catalog).getPhysicalPlan(), catalog, view.id(), fetchStateBytes()));
+        lines.addAll(
+                new ScanExplainer(current, waiter.await(backend.fetchStatistics())).describeScans(statement.plan()));
+        return createRows(lines);
     }
 
     public Rows explainView(ExplainView statement) {

@@ -18,6 +18,7 @@ public final class QueryMeter implements AutoCloseable {
     private final List<LongSupplier> heapGauges = new ArrayList<>();
     private @Nullable QueryExecutor executor;
     private long retainedBytes;
+    private boolean hasExceededMemory;
     private @Nullable String errorCell;
 
     public QueryMeter(Waiter waiter) {
@@ -72,8 +73,15 @@ public final class QueryMeter implements AutoCloseable {
         for (LongSupplier gauge : heapGauges) {
             heapBytes += gauge.getAsLong();
         }
+        hasExceededMemory = true;
         heap.resize(heapBytes);
         nativeMemory.resize(executor == null ? 0 : executor.getNativeBytes());
+        hasExceededMemory = false;
+    }
+
+    /** Returns whether the last reservation was refused. */
+    boolean hasExceededMemory() {
+        return hasExceededMemory;
     }
 
     @Override

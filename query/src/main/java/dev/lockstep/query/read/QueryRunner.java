@@ -1,15 +1,16 @@
 package dev.lockstep.query.read;
 
+import dev.lockstep.core.AbortedException;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.dataflow.QueryExecutor;
 import dev.lockstep.dataflow.read.ReadRequest;
+import dev.lockstep.dataflow.read.Reduction;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.ExpressionCosts;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.optimizer.Optimizer;
 import dev.lockstep.optimizer.QueryPlan;
-import dev.lockstep.optimizer.ScanRequest;
 import dev.lockstep.plan.logical.LogicalPlan;
 import dev.lockstep.plan.logical.LogicalPlans;
 import dev.lockstep.query.Backend;
@@ -18,7 +19,9 @@ import dev.lockstep.query.Snapshot;
 import dev.lockstep.query.Waiter;
 import dev.lockstep.sql.statement.Statement.Select;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Runs one ad hoc query: workers scan and filter at the snapshot, and this process evaluates the rest. */
@@ -93,7 +96,7 @@ public final class QueryRunner {
 
     private RowSource streamRows(ScanQuery query, boolean isSweeping) {
         List<Integer> columns = query.getReferencedColumns();
-        RowSource scan = openScan(query.relationId(), query.filter(), columns);
+        RowSource scan = openScan(query.relationId(), query.filter(), columns, null);
         List<Expression> projections = query.projections().stream()
                 .map(projection -> Expressions.remapColumns(bindNow(projection), columns::indexOf))
                 .toList();
@@ -104,28 +107,52 @@ public final class QueryRunner {
         return new ProjectingSource(scan, projections, pool, isSweeping);
     }
 
-    private Batch evaluatePlan(LogicalPlan plan) {
+    /** If a join exceeds the memory, a pass that stores no rows finds the keys of both its sides, so that it then stores only those with a match. */
+    private Batch evaluatePlan(LogicalPlan query) {
+        LogicalPlan plan = Optimizer.bindNow(query, nowTimestamp);
         QueryPlan queryPlan = Optimizer.planQuery(snapshot.catalog(), plan, nowTimestamp);
-        try (var executor = new QueryExecutor(queryPlan.plan(), nowTimestamp, pool)) {
-            meter.setExecutor(executor);
-            for (int index = 0; index < queryPlan.scans().size(); index++) {
-                ScanRequest request = queryPlan.scans().get(index);
-                RowSource scan = openScan(request.relationId(), request.filter(), request.columns());
-                long rowCount = 0;
-                for (Batch rows; rowCount < request.rowLimit() && (rows = scan.fetchBatch()) != null; ) {
-                    rowCount += rows.getRowCount();
-                    executor.addInput(index, rows);
-                }
+        ScanReductions reductions = new ScanReductions(plan);
+        ScanScheduler scheduler = new ScanScheduler(
+                snapshot.catalog(),
+                queryPlan,
+                reductions,
+                scan -> openScan(scan.relationId(), scan.filter(), scan.columns(), reductions.findReduction(scan)),
+                this::fetchRelationSizes,
+                pool);
+        meter.addHeapGauge(scheduler::getSizeBytes);
+        try {
+            return executePlan(queryPlan, scheduler);
+        } catch (AbortedException failure) {
+            if (!scheduler.hasLinks() || !meter.hasExceededMemory()) {
+                throw failure;
             }
+        }
+        pool.sweep();
+        scheduler.runScans((_, _) -> pool.sweep(), true);
+        return executePlan(queryPlan, scheduler);
+    }
+
+    private Batch executePlan(QueryPlan plan, ScanScheduler scheduler) {
+        try (var executor = new QueryExecutor(plan.plan(), nowTimestamp, pool)) {
+            meter.setExecutor(executor);
+            scheduler.runScans((rows, index) -> executor.addInput(index, rows), false);
             return executor.finish();
         } finally {
             meter.setExecutor(null);
         }
     }
 
-    private RowSource openScan(int relationId, Expression filter, List<Integer> columns) {
-        ReadRequest request =
-                new ReadRequest(relationId, snapshot.timestamp(), bindNow(filter), columns, ReadRequest.START);
+    private Map<Integer, Long> fetchRelationSizes() {
+        return waiter.await(backend.fetchStatistics()).stream()
+                .flatMap(shard -> shard.relationSizeBytes().entrySet().stream())
+                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, Long::sum));
+    }
+
+    private ScanSource openScan(
+            int relationId, Expression filter, List<Integer> columns, @Nullable Reduction reduction) {
+        ReadRequest request = new ReadRequest(
+                        relationId, snapshot.timestamp(), bindNow(filter), columns, ReadRequest.START)
+                .withReduction(reduction);
         return new ScanSource(
                 sent -> UserScans.openScan(backend, waiter.getUserName(), snapshot, sent),
                 request,

@@ -5,11 +5,12 @@ import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Words;
 import dev.lockstep.core.WorkBudget;
+import dev.lockstep.dataflow.read.SortOrder;
 import dev.lockstep.expression.Expression.ColumnReference;
-import dev.lockstep.expression.value.WordComparator;
 import dev.lockstep.plan.logical.SortKey;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntComparator;
+import it.unimi.dsi.fastutil.longs.LongComparator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
@@ -61,11 +62,7 @@ final class RowSorter {
                 throw LockstepException.fromErrorWord(words[row]);
             }
         }
-        WordComparator comparator = WordComparator.forType(key.expression().type());
-        int direction = key.descending() ? -1 : 1;
-        int nullDirection = key.nullsFirst() ? -1 : 1;
-        return (left, right) -> words[left] == Words.NULL || words[right] == Words.NULL
-                ? nullDirection * Integer.signum(Boolean.compare(words[left] == Words.NULL, words[right] == Words.NULL))
-                : direction * Integer.signum(comparator.compare(words[left], words[right], pool));
+        LongComparator order = SortOrder.createComparator(key, pool);
+        return (left, right) -> order.compare(words[left], words[right]);
     }
 }

@@ -19,7 +19,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes the pages of a scan, and fetches the next ones while the caller works on the last. */
-public final class ScanSource implements RowSource {
+public final class ScanSource implements RowSource, AutoCloseable {
     /** Workers decode the filter for each page, so conjuncts beyond this size are evaluated here. */
     private static final long MAX_SENT_FILTER_BYTES = 1 << 20;
 
@@ -29,7 +29,7 @@ public final class ScanSource implements RowSource {
     private final Waiter waiter;
     private final QueryMeter meter;
     private final ValuePool pool;
-    private final Batch rows;
+    private Batch rows;
     private final @Nullable RowFilter localFilter;
     private final int scannedColumnCount;
     private final Deque<ReadPage> pages = new ArrayDeque<>();
@@ -96,6 +96,16 @@ public final class ScanSource implements RowSource {
         }
         WorkBudget.chargeCurrent(page.getSizeBytes() + page.rowCount() * WorkBudget.UNITS_PER_ROW);
         return rows;
+    }
+
+    /** Abandons the scan, and releases its memory. */
+    @Override
+    public void close() {
+        pages.clear();
+        nextResult = null;
+        pageBytes = 0;
+        retainedBytes = 0;
+        rows = new Batch(0, 0);
     }
 
     private long estimateNextPageBytes(long sizeBytes) {

@@ -121,7 +121,7 @@ final class AlterBinder {
     private void renameRelation(CatalogRelation relation, String newName) {
         access.requireGrant(Privilege.ADMIN, Grant.ALL_RELATIONS);
         SchemaBinder.checkRelationName(newName);
-        if (catalog.findRelation(newName) != null) {
+        if (catalog.hasName(newName)) {
             throw LockstepException.format(ErrorCode.DUPLICATE_TABLE, "relation \"%s\" already exists", newName);
         }
         ConnectorBinder.checkUnused(catalog, relation, "renaming");
@@ -188,6 +188,9 @@ final class AlterBinder {
             }
             dropView(view);
         }
+        catalog = catalog.buildNextVersion()
+                .removeIndexes(table.id(), other -> other.getColumns().contains(index))
+                .build();
         Column column = table.columns().get(index);
         putTable(table.withColumn(index, column.withName(""), createPlaceholder(column)));
     }

@@ -106,6 +106,8 @@ final class SchemaBinder {
                         create.ifNotExists(),
                         next -> addView(create, next));
             case StatementSyntax.AlterRelation alter -> new AlterBinder(context, access, alter).bind();
+            case StatementSyntax.CreateIndex create -> new IndexBinder(catalog, access).bindCreate(create);
+            case StatementSyntax.DropIndexes drop -> new IndexBinder(catalog, access).bindDrop(drop);
             case AlterOptions alter -> alterOptions(alter);
             case StatementSyntax.SetComment comment -> setComment(comment);
             case AlterConnector alter -> {
@@ -128,7 +130,7 @@ final class SchemaBinder {
             String commandTag, String name, boolean ifNotExists, UnaryOperator<Catalog.Builder> relationBinder) {
         access.requireGrant(Privilege.ADMIN, Grant.ALL_RELATIONS);
         checkRelationName(name);
-        if (catalog.findRelation(name) != null) {
+        if (catalog.hasName(name)) {
             return skipExisting(commandTag, ifNotExists, ErrorCode.DUPLICATE_TABLE, "relation \"%s\"".formatted(name));
         }
         return createChange(commandTag, relationBinder.apply(catalog.buildNextVersion()));
@@ -255,7 +257,7 @@ final class SchemaBinder {
         return createChange(commandTag, ConnectorBinder.createConnector(catalog, create));
     }
 
-    private static Statement skipExisting(String commandTag, boolean ifNotExists, ErrorCode code, String description) {
+    static Statement skipExisting(String commandTag, boolean ifNotExists, ErrorCode code, String description) {
         if (!ifNotExists) {
             throw new LockstepException(code, description + " already exists");
         }

@@ -18,6 +18,7 @@ public final class TableReplacer {
                 .removeRelation(tableId)
                 .putRelation(table)
                 .setComments(table.id(), catalog.getComments(tableId));
+        catalog.getIndexes(tableId).forEach(index -> next.addIndex(index.withRelationId(table.id())));
         for (CatalogUser user : catalog.getUsers()) {
             next.putUser(user.withGrants(user.grants().stream()
                     .map(grant -> grant.relationId() == tableId ? new Grant(grant.privilege(), table.id()) : grant)

@@ -88,9 +88,9 @@ final class StatementParser {
                     : parser.parseUserDefinition(keyword.equals("create"));
         }
         if (keyword.equals("create") && tokens.accept("index")) {
-            return new ValidatedCommandParser(tokens, queries).parseCreateIndex();
+            return new IndexParser(tokens, queries).parseCreate();
         } else if (keyword.equals("drop") && tokens.accept("index")) {
-            return skipStatement("DROP INDEX", "CREATE INDEX stores nothing");
+            return new IndexParser(tokens, queries).parseDrop();
         }
         SchemaParser parser = new SchemaParser(tokens, queries);
         return switch (keyword) {

@@ -2,51 +2,15 @@ package dev.lockstep.sql.parser;
 
 import dev.lockstep.sql.SqlErrors;
 import dev.lockstep.sql.statement.Statement;
-import dev.lockstep.sql.syntax.ExpressionSyntax;
-import dev.lockstep.sql.syntax.ExpressionSyntax.Negation;
 import dev.lockstep.sql.syntax.QuerySyntax;
-import dev.lockstep.sql.syntax.QuerySyntax.SelectSyntax;
 import dev.lockstep.sql.syntax.StatementSyntax;
 import dev.lockstep.sql.syntax.StatementSyntax.ValidatedCommand;
 import dev.lockstep.sql.syntax.TableSyntax.NamedTable;
-import java.util.ArrayList;
 import java.util.List;
 
 /** Parses the statements that have no effect, but whose names must exist. */
 record ValidatedCommandParser(TokenStream tokens, QueryParser queries) {
     private static final String OWNER_NAME = "lockstep";
-
-    StatementSyntax parseCreateIndex() {
-        tokens.accept("concurrently");
-        tokens.accept("if", "not", "exists");
-        if (!tokens.isAt("on")) {
-            tokens.expectIdentifier();
-        }
-        tokens.expect("on");
-        NamedTable table = parseTable();
-        if (tokens.accept("using")) {
-            tokens.expectIdentifier();
-        }
-        List<ExpressionSyntax> expressions = new ArrayList<>(tokens.parseParenthesizedList(this::parseIndexKey));
-        if (tokens.accept("include")) {
-            expressions.addAll(tokens.parseParenthesizedList(this::parseIndexKey));
-        }
-        OptionParser.parseWithOptions(tokens);
-        if (tokens.accept("tablespace")) {
-            tokens.expectIdentifier();
-        }
-        if (tokens.accept("where")) {
-            expressions.add(new Negation(queries.getExpressionParser().parseExpression()));
-        }
-        return new ValidatedCommand(
-                expressions.stream()
-                        .<QuerySyntax>map(expression -> SelectSyntax.of(expression, List.of(table)))
-                        .toList(),
-                new Statement.ChangeCatalog(
-                        "CREATE INDEX",
-                        null,
-                        List.of("CREATE INDEX has no effect: views build the indexes that they need")));
-    }
 
     /** A reader needs no lock, because its snapshot includes the catalog. */
     StatementSyntax parseLock() {
@@ -72,17 +36,5 @@ record ValidatedCommandParser(TokenStream tokens, QueryParser queries) {
     private NamedTable parseTable() {
         tokens.accept("only");
         return new NamedTable(tokens.expectRelationName(), true);
-    }
-
-    private ExpressionSyntax parseIndexKey() {
-        ExpressionSyntax key = queries.getExpressionParser().parseExpression();
-        if (tokens.peek().isIdentifier() && !tokens.isAt("nulls")) {
-            tokens.expectRelationName(); // the operator class
-        }
-        tokens.acceptAny("asc", "desc");
-        if (tokens.accept("nulls") && !tokens.accept("first")) {
-            tokens.expect("last");
-        }
-        return key;
     }
 }

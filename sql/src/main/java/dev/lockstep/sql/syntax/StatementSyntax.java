@@ -128,6 +128,20 @@ public sealed interface StatementSyntax {
     record SetComment(
             ObjectKind kind, String relationName, @Nullable String columnName, String text) implements SchemaChange {}
 
+    record IndexKey(ExpressionSyntax expression, boolean descending, boolean nullsFirst) {}
+
+    /** CREATE INDEX. Each of its expressions is valid if its query in {@code checkedQueries} is. */
+    record CreateIndex(
+            @Nullable String name,
+            boolean ifNotExists,
+            String relationName,
+            List<IndexKey> keys,
+            boolean isPartial,
+            List<QuerySyntax> checkedQueries)
+            implements SchemaChange {}
+
+    record DropIndexes(List<String> names, boolean ifExists) implements SchemaChange {}
+
     /** REFRESH MATERIALIZED VIEW. */
     record RefreshView(String name) implements SchemaChange {
         public static final String COMMAND_TAG = "REFRESH MATERIALIZED VIEW";

@@ -11,6 +11,7 @@ import dev.lockstep.expression.Expression.Literal;
 import dev.lockstep.expression.ExpressionFormatter;
 import dev.lockstep.expression.text.ArrayText;
 import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.catalog.CatalogIndex;
 import dev.lockstep.plan.catalog.CatalogRelation;
 import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.plan.catalog.CatalogUser;
@@ -112,6 +113,21 @@ final class SystemTables {
                     attribute -> getPrimaryKey(attribute.relation()).indexOf(attribute.index()) + 1),
             new Field<>("relation_kind", DataType.TEXT, attribute -> getKind(attribute.relation())));
 
+    private static final List<Field<CatalogIndex>> INDEX_FIELDS = List.of(
+            new Field<>("oid", DataType.INTEGER, index -> FIRST_OID + index.id()),
+            new Field<>("table_oid", DataType.INTEGER, index -> FIRST_OID + index.relationId()),
+            new Field<>("name", DataType.TEXT, CatalogIndex::name),
+            new Field<>(
+                    "key_ordinals",
+                    DataType.arrayOf(DataType.SMALLINT),
+                    index -> formatArray(index.getColumns().stream().map(column -> Integer.toString(column + 1)))),
+            new Field<>(
+                    "options",
+                    DataType.TEXT,
+                    index -> index.keys().stream()
+                            .map(key -> Integer.toString(getIndexOption(key)))
+                            .collect(Collectors.joining(" "))));
+
     private static final List<Field<CatalogUser>> USER_FIELDS = List.of(
             new Field<>("name", DataType.TEXT, CatalogUser::name),
             new Field<>("superuser", DataType.BOOLEAN, CatalogUser::superuser),
@@ -210,6 +226,9 @@ final class SystemTables {
                         DEPENDENCY_FIELDS,
                         catalog.getViews().stream()
                                 .flatMap(view -> view.dependencyIds().stream().map(id -> Map.entry(view.id(), id))));
+            case "lockstep.secondary_indexes" -> createTable(INDEX_FIELDS, catalog.getIndexes().stream());
+            case "lockstep.secondary_index_columns" -> createIndexColumnTable(catalog);
+            case "lockstep.table_privileges" -> createPrivilegeTable(catalog);
             case "lockstep.comments" -> createCommentTable(catalog);
             case "lockstep.settings" -> createTable(SETTING_FIELDS, SessionVariables.getValues().entrySet().stream());
             case "lockstep.pools" -> createTable(listPoolFields(catalog), LiveTables.getSource().fetchPools().stream());
@@ -217,6 +236,50 @@ final class SystemTables {
             case "lockstep.types" -> createTable(TYPE_FIELDS, Arrays.stream(PostgresType.values()));
             default -> null;
         };
+    }
+
+    /** Lists the grants under PostgreSQL's names. Those on ALL TABLES have the object id 0. */
+    private static BoundQuery createPrivilegeTable(Catalog catalog) {
+        record UserPrivilege(String userName, int relationId, String name) {}
+        List<Field<UserPrivilege>> fields = List.of(
+                new Field<>("grantee", DataType.TEXT, UserPrivilege::userName),
+                new Field<>(
+                        "relation_oid",
+                        DataType.INTEGER,
+                        privilege ->
+                                privilege.relationId == Grant.ALL_RELATIONS ? 0 : FIRST_OID + privilege.relationId),
+                new Field<>("privilege", DataType.TEXT, UserPrivilege::name));
+        return createTable(
+                fields,
+                catalog.getUsers().stream()
+                        .flatMap(user -> user.grants().stream()
+                                .map(Grant::relationId)
+                                .distinct()
+                                .flatMap(id -> Stream.of("SELECT", "INSERT", "UPDATE", "DELETE", "TRUNCATE")
+                                        .filter(name -> user.hasGrant(new Grant(
+                                                name.equals("SELECT") ? Privilege.READ : Privilege.WRITE, id)))
+                                        .map(name -> new UserPrivilege(user.name(), id, name)))));
+    }
+
+    private static BoundQuery createIndexColumnTable(Catalog catalog) {
+        record IndexColumn(CatalogIndex index, int keyIndex, CatalogIndex.Key key) {}
+        List<Field<IndexColumn>> fields = List.of(
+                new Field<>("index_oid", DataType.INTEGER, column -> FIRST_OID + column.index.id()),
+                new Field<>("relation_oid", DataType.INTEGER, column -> FIRST_OID + column.index.relationId()),
+                new Field<>("ordinal", DataType.INTEGER, column -> column.key.column() + 1),
+                new Field<>("key_ordinal", DataType.INTEGER, column -> column.keyIndex + 1),
+                new Field<>("key_option", DataType.INTEGER, column -> getIndexOption(column.key)));
+        return createTable(
+                fields,
+                catalog.getIndexes().stream()
+                        .flatMap(index -> IntStream.range(0, index.keys().size())
+                                .mapToObj(keyIndex -> new IndexColumn(
+                                        index, keyIndex, index.keys().get(keyIndex)))));
+    }
+
+    /** Returns an element of PostgreSQL's {@code indoption}. */
+    private static int getIndexOption(CatalogIndex.Key key) {
+        return (key.descending() ? 1 : 0) + (key.nullsFirst() ? 2 : 0);
     }
 
     /** The comment of a relation itself has the column index -1. */

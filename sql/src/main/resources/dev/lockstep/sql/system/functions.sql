@@ -114,6 +114,13 @@ CREATE FUNCTION has_database_privilege(database_name any, privilege text)
 RETURN CASE upper(privilege) WHEN 'CONNECT' THEN true ELSE lockstep.fail_as_unsupported() = '' END;
 CREATE FUNCTION pg_has_role(role_name text, privilege text)
 RETURN role_name = current_user OR (SELECT bool_or(superuser) FROM lockstep.users WHERE name = current_user);
+CREATE FUNCTION has_table_privilege(user_name text, relation regclass, privileges text) RETURN (
+    SELECT bool_or(superuser OR EXISTS (
+        SELECT FROM lockstep.table_privileges p
+        WHERE p.grantee = u.name AND p.relation_oid IN (0, relation::oid::int4)
+            AND p.privilege = ANY (string_to_array(upper(replace(privileges, ' ', '')), ','))))
+    FROM lockstep.users u WHERE name = user_name AND relation IS NOT NULL AND privileges IS NOT NULL);
+CREATE FUNCTION has_table_privilege(relation regclass, privileges text) RETURN has_table_privilege(current_user, relation, privileges);
 CREATE FUNCTION has_schema_privilege(schema_oid regnamespace, privilege text)
 RETURN CASE upper(privilege) WHEN 'USAGE' THEN schema_oid > 0 ELSE lockstep.fail_as_unsupported() = '' END;
 
@@ -132,15 +139,18 @@ CREATE FUNCTION pg_get_viewdef(view_oid regclass) RETURN (SELECT min(definition)
 CREATE FUNCTION pg_get_viewdef(view_oid regclass, is_pretty bool) RETURN pg_get_viewdef(view_oid);
 
 CREATE FUNCTION lockstep.format_key(key_oid oid) RETURN (
-    SELECT '(' || string_agg(quote_ident(c.name), ', ' ORDER BY key_ordinal) || ')'
-    FROM lockstep.primary_keys k JOIN lockstep.columns c ON relation_oid = table_oid WHERE oid = key_oid AND key_ordinal > 0);
+    SELECT '(' || string_agg(
+        quote_ident(name) || CASE key_option WHEN 0 THEN '' WHEN 1 THEN ' DESC NULLS LAST' WHEN 2 THEN ' NULLS FIRST' ELSE ' DESC' END,
+        ', ' ORDER BY key_ordinal) || ')'
+    FROM lockstep.index_columns WHERE index_oid = key_oid);
 
 CREATE FUNCTION pg_get_constraintdef(key_oid oid) RETURN 'PRIMARY KEY ' || lockstep.format_key(key_oid);
 CREATE FUNCTION pg_get_constraintdef(key_oid oid, is_pretty bool) RETURN pg_get_constraintdef(key_oid);
 
 CREATE FUNCTION pg_get_indexdef(key_oid oid) RETURN (
-    SELECT min('CREATE UNIQUE INDEX ' || quote_ident(name) || ' ON public.' || quote_ident(table_name))
-    FROM lockstep.primary_keys WHERE oid = key_oid) || ' USING hash ' || lockstep.format_key(key_oid);
+    SELECT min(CASE WHEN is_primary THEN 'CREATE UNIQUE INDEX ' ELSE 'CREATE INDEX ' END || quote_ident(name) || ' ON public.'
+        || quote_ident(table_name) || CASE WHEN is_primary THEN ' USING hash ' ELSE ' USING btree ' END)
+    FROM lockstep.indexes WHERE oid = key_oid) || lockstep.format_key(key_oid);
 CREATE FUNCTION pg_get_indexdef(key_oid oid, column_number int4, is_pretty bool) RETURN CASE column_number
     WHEN 0 THEN pg_get_indexdef(key_oid)
     ELSE (SELECT min(quote_ident(attname)) FROM pg_catalog.pg_attribute WHERE attrelid = key_oid AND attnum = column_number) END;

@@ -46,9 +46,21 @@ SELECT (oid + 1000000000)::oid AS oid, oid::oid AS table_oid, name || '_pkey' AS
     key_ordinals, cardinality(key_ordinals) AS column_count
 FROM lockstep.relations WHERE primary_key IS NOT NULL;
 
+CREATE VIEW lockstep.indexes AS
+SELECT oid, table_oid, name, table_name, key_ordinals, column_count, true AS is_primary, rtrim(repeat('0 ', column_count)) AS options
+FROM lockstep.primary_keys
+UNION ALL SELECT i.oid::oid, table_oid::oid, i.name, r.name, i.key_ordinals, cardinality(i.key_ordinals), false, options
+FROM lockstep.secondary_indexes i JOIN lockstep.relations r ON r.oid = table_oid;
+
+CREATE VIEW lockstep.index_columns AS
+SELECT relation_oid + 1000000000 AS index_oid, name, type_oid, type_modifier, key_ordinal, 0 AS key_option
+FROM lockstep.columns WHERE key_ordinal > 0
+UNION ALL SELECT index_oid, name, type_oid, type_modifier, k.key_ordinal, key_option
+FROM lockstep.secondary_index_columns k JOIN lockstep.columns USING (relation_oid, ordinal);
+
 CREATE VIEW pg_catalog.pg_class AS
 SELECT oid::oid, name AS relname, 2200::oid AS relnamespace, 0::oid AS reltype, 0::oid AS reloftype, 10::oid AS relowner,
-    (CASE kind WHEN 'i' THEN 405 WHEN 'v' THEN 0 ELSE 2 END)::oid AS relam, 0::oid AS reltablespace, 0 AS relpages,
+    relam::oid, 0::oid AS reltablespace, 0 AS relpages,
     -1::real AS reltuples, 0::oid AS reltoastrelid, relhasindex, 'p' AS relpersistence, kind AS relkind,
     column_count::int2 AS relnatts, 0::int2 AS relchecks, false AS relhasrules, false AS relhastriggers,
     false AS relhassubclass, false AS relrowsecurity, false AS relforcerowsecurity, true AS relispopulated,
@@ -57,17 +69,20 @@ SELECT oid::oid, name AS relname, 2200::oid AS relnamespace, 0::oid AS reltype, 
     NULL::text[] AS reloptions, oid::oid AS relfilenode, 0 AS relallvisible, false AS relisshared, 0 AS relfrozenxid,
     0 AS relminmxid, 1259::oid AS tableoid
 FROM (
-    SELECT oid, name, kind, column_count, primary_key IS NOT NULL AS relhasindex, grants FROM lockstep.relations
-    UNION ALL SELECT oid, name, 'i', column_count, false, NULL FROM lockstep.primary_keys) AS r;
+    SELECT oid, name, kind, column_count,
+        primary_key IS NOT NULL OR EXISTS (SELECT FROM lockstep.secondary_indexes WHERE table_oid = relations.oid) AS relhasindex, grants, CASE kind WHEN 'v' THEN 0 ELSE 2 END AS relam
+    FROM lockstep.relations
+    UNION ALL SELECT oid, name, 'i', column_count, false, NULL, 405 FROM lockstep.primary_keys
+    UNION ALL SELECT oid, name, 'i', cardinality(key_ordinals), false, NULL, 403 FROM lockstep.secondary_indexes) AS r;
 
 CREATE VIEW pg_catalog.pg_index AS
 SELECT oid AS indexrelid, table_oid AS indrelid, column_count::int2 AS indnatts, column_count::int2 AS indnkeyatts,
-    true AS indisunique, false AS indnullsnotdistinct, true AS indisprimary, false AS indisexclusion, true AS indimmediate,
+    is_primary AS indisunique, false AS indnullsnotdistinct, is_primary AS indisprimary, false AS indisexclusion, true AS indimmediate,
     false AS indisclustered, true AS indisvalid, true AS indisready, true AS indislive, false AS indisreplident,
     array_to_string(key_ordinals, ' ')::int2vector AS indkey, rtrim(repeat('0 ', column_count))::oidvector AS indclass,
-    rtrim(repeat('0 ', column_count))::int2vector AS indoption, rtrim(repeat('0 ', column_count))::oidvector AS indcollation,
+    options::int2vector AS indoption, rtrim(repeat('0 ', column_count))::oidvector AS indcollation,
     NULL AS indexprs, NULL AS indpred
-FROM lockstep.primary_keys;
+FROM lockstep.indexes;
 
 CREATE VIEW pg_catalog.pg_constraint AS
 SELECT oid, name AS conname, 2200::oid AS connamespace, 'p' AS contype, false AS condeferrable, false AS condeferred,
@@ -103,8 +118,7 @@ FROM (
     SELECT relation_oid AS attrelid, name, type_oid, type_modifier, ordinal AS attnum, NOT nullable AND relation_kind = 'r' AS attnotnull,
         default_value IS NOT NULL AS atthasdef
     FROM lockstep.columns
-    UNION ALL SELECT k.oid, c.name, type_oid, type_modifier, key_ordinal, false, false
-    FROM lockstep.columns c JOIN lockstep.primary_keys k ON k.table_oid = relation_oid WHERE key_ordinal > 0) AS c
+    UNION ALL SELECT index_oid, name, type_oid, type_modifier, key_ordinal, false, false FROM lockstep.index_columns) AS c
 JOIN lockstep.types t ON t.oid = type_oid;
 
 CREATE VIEW pg_catalog.pg_attrdef AS
@@ -114,7 +128,7 @@ FROM lockstep.columns WHERE default_value IS NOT NULL;
 
 CREATE VIEW pg_catalog.pg_tables AS
 SELECT 'public' AS schemaname, name AS tablename, 'lockstep' AS tableowner, NULL AS tablespace,
-    primary_key IS NOT NULL AS hasindexes
+    primary_key IS NOT NULL OR EXISTS (SELECT FROM lockstep.secondary_indexes WHERE table_oid = relations.oid) AS hasindexes
 FROM lockstep.relations WHERE kind = 'r';
 
 CREATE VIEW pg_catalog.pg_views AS
@@ -127,7 +141,7 @@ FROM lockstep.relations WHERE kind = 'm';
 CREATE VIEW pg_catalog.pg_indexes AS
 SELECT 'public' AS schemaname, table_name AS tablename, name AS indexname, NULL AS tablespace,
     pg_get_indexdef(oid) AS indexdef
-FROM lockstep.primary_keys;
+FROM lockstep.indexes;
 
 -- The names of regclass and the other aliases of oid. Only a canonical name is printed.
 CREATE VIEW lockstep.object_names AS

@@ -153,9 +153,9 @@ class CatalogChangeTest {
     }
 
     @Test
-    void acceptsIndexesAndMaintenanceWithoutChange() {
+    void acceptsExpressionIndexesAndMaintenanceWithoutChange() {
         Catalog before = catalog.getCatalog();
-        catalog.execute("CREATE INDEX ON events (at DESC); ANALYZE events");
+        catalog.execute("CREATE INDEX ON events ((at IS NULL) DESC); ANALYZE events");
         assertThat(catalog.getCatalog()).isSameAs(before);
     }
 

@@ -10,6 +10,8 @@ import dev.lockstep.core.LockstepException;
 import dev.lockstep.state.TableLayout;
 import dev.lockstep.state.TableSummary;
 import dev.lockstep.state.chunk.ColumnBounds;
+import dev.lockstep.state.chunk.StoredIndexes;
+import dev.lockstep.state.run.RunPart;
 import dev.lockstep.state.run.RunSet;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -145,7 +147,19 @@ public record CheckpointManifest(
     }
 
     /** A chunk log; its runs are in sequence order, and all chunks outside them are empty. */
-    public record Log(String name, long sequenceLimit, long rowCount, List<ChunkRun> runs) {
+    public record Log(String name, long sequenceLimit, long rowCount, List<ChunkRun> runs, StoredIndexes indexes) {
+        public Log(String name, long sequenceLimit, long rowCount, List<ChunkRun> runs) {
+            this(name, sequenceLimit, rowCount, runs, StoredIndexes.EMPTY);
+        }
+
+        public Stream<Part> streamParts() {
+            return Stream.concat(runs.stream().map(ChunkRun::part), indexes.streamParts());
+        }
+
+        private Log withIndexes(StoredIndexes newIndexes) {
+            return new Log(name, sequenceLimit, rowCount, runs, newIndexes);
+        }
+
         private void writeTo(ByteWriter writer) {
             writer.writeString(name)
                     .writeVarint(sequenceLimit)
@@ -178,6 +192,15 @@ public record CheckpointManifest(
             int indexOffset,
             int indexChecksum,
             Part part) {
+        public boolean hasBlocks() {
+            return indexOffset < part.sizeBytes();
+        }
+
+        /** Returns the part of a run that has blocks, whose positions are the distances from its first sequence number. */
+        public RunPart toRunPart() {
+            return new RunPart(0, toSequence - fromSequence - 1, 0, indexOffset, indexChecksum, part);
+        }
+
         public boolean hasSummary() {
             return rowCount > 0;
         }
@@ -251,12 +274,9 @@ public record CheckpointManifest(
                 .toList();
     }
 
-    /** Returns the parts of the chunk logs. */
+    /** Returns the parts of the chunk logs and of their indexes. */
     public List<Part> listChunkParts() {
-        return logs.stream()
-                .flatMap(log -> log.runs().stream())
-                .map(ChunkRun::part)
-                .toList();
+        return logs.stream().flatMap(Log::streamParts).toList();
     }
 
     /** Returns a manifest that restores only the tables and logs in {@code names}. */
@@ -285,6 +305,9 @@ public record CheckpointManifest(
                 .writeList(rowParts, Part::writeTo)
                 .writeList(logs, Log::writeTo);
         writer.writeBytes(metadata);
+        if (logs.stream().anyMatch(log -> !log.indexes.equals(StoredIndexes.EMPTY))) {
+            logs.forEach(log -> log.indexes.writeTo(writer));
+        }
         return writer.writeInt(Hashing.computeChecksum(writer.getArray(), 0, writer.getSize()))
                 .toByteArray();
     }
@@ -299,11 +322,22 @@ public record CheckpointManifest(
         ByteReader reader = new ByteReader(bytes, 0, length);
         int version = reader.readVersion("checkpoint manifest", OLDEST_FORMAT_VERSION, FORMAT_VERSION);
         return new CheckpointManifest(
-                reader.readVarint(),
-                new ShardRange(reader.readVarintAsInt(), reader.readVarintAsInt()),
-                reader.readList(_ -> Table.readFrom(reader, version)),
-                reader.readList(Part::readFrom),
-                reader.readList(_ -> Log.readFrom(reader, version)),
-                reader.readBytes());
+                        reader.readVarint(),
+                        new ShardRange(reader.readVarintAsInt(), reader.readVarintAsInt()),
+                        reader.readList(_ -> Table.readFrom(reader, version)),
+                        reader.readList(Part::readFrom),
+                        reader.readList(_ -> Log.readFrom(reader, version)),
+                        reader.readBytes())
+                .readIndexes(reader);
+    }
+
+    /** The logs' indexes follow the metadata, if there are any. */
+    private CheckpointManifest readIndexes(ByteReader reader) {
+        List<Log> indexedLogs = reader.hasRemaining()
+                ? logs.stream()
+                        .map(log -> log.withIndexes(StoredIndexes.readFrom(reader)))
+                        .toList()
+                : logs;
+        return new CheckpointManifest(timestamp, range, tables, rowParts, indexedLogs, metadata);
     }
 }

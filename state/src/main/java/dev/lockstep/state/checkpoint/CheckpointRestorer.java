@@ -219,6 +219,7 @@ public final class CheckpointRestorer {
                 }
             }
         }
+        log.getIndexes().addStoredIndexes(source.indexes());
     }
 
     private void addPart(Part part, Consumer<ByteReader> loader) {

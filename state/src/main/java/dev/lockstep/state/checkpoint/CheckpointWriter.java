@@ -105,7 +105,7 @@ public final class CheckpointWriter implements AutoCloseable {
         for (LogCapture log : capture.logs()) {
             // A log in memory holds no lease, so the parts of a checkpoint before the base may be gone.
             List<ChunkRun> runs = base != null || log.log().isOffloaded() ? log.runs() : List.of();
-            logWriters.add(new LogWriter(log, runs, capture.timestamp(), buffer));
+            logWriters.add(new LogWriter(log, runs, capture.timestamp(), !isRetry, buffer));
             laterWriters.add(logWriters.getLast()::writeSlice);
         }
         if (isComplete()) {

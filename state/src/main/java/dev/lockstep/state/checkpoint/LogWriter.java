@@ -1,11 +1,14 @@
 package dev.lockstep.state.checkpoint;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import dev.lockstep.state.StateCapture.LogCapture;
 import dev.lockstep.state.checkpoint.CheckpointManifest.ChunkRun;
 import dev.lockstep.state.chunk.Chunk;
 import dev.lockstep.state.chunk.ChunkEncoder;
 import dev.lockstep.state.chunk.ChunkPart;
+import dev.lockstep.state.chunk.IndexWriter;
 import dev.lockstep.state.run.BlockIndexWriter;
 import dev.lockstep.state.run.RunPart;
 import java.util.ArrayDeque;
@@ -37,6 +40,8 @@ final class LogWriter {
     private final Deque<ChunkRun> upcomingKeptRuns;
     private final BlockIndexWriter index;
     private final Map<Integer, ChunkRun> newRunsByPartIndex = new HashMap<>();
+    private final IndexWriter indexWriter;
+    private boolean hasAllRuns;
     private long blockStart;
     private long runStart;
     private long runMinSortKey;
@@ -46,7 +51,8 @@ final class LogWriter {
     private int summaryIndex;
 
     /** @param baseRuns the stored runs that the checkpoint may refer to */
-    LogWriter(LogCapture capture, List<ChunkRun> baseRuns, long timestamp, PartBuffer buffer) {
+    LogWriter(LogCapture capture, List<ChunkRun> baseRuns, long timestamp, boolean writesIndexes, PartBuffer buffer) {
+        this.indexWriter = new IndexWriter(capture.log(), timestamp, writesIndexes, buffer);
         this.capture = capture;
         this.timestamp = timestamp;
         this.buffer = buffer;
@@ -62,6 +68,18 @@ final class LogWriter {
 
     /** Writes up to one part. */
     SliceResult writeSlice() {
+        if (!hasAllRuns) {
+            SliceResult result = writeChunks();
+            if (result != SliceResult.COMPLETE) {
+                return result;
+            }
+            hasAllRuns = true;
+            indexWriter.beginWriting(ImmutableList.copyOf(Iterables.concat(keptRuns, newRunsByPartIndex.values())));
+        }
+        return indexWriter.writeSlice();
+    }
+
+    private SliceResult writeChunks() {
         for (int costBytes = 0;
                 costBytes < SLICE_BYTES && sequence < capture.sequenceLimit();
                 costBytes += CHUNK_COST_BYTES) {
@@ -109,7 +127,12 @@ final class LogWriter {
         newRunsByPartIndex.forEach(
                 (partIndex, run) -> runs.add(run.withPart(buffer.describePart(partIndex, locators))));
         runs.sort(Comparator.comparingLong(ChunkRun::fromSequence));
-        return new CheckpointManifest.Log(capture.log().getName(), capture.sequenceLimit(), capture.rowCount(), runs);
+        return new CheckpointManifest.Log(
+                capture.log().getName(),
+                capture.sequenceLimit(),
+                capture.rowCount(),
+                runs,
+                indexWriter.describeIndexes(locators));
     }
 
     /** Writes the next chunk unless it is empty, and returns its size. */

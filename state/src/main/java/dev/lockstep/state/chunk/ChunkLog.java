@@ -2,12 +2,14 @@ package dev.lockstep.state.chunk;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.SortedMultiset;
 import com.google.common.collect.TreeMultiset;
 import dev.lockstep.core.WordArray;
 import dev.lockstep.state.checkpoint.CheckpointManifest;
 import dev.lockstep.state.checkpoint.CheckpointManifest.ChunkRun;
 import dev.lockstep.state.memory.Allocator;
+import dev.lockstep.state.run.BlockIndexCache;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,6 +19,7 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -33,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A large log is offloaded: it keeps in memory only the chunks that have changed since its last complete checkpoint, or that
  * have earlier versions. A chunk that is neither in memory nor replaced since that checkpoint is read from its runs.
  */
-public final class ChunkLog {
+public final class ChunkLog implements ChunkScan {
     /** The leased timestamp of state that reads no checkpoint. */
     public static final long NO_LEASE = Long.MAX_VALUE;
 
@@ -50,6 +53,7 @@ public final class ChunkLog {
     private final ChunkVersions versions;
     private final ChunkPartCache parts;
     private final ChunkRuns runs;
+    private final ChunkIndexes indexes;
     private final Queue<Replacement> replacements = new ArrayDeque<>();
 
     /** The sequence numbers of {@link #replacements}. */
@@ -79,10 +83,12 @@ public final class ChunkLog {
 
     private record StoredVersion(ChunkRun run, long checkpointTimestamp) {}
 
-    public ChunkLog(Allocator allocator, WordArray addressWords, ChunkPartCache parts, String name, long timestamp) {
+    public ChunkLog(
+            Allocator allocator, Supplier<WordArray> arrayFactory, ChunkPartCache parts, String name, long timestamp) {
         this.stepTimestamp = timestamp;
         this.name = name;
-        this.addresses = new ChunkAddresses(addressWords);
+        this.addresses = new ChunkAddresses(arrayFactory.get());
+        this.indexes = new ChunkIndexes(this, arrayFactory);
         this.versions = new ChunkVersions(allocator);
         this.parts = parts;
         this.runs = new ChunkRuns(parts);
@@ -90,6 +96,10 @@ public final class ChunkLog {
 
     public String getName() {
         return name;
+    }
+
+    public ChunkIndexes getIndexes() {
+        return indexes;
     }
 
     public void setEncoderFactory(Supplier<ChunkEncoder> factory) {
@@ -200,7 +210,7 @@ public final class ChunkLog {
         }
     }
 
-    /** Returns the chunk as of a readable or pinned timestamp, and blocks while it is read. The caller must not modify its bytes. */
+    @Override
     public Chunk read(long sequence, long timestamp) {
         if (sequence >= getSequenceLimitAt(timestamp)) {
             return Chunk.EMPTY;
@@ -213,13 +223,44 @@ public final class ChunkLog {
         return run == null ? Chunk.EMPTY : parts.readChunk(run, sequence);
     }
 
-    /** Starts reading a chunk if it is offloaded, and returns whether {@link #read} would not block. */
+    @Override
     public boolean prefetchChunk(long sequence, long timestamp) {
-        if (!isOffloaded || versions.findVersion(addresses.getAddress(sequence), timestamp) != 0) {
-            return true;
-        }
-        ChunkRun run = findOldestRun(sequence);
+        ChunkRun run = findOffloadedRun(sequence, timestamp);
         return run == null || prefetchRun(run);
+    }
+
+    /** Returns the run from which {@link #read} takes a chunk, if any. */
+    @Nullable
+    ChunkRun findOffloadedRun(long sequence, long timestamp) {
+        return !isOffloaded || versions.findVersion(addresses.getAddress(sequence), timestamp) != 0
+                ? null
+                : findOldestRun(sequence);
+    }
+
+    /** Visits the chunks that have rows at {@code timestamp}, and may differ there from their newest version or their run. */
+    void visitChangedChunks(long timestamp, LongConsumer visitor) {
+        for (long sequence : Iterables.concat(listChangedSequences())) {
+            long address = versions.findVersion(addresses.getAddress(sequence), timestamp);
+            if (address == 0 ? storedVersions.containsKey(sequence) : versions.getRowCount(address) > 0) {
+                visitor.accept(sequence);
+            }
+        }
+    }
+
+    private List<NavigableSet<Long>> listChangedSequences() {
+        return List.of(versionedSequences.elementSet(), replacedBeforeMark, replacedSinceMark);
+    }
+
+    long getRunSequenceLimit() {
+        return runSequenceLimit;
+    }
+
+    long getMinOffloadBytes() {
+        return parts.getMinOffloadBytes();
+    }
+
+    BlockIndexCache getBlockIndexes() {
+        return parts.getBlockIndexes();
     }
 
     /** Returns the chunks of one of the log's runs, and blocks while they are read. */
@@ -236,18 +277,23 @@ public final class ChunkLog {
      * Advances a scan: returns the first sequence number from {@code sequence} on whose chunk, at any readable timestamp, may have rows
      * outside all runs that fail {@code mayMatch}. It reads ahead from there. Replicas may skip different chunks.
      */
+    @Override
     public long seekChunk(long sequence, Predicate<ColumnBounds> mayMatch) {
+        long next = skipChunks(sequence, mayMatch);
+        readAhead(next, mayMatch);
+        return next;
+    }
+
+    /** Like {@link #seekChunk}, without reading ahead. */
+    long skipChunks(long sequence, Predicate<ColumnBounds> mayMatch) {
         if (sequence >= runSequenceLimit) {
             return sequence;
         }
         long limit = runSequenceLimit;
-        for (NavigableSet<Long> changed :
-                List.of(versionedSequences.elementSet(), replacedBeforeMark, replacedSinceMark)) {
+        for (NavigableSet<Long> changed : listChangedSequences()) {
             limit = Math.min(limit, Objects.requireNonNullElse(changed.ceiling(sequence), limit));
         }
-        long next = runs.skipRuns(sequence, limit, mayMatch);
-        readAhead(next, mayMatch);
-        return next;
+        return runs.skipRuns(sequence, limit, mayMatch);
     }
 
     /** Starts reading the offloaded runs from that of {@code sequence} on, for as long as they satisfy {@code mayMatch}. */
@@ -320,6 +366,7 @@ public final class ChunkLog {
         runTimestamp = checkpointTimestamp;
         runSequenceLimit = entry.sequenceLimit();
         isOffloaded |= runs.isLarge();
+        indexes.setStoredIndexes(entry.indexes());
         if (isOffloaded) {
             addresses.listSparseSequences().forEach((long sequence) -> evictChunk(sequence));
         }
@@ -347,6 +394,7 @@ public final class ChunkLog {
     }
 
     public void free() {
+        indexes.retainColumns(Set.of());
         addresses.free();
         freeChunks();
     }

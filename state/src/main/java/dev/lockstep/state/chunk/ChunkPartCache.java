@@ -7,7 +7,6 @@ import dev.lockstep.state.checkpoint.CheckpointManifest.ChunkRun;
 import dev.lockstep.state.checkpoint.CheckpointManifest.Part;
 import dev.lockstep.state.checkpoint.PartSource;
 import dev.lockstep.state.run.BlockIndexCache;
-import dev.lockstep.state.run.RunPart;
 import java.nio.ByteBuffer;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -67,6 +66,10 @@ public final class ChunkPartCache {
         }
     }
 
+    BlockIndexCache getBlockIndexes() {
+        return indexes;
+    }
+
     long getMinOffloadBytes() {
         return source.getMinOffloadBytes();
     }
@@ -74,23 +77,14 @@ public final class ChunkPartCache {
     /** Returns a chunk of {@code run}, and blocks until it has arrived. */
     Chunk readChunk(ChunkRun run, long sequence) {
         long offset = sequence - run.fromSequence();
-        if (entries.containsKey(run.part().getKey())
-                || run.indexOffset() == run.part().sizeBytes()) {
+        if (entries.containsKey(run.part().getKey()) || !run.hasBlocks()) {
             return getChunks(run).getChunks().getOrDefault(offset, Chunk.EMPTY);
         }
         if (lastBlock == null
                 || !lastBlock.part.equals(run.part())
                 || offset < lastBlock.fromOffset
                 || offset >= lastBlock.toOffset) {
-            BlockIndexCache.Block block = indexes.readBlock(
-                    new RunPart(
-                            0,
-                            run.toSequence() - run.fromSequence() - 1,
-                            0,
-                            run.indexOffset(),
-                            run.indexChecksum(),
-                            run.part()),
-                    offset);
+            BlockIndexCache.Block block = indexes.readBlock(run.toRunPart(), offset);
             lastBlock = new DecodedBlock(
                     run.part(), block.fromPosition(), block.toPosition(), new ChunkPart(new ByteReader(block.bytes())));
         }

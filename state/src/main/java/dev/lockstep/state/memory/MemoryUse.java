@@ -8,5 +8,7 @@ public enum MemoryUse {
     /** The encoded rows of keyless tables, and the old rows of append-only join state. */
     CHUNKS,
     /** The input of a large timestamp, and rows that wait for a checkpoint. */
-    BUFFERS
+    BUFFERS,
+    /** The entries of the secondary indexes of keyed tables and views. */
+    INDEXES
 }

@@ -47,7 +47,8 @@ final class BlockIndex {
 
     /** Returns the last block that starts at or before {@code position}, or 0. Positions are about evenly spaced, so interpolation nearly finds it. */
     int findBlock(long position, RunPart part) {
-        double fraction = (double) (position - part.firstPosition()) / (part.lastPosition() + 1 - part.firstPosition());
+        double fraction =
+                ((double) position - part.firstPosition()) / (part.lastPosition() + 1.0 - part.firstPosition());
         int block = Math.clamp((long) (fraction * getBlockCount()), 0, getBlockCount() - 1);
         while (block > 0 && getFirstPosition(block) > position) {
             block--;

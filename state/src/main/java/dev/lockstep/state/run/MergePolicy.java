@@ -1,5 +1,6 @@
 package dev.lockstep.state.run;
 
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -8,7 +9,7 @@ import java.util.List;
  * Decides which runs to merge. Tiering keeps the writes low, because a delta table is rarely read: a row is written again only
  * when its table has grown about {@link #FAN_IN} times.
  */
-final class MergePolicy {
+public final class MergePolicy {
     private static final int FAN_IN = 7;
 
     /** All runs are merged once one row in this many is a retraction, which leaves a third of the rows. */
@@ -24,7 +25,8 @@ final class MergePolicy {
         long rowCount = runs.listRuns().stream().mapToLong(Run::getRowCount).sum();
         boolean isMajor = retractionCount * RETRACTION_DIVISOR > rowCount
                 && runs.merges().stream().noneMatch(RunSet.Merge::isMajor);
-        int inputCount = isMajor ? idleRuns.size() : countTierRuns(idleRuns, minRowCount);
+        int inputCount =
+                isMajor ? idleRuns.size() : countTierRuns(Lists.transform(idleRuns, Run::getRowCount), minRowCount);
         if (inputCount < 2) {
             return runs;
         }
@@ -34,11 +36,11 @@ final class MergePolicy {
     }
 
     /** Returns the length of the longest prefix that has {@link #FAN_IN} times the rows of its last run, or 0. */
-    private static int countTierRuns(List<Run> sortedRuns, long minRowCount) {
+    public static int countTierRuns(List<Long> sortedRowCounts, long minRowCount) {
         int count = 0;
         long totalRowCount = 0;
-        for (int index = 0; index < sortedRuns.size(); index++) {
-            long rowCount = Math.max(minRowCount, sortedRuns.get(index).getRowCount());
+        for (int index = 0; index < sortedRowCounts.size(); index++) {
+            long rowCount = Math.max(minRowCount, sortedRowCounts.get(index));
             totalRowCount += rowCount;
             count = totalRowCount >= FAN_IN * rowCount ? index + 1 : count;
         }

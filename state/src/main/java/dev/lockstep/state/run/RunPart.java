@@ -11,7 +11,7 @@ import dev.lockstep.state.checkpoint.CheckpointManifest.Part;
  */
 public record RunPart(
         long firstPosition, long lastPosition, int rowCount, int indexOffset, int indexChecksum, Part part) {
-    RunPart withPart(Part newPart) {
+    public RunPart withPart(Part newPart) {
         return new RunPart(firstPosition, lastPosition, rowCount, indexOffset, indexChecksum, newPart);
     }
 
@@ -20,12 +20,12 @@ public record RunPart(
                 firstPosition, lastPosition, (int) Math.ceil(share * rowCount), indexOffset, indexChecksum, part);
     }
 
-    void writeTo(ByteWriter writer) {
+    public void writeTo(ByteWriter writer) {
         writer.writeLong(firstPosition).writeLong(lastPosition).writeVarint(rowCount);
         part.writeTo(writer.writeVarint(indexOffset).writeInt(indexChecksum));
     }
 
-    static RunPart readFrom(ByteReader reader) {
+    public static RunPart readFrom(ByteReader reader) {
         return new RunPart(
                 reader.readLong(),
                 reader.readLong(),

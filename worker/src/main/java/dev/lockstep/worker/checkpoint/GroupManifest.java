@@ -111,8 +111,8 @@ public record GroupManifest(
                     .mapToLong(CheckpointManifest.Table::liveBytes)
                     .sum();
             liveBytes += shard.logs().stream()
-                    .flatMap(log -> log.runs().stream())
-                    .mapToLong(run -> run.part().sizeBytes())
+                    .flatMap(CheckpointManifest.Log::streamParts)
+                    .mapToLong(CheckpointManifest.Part::sizeBytes)
                     .sum();
         }
         return liveBytes;

@@ -305,6 +305,22 @@ public final class WorkerClient {
                 .toList()));
     }
 
+    /** Returns the statistics of the shards of every replica that answers. */
+    public CompletableFuture<List<ShardStatistics>> getReplicaStatistics() {
+        return callWithRetries(layout -> Futures.collectAll(IntStream.range(0, layout.getGroupCount())
+                        .boxed()
+                        .flatMap(group -> layout.getReplicas(group).stream()
+                                .map(replica -> caller.call(
+                                                List.of(replica),
+                                                GroupStatistics.TYPE,
+                                                new GroupStatistics.Request(layout.generation(), group),
+                                                SCAN_HEDGE_DELAY)
+                                        .thenApply(GroupStatistics::shards)
+                                        .exceptionally(_ -> List.of())))
+                        .toList())
+                .thenApply(replicas -> replicas.stream().flatMap(List::stream).toList()));
+    }
+
     /** Returns the statistics of every shard, from one replica each. */
     public CompletableFuture<List<ShardStatistics>> getStatistics() {
         return callWithRetries(layout -> Futures.collectAll(IntStream.range(0, layout.getGroupCount())

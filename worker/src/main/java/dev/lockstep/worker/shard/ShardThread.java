@@ -69,6 +69,7 @@ public final class ShardThread {
 
     private @Nullable Runnable blockedStage;
     private boolean isInStep;
+    private boolean isBuildingIndexes;
 
     private long stepStartNanos;
     private long readDeadlineNanos;
@@ -257,6 +258,9 @@ public final class ShardThread {
         long nowNanos = environment.getClock().getNanos();
         readDeadlineNanos = nowNanos + Math.max(MIN_READ_NANOS, (nowNanos - stepStartNanos) / READ_SHARE_DIVISOR);
         isInStep = false;
+        if (!isBuildingIndexes && getShard().isBuildingIndexes()) {
+            queueIndexSlice();
+        }
         shardLeasedTimestamp = getShard().getLeasedTimestamp();
         ShardControl control = getShard().getControl();
         return new FinishedStep(
@@ -266,6 +270,20 @@ public final class ShardThread {
                 control.getSemantics(),
                 control.getLoggedFailureId(),
                 control.proposeControl());
+    }
+
+    /** Slices take turns with the reads. After one that has to wait, the next step queues another. */
+    private void queueIndexSlice() {
+        isBuildingIndexes = true;
+        execute(() -> {
+            otherReads.add(() -> {
+                isBuildingIndexes = false;
+                if (getShard().buildIndexSlice()) {
+                    queueIndexSlice();
+                }
+            });
+            runQueuedTasks();
+        });
     }
 
     private void retryBlockedStage() {
