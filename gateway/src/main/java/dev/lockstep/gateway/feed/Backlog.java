@@ -1,5 +1,10 @@
 package dev.lockstep.gateway.feed;
 
+import static java.util.Objects.requireNonNull;
+import java.util.Map;
+import java.util.LinkedHashMap;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Iterables;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -21,12 +26,23 @@ final class Backlog {
         void startGroup(List<Subscriber> group, Executor executor, Runnable finishHandler);
     }
 
+    /** Subscribers that may share a group. They gather without regard to the arrivals in other partitions. */
+    private static final class Partition {
+        final List<Subscriber> waiting = new ArrayList<>();
+        final long firstArrivalMillis;
+        long lastArrivalMillis;
+
+        Partition(long firstArrivalMillis) {
+            this.firstArrivalMillis = firstArrivalMillis;
+        }
+    }
+
     private final FeedContext context;
     private final long quietMillis;
     private final Deque<Executor> freeExecutors = new ArrayDeque<>();
-    private final List<Subscriber> waiting = new ArrayList<>();
-    private long firstArrivalMillis;
-    private long lastArrivalMillis;
+
+    /** The partitions with subscribers, in the order of their turns. */
+    private final Map<Integer, Partition> partitions = new LinkedHashMap<>();
 
     /** Collects subscribers until none has arrived for quietMillis. */
     Backlog(FeedContext context, long quietMillis, String threadName, int threadCount) {
@@ -38,33 +54,42 @@ final class Backlog {
     }
 
     void addSubscriber(Subscriber subscriber) {
-        lastArrivalMillis = context.getMonotonicMillis();
-        firstArrivalMillis = waiting.isEmpty() ? lastArrivalMillis : firstArrivalMillis;
-        waiting.add(subscriber);
+        long nowMillis = context.getMonotonicMillis();
+        Partition partition = partitions.computeIfAbsent(getPartition(subscriber), _ -> new Partition(nowMillis));
+        partition.lastArrivalMillis = nowMillis;
+        partition.waiting.add(subscriber);
     }
 
-    /** Starts the groups that are due. Call it regularly. */
+    /** Starts the groups that are due. The partitions take turns. Call it regularly. */
     void startGroups(long livePosition, GroupStarter starter) {
-        long nowMillis = context.getMonotonicMillis();
-        boolean isGathered =
-                nowMillis - lastArrivalMillis >= quietMillis || nowMillis - firstArrivalMillis >= MAX_GATHER_MILLIS;
-        while (isGathered && !waiting.isEmpty() && !freeExecutors.isEmpty()) {
+        while (!freeExecutors.isEmpty() && !partitions.isEmpty()) {
+            Integer index = Iterables.getFirst(Maps.filterValues(partitions, this::isGathered).keySet(), null);
+            if (index == null) {
+                return;
+            }
+            Partition partition = requireNonNull(partitions.remove(index));
+            List<Subscriber> group = takeGroup(partition.waiting, livePosition);
+            if (!partition.waiting.isEmpty()) {
+                partitions.put(index, partition);
+            }
             Executor executor = freeExecutors.remove();
-            starter.startGroup(takeGroup(livePosition), executor, () -> freeExecutors.add(executor));
+            starter.startGroup(group, executor, () -> freeExecutors.add(executor));
         }
     }
 
-    /** Takes the longest-waiting subscriber, and those of its partition that are within a factor of two of its lag. */
-    private List<Subscriber> takeGroup(long livePosition) {
-        Subscriber first = waiting.getFirst();
-        long firstLagMillis = getLagMillis(first, livePosition);
+    private boolean isGathered(Partition partition) {
+        long nowMillis = context.getMonotonicMillis();
+        return nowMillis - partition.lastArrivalMillis >= quietMillis
+                || nowMillis - partition.firstArrivalMillis >= MAX_GATHER_MILLIS;
+    }
+
+    /** Takes the longest-waiting subscriber, and those that are within a factor of two of its lag. */
+    private static List<Subscriber> takeGroup(List<Subscriber> waiting, long livePosition) {
+        long firstLagMillis = getLagMillis(waiting.getFirst(), livePosition);
         List<Subscriber> group = new ArrayList<>();
         waiting.removeIf(subscriber -> {
             long lagMillis = getLagMillis(subscriber, livePosition);
-            return getPartition(subscriber) == getPartition(first)
-                    && lagMillis <= 2 * firstLagMillis
-                    && 2 * lagMillis >= firstLagMillis
-                    && group.add(subscriber);
+            return lagMillis <= 2 * firstLagMillis && 2 * lagMillis >= firstLagMillis && group.add(subscriber);
         });
         return group;
     }
