@@ -1,14 +1,15 @@
 package dev.lockstep.gateway.feed;
 
 import static java.util.Objects.requireNonNull;
-import java.util.Map;
-import java.util.LinkedHashMap;
-import com.google.common.collect.Maps;
+
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executor;
 
 /**
@@ -63,7 +64,8 @@ final class Backlog {
     /** Starts the groups that are due. The partitions take turns. Call it regularly. */
     void startGroups(long livePosition, GroupStarter starter) {
         while (!freeExecutors.isEmpty() && !partitions.isEmpty()) {
-            Integer index = Iterables.getFirst(Maps.filterValues(partitions, this::isGathered).keySet(), null);
+            Integer index = Iterables.getFirst(
+                    Maps.filterValues(partitions, this::isGathered).keySet(), null);
             if (index == null) {
                 return;
             }

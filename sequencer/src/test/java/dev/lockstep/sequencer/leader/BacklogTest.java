@@ -25,6 +25,18 @@ class BacklogTest {
     }
 
     @Test
+    void reportsALongReplayUntilTheNextCheckpoint() {
+        backlog.advanceCheckpointInterval(7 * TIMESTAMP_BYTES, false);
+        assertThat(backlog.hasLongReplay()).isFalse();
+
+        backlog.advanceCheckpointInterval(TIMESTAMP_BYTES, false);
+        assertThat(backlog.hasLongReplay()).isTrue();
+
+        backlog.advanceCheckpointInterval(TIMESTAMP_BYTES, true);
+        assertThat(backlog.hasLongReplay()).isFalse();
+    }
+
+    @Test
     void leavesMostOfASmallDiskFree() {
         backlog.recordOutage(100 * TIMESTAMP_BYTES);
         fillBacklog(TIMESTAMP_BYTES);
