@@ -113,3 +113,5 @@ per timestamp on a busy Xeon, in thousands of transactions/s:
 | 8 | 251, 241, 248 | 651, 610, 649 | 636, 507, 596 |
 
 So the prefault explains about a tenth, and the other machine and build the rest. It is deleted, with the surplus pages and the `mremap` call that only it used.
+
+[small-step-cost.md](small-step-cost.md) has a later comparison at scale 0.25.
