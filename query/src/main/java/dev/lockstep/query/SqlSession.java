@@ -470,7 +470,7 @@ public final class SqlSession {
         }
         return switch (statement) {
             case Select select -> runSelect(select, settings.getReadOptions(seenTimestamp));
-            case Statement.Insert insert -> new Write(createTranslator().addInsert(insert));
+            case Statement.Insert insert -> new Write(insertRows(insert));
             case Statement.InsertSelect insert ->
                 new Write(insertResult(insert.table(), insert.query(), insert.onConflict()));
             case Statement.CreateTableAs create -> createTableAs(create, parsed.text());
@@ -529,7 +529,23 @@ public final class SqlSession {
     private PendingStatement insertResult(
             CatalogTable table, Select query, Statement.@Nullable ConflictAction onConflict) {
         WriteTranslator translator = createTranslator();
-        return translator.addInsert(table.definition(), openWriteSource(query), onConflict);
+        boolean overwritesCopiedRows = overwritesCopiedRows(table, onConflict);
+        PendingStatement statement = translator.addInsert(table.definition(), openWriteSource(query), onConflict);
+        return overwritesCopiedRows ? openTransaction().requireCopiedRows(table, statement) : statement;
+    }
+
+    private PendingStatement insertRows(Statement.Insert insert) {
+        PendingStatement statement = createTranslator().addInsert(insert);
+        return overwritesCopiedRows(insert.table(), insert.onConflict())
+                ? openTransaction().requireCopiedRows(insert.table(), statement)
+                : statement;
+    }
+
+    /** Returns whether {@code onConflict} can overwrite values of {@code table} that an earlier statement has copied. */
+    private boolean overwritesCopiedRows(CatalogTable table, Statement.@Nullable ConflictAction onConflict) {
+        return onConflict != null
+                && !WriteTranslator.hasOnlyIncrements(onConflict.assignments())
+                && openTransaction().isCopied(table);
     }
 
     private RowCursor openWriteSource(Select query) {
@@ -542,7 +558,7 @@ public final class SqlSession {
 
     private PendingStatement updateRows(Statement.Update update) {
         PendingStatement statement = createTranslator().addUpdate(update);
-        return WriteTranslator.hasOnlyIncrements(update)
+        return WriteTranslator.hasOnlyIncrements(update.assignments())
                 ? statement
                 : openTransaction().requireCopiedRows(update.table(), statement);
     }

@@ -37,8 +37,18 @@ final class CopyConflictTest {
                 .toList();
     }
 
+    static List<Arguments> listUpserts() {
+        return Lists.transform(
+                List.of("VALUES (1, 0), (2, 0), (3, 0)", "SELECT id, 0 FROM generate_series(1, 3) AS ids (id)"),
+                rows -> Arguments.of(
+                        "PRIMARY KEY",
+                        "INSERT INTO archive SELECT * FROM events",
+                        "INSERT INTO events %s ON CONFLICT (id) DO UPDATE SET amount = excluded.amount"
+                                .formatted(rows)));
+    }
+
     @ParameterizedTest
-    @MethodSource("listRemovals")
+    @MethodSource({"listRemovals", "listUpserts"})
     void conflictsWithWritesThatTheCopyLacks(String key, String copy, String removal) {
         createTables(key);
         for (String write : List.of(

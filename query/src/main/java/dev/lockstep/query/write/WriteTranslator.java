@@ -134,9 +134,9 @@ public record WriteTranslator(PendingWrites writes, LongSupplier nowTimestamp) {
         writes.endStatement();
     }
 
-    /** Returns whether {@code update} only adds constants to columns, and so overwrites no value. */
-    public static boolean hasOnlyIncrements(Statement.Update update) {
-        return update.assignments().stream().allMatch(assignment -> Increments.findAddend(assignment) != null);
+    /** Returns whether {@code assignments} only add constants to columns, and so overwrite no value. */
+    public static boolean hasOnlyIncrements(List<Statement.Assignment> assignments) {
+        return assignments.stream().allMatch(assignment -> Increments.findAddend(assignment) != null);
     }
 
     /** Evaluates an expression that has no column references, and throws its runtime error. */
