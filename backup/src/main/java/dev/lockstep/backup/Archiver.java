@@ -105,7 +105,7 @@ final class Archiver {
         if (lastBase == null || cluster.getMonotonicMillis() < nextBaseCheckMillis) {
             return;
         }
-        if (archive.getBases().findHeadNumber() < 0 && archive.getBases().findLastNumber() < 0) {
+        if (!archive.getBases().hasRecentObject()) {
             throw LockstepException.format(
                     ErrorCode.DATA_CORRUPTED,
                     "%s has lost all its bases; mount it again, or empty it and restart the log nodes",

@@ -66,6 +66,11 @@ public final class ObjectSeries<T> {
         return isCreated;
     }
 
+    /** Returns whether any object from the head's number on exists. A head that was written after the series' loss does not count. */
+    public boolean hasRecentObject() {
+        return !listNumbers(findHeadNumber(), NUMBER_LIMIT).isEmpty();
+    }
+
     /** Returns -1 if the series is empty. */
     public long findLastNumber() {
         long headNumber = findHeadNumber();
