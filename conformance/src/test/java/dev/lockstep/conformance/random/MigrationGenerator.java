@@ -51,7 +51,7 @@ final class MigrationGenerator {
         return generateWrite(pickRelation("t"));
     }
 
-    private String generateWrite(String table) {
+    String generateWrite(String table) {
         String template = choices.pickText(
                 "INSERT INTO %1$s (id, %2$s) VALUES (%3$d, %4$s)",
                 "INSERT INTO %1$s (id, %2$s) VALUES (%3$d, %4$s), (%3$d + 1, DEFAULT) ON CONFLICT DO NOTHING",

@@ -3,15 +3,21 @@ package dev.lockstep.conformance.random;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ascii;
+import com.google.common.base.Splitter;
 import com.google.common.base.Throwables;
 import dev.lockstep.conformance.database.LockstepDatabase;
 import dev.lockstep.conformance.database.QueryResult;
 import dev.lockstep.conformance.database.ViewComparison;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.catalog.CatalogRelation;
+import dev.lockstep.plan.catalog.CatalogTable;
+import dev.lockstep.plan.catalog.Dependencies;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
@@ -22,17 +28,21 @@ import org.junit.jupiter.api.Test;
  * replacement is prepared, other writes commit and the engine is restored with another shard count. The full run is {@code -Dlockstep.seedCount=1000}.
  */
 class RandomMigrationTest {
-    private static final int SEED_COUNT = Integer.getInteger("lockstep.seedCount", 8);
+    private static final int SEED_COUNT = Integer.getInteger("lockstep.seedCount", 12);
     private static final long FIRST_SEED = Long.getLong("lockstep.random.seed", 1);
     private static final int TRANSACTION_COUNT = 80;
 
     /** What Lockstep refuses by design. PostgreSQL accepts a cycle of views, and fails their queries. */
-    private static final Pattern REFUSAL = Pattern.compile(
-            "would read itself|that this transaction has written|own uncommitted changes|change index=.*not-null");
+    private static final Pattern REFUSAL = Pattern.compile("would read itself");
 
-    private static final Pattern COPY = Pattern.compile("(INSERT INTO|CREATE TABLE).* SELECT ");
+    /** What Lockstep refuses only because of another statement of the transaction. Each statement alone must then agree with PostgreSQL. */
+    private static final Pattern COMBINATION_REFUSAL =
+            Pattern.compile("that this transaction has written|own uncommitted changes|change index=.*not-null");
+
+    private static final Pattern COPY = Pattern.compile("((?:INSERT INTO|CREATE TABLE).* SELECT .* FROM )([tvm]\\d)");
 
     private final AtomicInteger committedCount = new AtomicInteger();
+    private final AtomicInteger copyWriteCount = new AtomicInteger();
     private final AtomicInteger concurrentWriteCount = new AtomicInteger();
 
     @Test
@@ -44,6 +54,7 @@ class RandomMigrationTest {
                 .isEmpty();
         assertThat(committedCount).hasValueGreaterThan(SEED_COUNT * TRANSACTION_COUNT / 3);
         assertThat(concurrentWriteCount).hasValueGreaterThan(SEED_COUNT);
+        assertThat(copyWriteCount).hasPositiveValue();
     }
 
     /** Returns the first mismatch, whose statements are then in {@code target/migration-SEED.sql}. */
@@ -85,8 +96,7 @@ class RandomMigrationTest {
                     INSERT INTO t1 SELECT n, nullif(n % 5, 0), n FROM generate_series(1, 20) n""");
             for (int index = 0; index < TRANSACTION_COUNT; index++) {
                 String migration = generator.generateMigration();
-                // A copy reads the rows from before a concurrent write, which PostgreSQL runs first.
-                lockstep.runDuringBackfill(COPY.matcher(migration).find() ? 0 : 3, this::disturbPreparation);
+                lockstep.runDuringBackfill(3, () -> disturbPreparation(migration));
                 runTransaction(migration);
                 lockstep.cancelBackfillActions();
                 runTransaction(generator.generateWrite());
@@ -95,12 +105,37 @@ class RandomMigrationTest {
         }
 
         /** PostgreSQL has not run the migration yet, so the comparison checks that the old definitions serve. */
-        private void disturbPreparation() {
+        private void disturbPreparation(String migration) {
             if (lockstep.getCatalog().findPreparedPlan() != null) {
-                runTransaction(generator.generateWrite());
-                concurrentWriteCount.incrementAndGet();
+                List<String> tables = listUncopiedTables(migration);
+                if (!tables.isEmpty()) {
+                    runTransaction(generator.generateWrite(choices.pickElement(tables)));
+                    concurrentWriteCount.incrementAndGet();
+                    copyWriteCount.addAndGet(COPY.matcher(migration).find() ? 1 : 0);
+                }
                 restoreSometimes(30);
             }
+        }
+
+        /** A copy reads its source from before a concurrent write, which PostgreSQL runs first. A renamed relation, or an input of a replaced plain view, may be that source. */
+        private List<String> listUncopiedTables(String migration) {
+            Catalog catalog = lockstep.getCatalog();
+            List<String> sourceNames =
+                    COPY.matcher(migration).results().map(copy -> copy.group(2)).toList();
+            Set<Integer> copiedIds = Dependencies.findInputs(
+                    catalog,
+                    catalog.getRelations().stream()
+                            .filter(relation -> sourceNames.contains(relation.name())
+                                    || (!sourceNames.isEmpty()
+                                            && (migration.contains(relation.name() + " RENAME TO")
+                                                    || (migration.contains("REPLACE VIEW")
+                                                            && migration.contains(relation.name())))))
+                            .map(CatalogRelation::id)
+                            .toList());
+            return catalog.getTables().stream()
+                    .filter(table -> !copiedIds.contains(table.id()))
+                    .map(CatalogTable::name)
+                    .toList();
         }
 
         private void restoreSometimes(int percent) {
@@ -116,6 +151,11 @@ class RandomMigrationTest {
             QueryResult actual = runWithRetries(script);
             if (actual instanceof QueryResult.Failed failed) {
                 transcript.add("-- " + failed);
+                if (script.contains(";\n")
+                        && COMBINATION_REFUSAL.matcher(failed.message()).find()) {
+                    Splitter.on(";\n").split(script).forEach(this::runTransaction);
+                    return;
+                }
             } else {
                 committedCount.incrementAndGet();
             }
