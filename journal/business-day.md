@@ -14,3 +14,6 @@ The visible p50 was 189 ms, the p99 4,227 ms, and the longest stall 4.8 s. Until
 | Cache, MB | 2,092 | 3,312 | 4,624 | 6,006 | 6,577 | 6,848 | 7,270 |
 
 Afterwards, `count(*)` and `sum(amount)` over all postings had not answered after 70 s.
+
+**The second question.** Where does an aged worker spend its steps, and why was even the young cluster slower than that of [three zones](three-zones.md)? One machine cannot hold this age at scale 1.
+The reference cluster is profiled young, and again after 48 minutes of generated history.
