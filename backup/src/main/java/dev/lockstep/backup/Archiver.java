@@ -67,7 +67,7 @@ final class Archiver {
         boolean isCaughtUp = log.appendRecords();
         LogSegment segment = log.getLastSegment();
         lastSegment = segment;
-        if (segment != null && baseTask.isDone() && isBaseDue(segment, state.uptimeMillis())) {
+        if (segment != null && baseTask.isDone() && isBaseDue(segment, state)) {
             baseTask = CompletableFuture.runAsync(
                     () -> writeBase(segment, state.history().incarnationId()), baseExecutor);
         }
@@ -118,13 +118,14 @@ final class Archiver {
         return base.timestamp() >= segment.lastGap().endTimestamp();
     }
 
-    private boolean isBaseDue(LogSegment segment, long uptimeMillis) {
+    private boolean isBaseDue(LogSegment segment, ArchiveProtocol.ClusterState state) {
         Base base = lastBase;
         return cluster.getMonotonicMillis() >= nextBaseMillis
                 && (base == null
                         || baseError != null
                         || !isRestorable(segment, base)
-                        || uptimeMillis - base.uptimeMillis()
+                        || base.namedSnapshotHash() != state.namedSnapshotHash()
+                        || state.uptimeMillis() - base.uptimeMillis()
                                 >= settings.baseInterval().toMillis()
                         || !base.poolLineages().equals(BaseWriter.listPoolLineages(segment.excerpt())));
     }

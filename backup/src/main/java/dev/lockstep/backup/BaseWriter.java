@@ -106,7 +106,8 @@ final class BaseWriter {
                 segment.id(),
                 listPoolLineages(recent.excerpt()),
                 snapshotPacks.stream().map(PackIndex::name).toList(),
-                List.copyOf(writtenPacks));
+                List.copyOf(writtenPacks),
+                header.namedSnapshotHash());
         if (previous.map(Base::timestamp).orElse(0L) > base.timestamp()
                 || !archive.getBases().createObject(number, base)) {
             throw LockstepException.format(

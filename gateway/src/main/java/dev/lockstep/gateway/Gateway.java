@@ -27,9 +27,14 @@ import dev.lockstep.gateway.read.ScanRouter;
 import dev.lockstep.gateway.read.SharedLookups;
 import dev.lockstep.gateway.read.SnapshotChooser;
 import dev.lockstep.gateway.read.Timeline;
+import dev.lockstep.gateway.read.TimestampHolds;
 import dev.lockstep.gateway.read.ViewState;
 import dev.lockstep.gateway.read.ViewStates;
 import dev.lockstep.gateway.read.WriteOutcomes;
+import dev.lockstep.gateway.snapshot.BaseReader;
+import dev.lockstep.gateway.snapshot.BaseScheduler;
+import dev.lockstep.gateway.snapshot.ExportContext;
+import dev.lockstep.gateway.snapshot.NamedSnapshots;
 import dev.lockstep.gateway.status.StatusReporter;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogUser;
@@ -41,6 +46,7 @@ import dev.lockstep.query.CatalogCommit;
 import dev.lockstep.query.ReadOptions;
 import dev.lockstep.query.RowScan;
 import dev.lockstep.query.Snapshot;
+import dev.lockstep.query.SnapshotService;
 import dev.lockstep.query.TransactionWriter;
 import dev.lockstep.query.ViewRebuilds;
 import dev.lockstep.query.budget.QueryMemory;
@@ -56,6 +62,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -92,6 +99,9 @@ public final class Gateway implements Backend {
     private final WriteOutcomes writeOutcomes;
     private final SharedLookups sharedLookups = new SharedLookups();
     private final PoolReaders pools;
+    private final TimestampHolds holds;
+    private final NamedSnapshots namedSnapshots;
+    private final BaseReader bases;
     private final PoolFeeds feeds;
     private final StatusReporter statusReporter;
     private final PointQueries pointQueries = new PointQueries(this);
@@ -111,6 +121,11 @@ public final class Gateway implements Backend {
         cursors = pools.getDefaultReader().cursors();
         scanRouter = pools.getDefaultReader().router();
         snapshots = new SnapshotChooser(environment, sequencer, catalogs, pools);
+        holds = new TimestampHolds(environment, pools, catalogs);
+        ExportContext exports = new ExportContext(environment, sequencer, catalogs, pools, holds);
+        namedSnapshots = new NamedSnapshots(exports);
+        bases = new BaseReader(exports);
+        BaseScheduler.start(exports);
         ingest = new IngestService(environment, sequencer, workers, catalogs);
 
         ingest.getAdmission().pollCapacity(workers.getCoordinator()::getWriteCapacity);
@@ -315,10 +330,17 @@ public final class Gateway implements Backend {
 
     @Override
     public CompletableFuture<Boolean> hasFreedRows(Snapshot snapshot, int viewId) {
-        return FreedViews.isDroppedOrRebuilt(snapshot.catalog(), viewId)
-                        || snapshot.catalog().hasPlacements()
-                ? EventLoopCalls.callOnEventLoop(environment, () -> pools.hasFreedRows(snapshot, viewId))
+        if (snapshot.stored() != null
+                || !(FreedViews.isDroppedOrRebuilt(snapshot.catalog(), viewId)
+                        || snapshot.catalog().hasPlacements())) {
+            return CompletableFuture.completedFuture(false);
+        }
+        CompletableFuture<Boolean> search = bases.isApplicable(snapshot, viewId)
+                ? bases.hasBase(snapshot, viewId)
                 : CompletableFuture.completedFuture(false);
+        return search.thenCompose(hasBase -> hasBase
+                ? CompletableFuture.completedFuture(false)
+                : EventLoopCalls.callOnEventLoop(environment, () -> pools.hasFreedRows(snapshot, viewId)));
     }
 
     @Override
@@ -330,7 +352,22 @@ public final class Gateway implements Backend {
     @Override
     public CompletableFuture<Snapshot> acquireSnapshot(ReadOptions options) {
         CompletableFuture<Snapshot> chosen = chooseSnapshot(options);
-        return options.asOfTimestamp() == null ? chosen : chosen.thenCompose(this::addDroppedTables);
+        return options.asOfTimestamp() == null
+                ? chosen
+                : chosen.thenCompose(asOf -> namedSnapshots
+                        .findSnapshot(asOf.timestamp())
+                        .thenCompose(named ->
+                                named.map(CompletableFuture::completedFuture).orElseGet(() -> addDroppedTables(asOf))));
+    }
+
+    @Override
+    public Runnable holdSnapshot(Snapshot snapshot) {
+        return snapshot.stored() == null ? holds.holdTimestamp(snapshot.timestamp()) : () -> {};
+    }
+
+    @Override
+    public Optional<SnapshotService> findSnapshotService() {
+        return Optional.of(namedSnapshots);
     }
 
     private CompletableFuture<Snapshot> addDroppedTables(Snapshot asOf) {
@@ -374,7 +411,12 @@ public final class Gateway implements Backend {
 
     @Override
     public RowScan openScan(Snapshot snapshot, ReadRequest request) {
-        return sharedLookups.openScan(request, pools.openScan(snapshot, request));
+        if (snapshot.stored() != null) {
+            return snapshot.stored().openScan(request);
+        }
+        return bases.isApplicable(snapshot, request.relationId())
+                ? bases.openScan(snapshot, request)
+                : sharedLookups.openScan(request, pools.openScan(snapshot, request));
     }
 
     /** Opens a scan of a table that works while its source keeps it unavailable. */

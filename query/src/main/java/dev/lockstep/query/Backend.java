@@ -13,6 +13,7 @@ import dev.lockstep.sql.system.PoolStatus;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -123,6 +124,16 @@ public interface Backend {
 
     /** Chooses the timestamp of a read. */
     CompletableFuture<Snapshot> acquireSnapshot(ReadOptions options);
+
+    /** Keeps the timestamp of a snapshot readable, for at most 10 minutes, until the result is run. */
+    default Runnable holdSnapshot(Snapshot snapshot) {
+        return () -> {};
+    }
+
+    /** Returns the named snapshots, which only a cluster has. */
+    default Optional<SnapshotService> findSnapshotService() {
+        return Optional.empty();
+    }
 
     /** Returns the last timestamp at or before the time that a client chose with {@code AS OF}. */
     default CompletableFuture<Long> findReadTimestamp(long timeMillis) {

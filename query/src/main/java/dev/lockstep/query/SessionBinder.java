@@ -224,9 +224,14 @@ final class SessionBinder {
 
     /** A dropped relation has no grants. Those of {@code catalog}, which has it, apply until any of the user's is revoked. */
     private void checkDroppedGrant(Catalog catalog, CatalogUser newestUser, Grant grant) {
-        CatalogUser earlierUser = getUserIgnoringPassword(catalog);
+        CatalogUser earlierUser = catalog.findUser(newestUser.name());
         catalog.checkGrant(
-                earlierUser.revocationCount() == newestUser.revocationCount() ? earlierUser : newestUser, grant);
+                earlierUser != null
+                                && earlierUser.nonce() == newestUser.nonce()
+                                && earlierUser.revocationCount() == newestUser.revocationCount()
+                        ? earlierUser
+                        : newestUser,
+                grant);
     }
 
     private <T> T resolve(@Nullable PendingCatalog pendingCatalog, Function<Catalog, T> resolver) {

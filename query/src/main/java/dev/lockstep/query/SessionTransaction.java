@@ -44,6 +44,7 @@ final class SessionTransaction implements WriteContext {
     private final List<HeldCursor> heldCursors = new ArrayList<>(0);
     private @Nullable PendingCatalog pendingCatalog;
     private @Nullable Snapshot snapshot;
+    private @Nullable Runnable holdRelease;
     private boolean isSnapshotStrict;
     private @Nullable Long nowTimestamp;
     private boolean hasWriteCatalog;
@@ -237,8 +238,19 @@ final class SessionTransaction implements WriteContext {
         return snapshot;
     }
 
-    /** Lets the next read choose another snapshot. Nothing may have been read from this one. */
+    /** Keeps the snapshot readable until {@link #releaseSnapshot}. */
+    void holdSnapshot() {
+        if (holdRelease == null && snapshot != null) {
+            holdRelease = backend.holdSnapshot(snapshot);
+        }
+    }
+
+    /** Lets the next read choose another snapshot. Unless the transaction ends, nothing may have been read from this one. */
     void releaseSnapshot() {
+        if (holdRelease != null) {
+            holdRelease.run();
+            holdRelease = null;
+        }
         snapshot = null;
     }
 
@@ -408,7 +420,7 @@ final class SessionTransaction implements WriteContext {
         }
     }
 
-    private void checkWritable() {
+    void checkWritable() {
         if (settings.isReadOnly()) {
             throw new LockstepException(ErrorCode.READ_ONLY_TRANSACTION, "cannot write in a read-only transaction");
         }

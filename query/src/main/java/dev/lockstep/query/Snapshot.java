@@ -1,6 +1,8 @@
 package dev.lockstep.query;
 
+import dev.lockstep.dataflow.read.ReadRequest;
 import dev.lockstep.plan.catalog.Catalog;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The timestamp of a read, and a catalog with every change that was committed at or before it.
@@ -8,8 +10,23 @@ import dev.lockstep.plan.catalog.Catalog;
  * @param isAsOf whether the client chose the timestamp, so that a retry would read the same one
  * @param minSourceTimestamp the timestamp as of which the sources of the read must be current, or 0 without a freshness
  *     bound
+ * @param stored set if the timestamp is that of a named snapshot, whose catalog this then has
  */
-public record Snapshot(long timestamp, Catalog catalog, boolean isAsOf, long minSourceTimestamp) {
+public record Snapshot(
+        long timestamp,
+        Catalog catalog,
+        boolean isAsOf,
+        long minSourceTimestamp,
+        @Nullable StoredRelations stored) {
+    /** The rows of a named snapshot. Thread-safe. */
+    public interface StoredRelations {
+        RowScan openScan(ReadRequest request);
+    }
+
+    public Snapshot(long timestamp, Catalog catalog, boolean isAsOf, long minSourceTimestamp) {
+        this(timestamp, catalog, isAsOf, minSourceTimestamp, null);
+    }
+
     public Snapshot(long timestamp, Catalog catalog, boolean isAsOf) {
         this(timestamp, catalog, isAsOf, 0);
     }
@@ -18,8 +35,8 @@ public record Snapshot(long timestamp, Catalog catalog, boolean isAsOf, long min
         this(timestamp, catalog, false);
     }
 
-    /** Returns whether the catalog has relations that were dropped after the timestamp. */
+    /** Returns whether the catalog may have relations that were dropped after the timestamp. */
     boolean hasRestoredRelations() {
-        return catalog.withoutRestoredTables() != catalog;
+        return stored != null || catalog.withoutRestoredTables() != catalog;
     }
 }

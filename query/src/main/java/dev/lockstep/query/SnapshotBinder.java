@@ -75,7 +75,7 @@ record SnapshotBinder(
             Statement rebound = statement;
             if (pendingCatalog != null) {
                 checkPendingQuery(query, pendingCatalog, snapshot);
-            } else if (snapshot.isAsOf() && version >= boundVersion) {
+            } else if (snapshot.stored() != null || (snapshot.isAsOf() && version >= boundVersion)) {
                 // Its catalog also has the tables that were dropped since.
                 rebound = binder.bindAtSnapshot(snapshot, parsed, values);
             } else if (version < boundVersion) {
@@ -83,7 +83,7 @@ record SnapshotBinder(
             } else if (version != binder.getLastCatalogVersion() || version != boundVersion) {
                 rebound = binder.bindAtSnapshot(snapshot, parsed, values);
             }
-            if (rebound != null && snapshot.isAsOf()) {
+            if (rebound != null && snapshot.isAsOf() && snapshot.stored() == null) {
                 checkPlainViewsExisted(snapshot);
                 checkViewNames(snapshot);
             }

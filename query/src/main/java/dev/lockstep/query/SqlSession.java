@@ -422,7 +422,7 @@ public final class SqlSession {
                     .where(TransactionTime.CURRENT, () -> openTransaction().getNowTimestamp())
                     .call(() -> SessionVariables.runWithValues(
                             this::getVariables,
-                            () -> LiveTables.runWithSource(() -> waiter.await(backend.fetchPools()), action))));
+                            () -> LiveTables.runWithSource(new LiveTableSource(backend, waiter), action))));
 
         } catch (RuntimeException failure) {
             throw abort(failure);
@@ -485,6 +485,13 @@ public final class SqlSession {
             }
             case Statement.ExplainQuery explain -> new Explainer(backend, waiter).explainQuery(explain);
             case Statement.ExplainView explain -> new Explainer(backend, waiter).explainView(explain);
+            case Statement.CreateSnapshot create ->
+                prepareSnapshotCommand().createSnapshot(create, timestamp -> {
+                    lastReadTimestamp = timestamp;
+                    isLastReadAsOf = false;
+                    observeTimestamp(timestamp);
+                });
+            case Statement.DropSnapshot drop -> prepareSnapshotCommand().dropSnapshot(drop);
             case Statement.Begin begin -> beginBlock(begin);
             case Statement.SetTransactionModes set -> applyModes(set.modes(), "SET");
             case Statement.Commit _ -> commit();
@@ -524,6 +531,19 @@ public final class SqlSession {
         // The commit may bind the statement again, after the session has changed its zone.
         var zone = settings.getTimeZone();
         return openTransaction().applyCatalogChange(catalog -> binder.bindChange(catalog, parsed, values, zone));
+    }
+
+    private SnapshotCommands prepareSnapshotCommand() {
+        if (status != TransactionStatus.IDLE || openTransaction().hasChanges()) {
+            throw new LockstepException(
+                    ErrorCode.ACTIVE_TRANSACTION,
+                    "CREATE SNAPSHOT and DROP SNAPSHOT cannot run inside a transaction block, or after uncommitted changes");
+        }
+        openTransaction().checkWritable();
+        return new SnapshotCommands(
+                backend.findSnapshotService()
+                        .orElseThrow(() -> SqlErrors.createUnsupported("a snapshot outside a cluster")),
+                waiter);
     }
 
     private PendingStatement insertResult(
@@ -699,6 +719,9 @@ public final class SqlSession {
         Snapshot snapshot = openTransaction().acquireSnapshot(select, options);
         lastReadTimestamp = snapshot.timestamp();
         isLastReadAsOf = snapshot.isAsOf();
+        if (status == TransactionStatus.IN_BLOCK && settings.isReadOnly()) {
+            openTransaction().holdSnapshot();
+        }
         observeTimestamp(lastReadTimestamp);
         return snapshot;
     }
@@ -780,6 +803,7 @@ public final class SqlSession {
         if (transaction != null) {
             // The errors and row counts of its writes have shown the client this snapshot, also without a commit.
             observeTimestamp(transaction.getWriteSnapshotTimestamp());
+            transaction.releaseSnapshot();
         }
         transaction = null;
         writes.clear();

@@ -18,6 +18,7 @@ import dev.lockstep.sequencer.protocol.SequencerProtocol.HeartbeatResponse;
 import dev.lockstep.sequencer.protocol.SequencerProtocol.ProducerRequest;
 import dev.lockstep.sequencer.protocol.SequencerProtocol.Progress;
 import dev.lockstep.sequencer.state.Command;
+import dev.lockstep.storage.Lease;
 import dev.lockstep.storage.LeaseService;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.Cancellable;
@@ -230,6 +231,12 @@ public final class SequencerClient {
     public CompletableFuture<RemovedTables> getRemovedTables(long afterTimestamp) {
         return readFromLeader(
                 SequencerProtocol.GET_REMOVED_TABLES, new SequencerProtocol.RemovedTablesRequest(afterTimestamp));
+    }
+
+    /** Returns the leases whose names start with {@code prefix}, sorted by name, as of a moment after this call. */
+    public CompletableFuture<Map<String, Lease>> listLeases(String prefix) {
+        return readFromLeader(SequencerProtocol.LIST_LEASES, prefix)
+                .thenApply(SequencerProtocol.LeaseList::leasesByName);
     }
 
     /** Returns the newest catalog version that was committed at or before {@code timestamp}, or 0 if that is no longer known. */

@@ -32,6 +32,7 @@ import io.microraft.exception.RaftException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -342,6 +343,10 @@ public final class SequencerNode {
         serve(SequencerProtocol.OPEN_WRITER, Leadership::openWriter);
         serve(SequencerProtocol.RELEASE_BLOBS, Leadership::releaseBlobs);
         serve(SequencerProtocol.UPDATE_LEASES, Leadership::updateLeases);
+        serve(
+                SequencerProtocol.LIST_LEASES,
+                (leader, prefix) -> leader.readLinearizably(() -> new SequencerProtocol.LeaseList(
+                        new TreeMap<>(state.getLeases().findLeases(prefix)))));
         serveOnPrimary(
                 SequencerProtocol.OPEN_PRODUCER_EPOCH,
                 (leader, opening) ->

@@ -1,6 +1,7 @@
 package dev.lockstep.storage;
 
 import dev.lockstep.log.BlobId;
+import dev.lockstep.transport.rpc.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -10,14 +11,22 @@ import org.jspecify.annotations.Nullable;
  * @param roots manifests that are retained with everything that they reach
  * @param blobs blobs that are retained directly, so that releasing some of them needs no write
  * @param inputTimestamp the records and the input after this timestamp are retained; null retains none
+ * @param expiryTimestamp the leader removes the lease once the log has passed this timestamp; null if it never expires
  */
 public record Lease(
-        List<BlobId> roots, BlobRanges blobs, @Nullable Long inputTimestamp) {
+        List<BlobId> roots,
+        BlobRanges blobs,
+        @Nullable Long inputTimestamp,
+        @Tag(540) @Nullable Long expiryTimestamp) {
+    public Lease(List<BlobId> roots, BlobRanges blobs, @Nullable Long inputTimestamp) {
+        this(roots, blobs, inputTimestamp, null);
+    }
+
     public Lease(List<BlobId> roots, BlobRanges blobs) {
         this(roots, blobs, null);
     }
 
     Lease withoutBlobs(BlobRanges released) {
-        return new Lease(roots, blobs.withoutBlobs(released), inputTimestamp);
+        return new Lease(roots, blobs.withoutBlobs(released), inputTimestamp, expiryTimestamp);
     }
 }

@@ -1,6 +1,8 @@
 package dev.lockstep.storage;
 
+import dev.lockstep.transport.rpc.Tag;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Access to the replicated {@link LeaseTable}. Each call is idempotent, and its outcome is unknown if it fails. */
 public interface LeaseService {
@@ -9,8 +11,17 @@ public interface LeaseService {
      *
      * @param epoch a delayed request does not replace a lease with a higher epoch
      * @param requestId a random number that identifies retries
+     * @param expiryTimestamp see {@link Lease#expiryTimestamp}
      */
-    record WriterRequest(String name, long epoch, long requestId) {}
+    record WriterRequest(
+            String name,
+            long epoch,
+            long requestId,
+            @Tag(540) @Nullable Long expiryTimestamp) {
+        public WriterRequest(String name, long epoch, long requestId) {
+            this(name, epoch, requestId, null);
+        }
+    }
 
     /**
      * The answer to a {@link WriterRequest}.

@@ -1,5 +1,6 @@
 package dev.lockstep.storage;
 
+import com.google.common.collect.Maps;
 import dev.lockstep.log.BlobId;
 import dev.lockstep.storage.LeaseService.WriterRequest;
 import java.util.Collections;
@@ -19,6 +20,9 @@ import java.util.stream.Collectors;
 public final class LeaseTable {
     /** Retains the blobs that the sequencers listed one by one up to build 2bbc5462, until no checkpoint of such a build is needed. */
     public static final String LEGACY_LEASE_NAME = "legacy";
+
+    /** Starts the names of the leases of named snapshots. */
+    public static final String SNAPSHOT_PREFIX = "snapshot/";
 
     /** The holder of a write lease. */
     public record Writer(WriterRequest request, int number) {}
@@ -57,6 +61,21 @@ public final class LeaseTable {
         return inputTimestamps.isEmpty() ? Long.MAX_VALUE : Collections.min(inputTimestamps.values());
     }
 
+    /** Returns the names of the leases that have expired before {@code timestamp}. */
+    public List<String> listExpiredNames(long timestamp) {
+        return List.copyOf(Maps.filterValues(
+                        leases, lease -> lease.expiryTimestamp() != null && lease.expiryTimestamp() < timestamp)
+                .keySet());
+    }
+
+    /** Returns a value that changes whenever a named snapshot is added or removed, and is 0 without any. */
+    public long hashSnapshots() {
+        return findLeases(SNAPSHOT_PREFIX).values().stream()
+                .flatMap(lease -> lease.roots().stream())
+                .mapToLong(BlobId::uniqueId)
+                .sum();
+    }
+
     /** Returns the blobs that leases retain directly. */
     public BlobRanges getLeasedBlobs() {
         return BlobRanges.mergeSets(leases.values().stream().map(Lease::blobs));
@@ -79,7 +98,9 @@ public final class LeaseTable {
             return previous.request.equals(request);
         }
         lastWriterNumber = lastWriterNumber % BlobId.MAX_WRITER_NUMBER + 1;
-        putLease(request.name(), new Lease(List.of(), BlobRanges.forWriter(lastWriterNumber)));
+        putLease(
+                request.name(),
+                new Lease(List.of(), BlobRanges.forWriter(lastWriterNumber), null, request.expiryTimestamp()));
         writers.put(request.name(), new Writer(request, lastWriterNumber));
         return true;
     }

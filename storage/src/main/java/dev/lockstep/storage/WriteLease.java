@@ -29,9 +29,17 @@ public final class WriteLease implements AutoCloseable {
 
     /** Requests the lease; see {@link WriterRequest}. If {@code lossListener} runs, unreleased blobs may have been deleted. */
     public WriteLease(Environment environment, LeaseService service, String name, long epoch, Runnable lossListener) {
+        this(
+                environment,
+                service,
+                new WriterRequest(name, epoch, environment.getRandom().nextLong()),
+                lossListener);
+    }
+
+    public WriteLease(Environment environment, LeaseService service, WriterRequest request, Runnable lossListener) {
         this.environment = environment;
         this.service = service;
-        this.request = new WriterRequest(name, epoch, environment.getRandom().nextLong());
+        this.request = request;
         this.lossListener = lossListener;
         environment.getScheduler().execute(this::requestGrant);
     }
@@ -46,7 +54,7 @@ public final class WriteLease implements AutoCloseable {
         }
     }
 
-    void runWhenGranted(Runnable action) {
+    public void runWhenGranted(Runnable action) {
         environment.whenComplete(grant, _ -> action.run(), environment::halt);
     }
 

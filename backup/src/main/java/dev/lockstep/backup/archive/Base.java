@@ -1,5 +1,6 @@
 package dev.lockstep.backup.archive;
 
+import dev.lockstep.transport.rpc.Tag;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -12,6 +13,7 @@ import java.util.stream.Stream;
  * @param segmentNumber the segment that contains {@code timestamp}, which has {@code segmentId}
  * @param poolLineages for each pool with a checkpoint, the timestamp up to which it had discarded its output
  * @param snapshotPacks their blobs are the snapshot's chunks, in order
+ * @param namedSnapshotHash see {@link dev.lockstep.storage.LeaseTable#hashSnapshots}
  */
 public record Base(
         long number,
@@ -23,7 +25,8 @@ public record Base(
         long segmentId,
         Map<String, Long> poolLineages,
         List<String> snapshotPacks,
-        List<PackIndex> statePacks) {
+        List<PackIndex> statePacks,
+        @Tag(540) long namedSnapshotHash) {
     public List<String> listPackNames() {
         return Stream.concat(snapshotPacks.stream(), statePacks.stream().map(PackIndex::name))
                 .toList();

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param nextPosition where the next page starts, or {@link #END}
  * @param errors on the last page, this shard's share of the view's errors at the timestamp
  * @param errorCell the message for the first of a table's cells in the page that holds an error
+ * @param sharedRuns the encoded {@link SharedRun}s that stand for further rows; see {@link ReadRequest#changedAfter}
  */
 public record ReadPage(
         int rowCount,
@@ -26,7 +27,8 @@ public record ReadPage(
         byte[] deferredRows,
         long nextPosition,
         List<ViewError> errors,
-        @Nullable String errorCell) {
+        @Nullable String errorCell,
+        byte @Nullable [] sharedRuns) {
     public static final long END = -1;
 
     /** The size at which a page after the first is full. */
@@ -35,10 +37,24 @@ public record ReadPage(
     /** Later pages of a scan may be this many times as large as its first. */
     public static final int GROWTH_AFTER_FIRST_PAGE = 8;
 
+    public ReadPage(
+            int rowCount,
+            byte[] rows,
+            byte[] deferredRows,
+            long nextPosition,
+            List<ViewError> errors,
+            @Nullable String errorCell) {
+        this(rowCount, rows, deferredRows, nextPosition, errors, errorCell, null);
+    }
+
     public static ReadPage of(Batch rows, ValuePool pool, long nextPosition, List<ViewError> errors) {
         ByteWriter writer = new ByteWriter();
         new ColumnCodec().encodeBatch(rows, pool, writer);
         return new ReadPage(rows.getRowCount(), writer.toByteArray(), new byte[0], nextPosition, errors, null);
+    }
+
+    ReadPage withSharedRuns(List<SharedRun> runs) {
+        return new ReadPage(rowCount, rows, deferredRows, nextPosition, errors, errorCell, SharedRun.encodeList(runs));
     }
 
     public boolean isLast() {
@@ -76,6 +92,7 @@ public record ReadPage(
                 .writeSignedVarint(nextPosition)
                 .writeList(errors, ViewError::writeTo)
                 .writeNullable(errorCell, (text, writer) -> writer.writeString(text))
+                .writeNullable(sharedRuns, (bytes, writer) -> writer.writeBytes(bytes))
                 .toByteArray();
     }
 
@@ -87,6 +104,7 @@ public record ReadPage(
                 reader.readBytes(),
                 reader.readSignedVarint(),
                 reader.readList(ViewError::readFrom),
-                reader.readNullable(ByteReader::readString));
+                reader.readNullable(ByteReader::readString),
+                reader.readNullable(ByteReader::readBytes));
     }
 }

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * @param keys if present, only the table's rows with these normalized primary keys are read, with their exact sums
  * @param keepsFailingRows whether a row for which the filter fails is returned, instead of failing the read
  * @param changedAfter unless 0, only a keyed table's rows that have changed after this timestamp are read, as they were then and as they are at
- *     {@code timestamp}. If they do not fit one page, or are no longer known, the read fails with LIMIT_EXCEEDED.
+ *     {@code timestamp}. If they do not fit one page, or are no longer known, the read fails with LIMIT_EXCEEDED. For a table without a primary key,
+ *     the unchanged runs that checkpoints wrote up to this timestamp are returned as {@link SharedRun}s, unfiltered.
  * @param reduction unless null, the pages may have other rows with the same effect
  */
 @SuppressWarnings("ArrayRecordComponent")

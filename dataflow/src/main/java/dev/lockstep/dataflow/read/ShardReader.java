@@ -21,8 +21,10 @@ import dev.lockstep.state.RowSnapshot;
 import dev.lockstep.state.RowTable;
 import dev.lockstep.state.StateStore;
 import dev.lockstep.state.TableLayout;
+import dev.lockstep.state.checkpoint.CheckpointManifest;
 import dev.lockstep.state.chunk.ChunkScan;
 import dev.lockstep.state.chunk.ColumnBounds;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -133,6 +135,7 @@ public final class ShardReader {
             checkPosition(request, 0);
         }
         return switch (tables.findTableAt(request.relationId(), request.timestamp())) {
+            case KeylessTable table when request.changedAfter() != 0 -> readSharingRuns(table, request);
             case BaseTable _
             when request.filter().equals(Expressions.FALSE) && request.changedAfter() == 0 ->
                 buildPage(request, 0, _ -> ReadPage.END);
@@ -307,6 +310,31 @@ public final class ShardReader {
             page.tryAddRows(selector.apply(rows), Long.MAX_VALUE);
         }
         return ReadPage.END;
+    }
+
+    /** Does not seek, because that reads the following runs ahead. */
+    private ReadPage readSharingRuns(KeylessTable table, ReadRequest request) {
+        List<SharedRun> runs = new ArrayList<>();
+        long limit = table.getPositionLimitAt(request.timestamp());
+        ReadPage rowPage = buildPage(request, 0, page -> {
+            long position = Math.max(request.position(), table.getFirstPosition());
+            while (position < limit && !page.isFull()) {
+                CheckpointManifest.ChunkRun run = table.getLog().findUnchangedRun(position, request.timestamp());
+                Batch rows = new Batch(table.getDefinition().columns().size(), 0);
+                if (run != null && run.part().timestamp() <= request.changedAfter()) {
+                    runs.add(new SharedRun(run.part().locator(), run.indexOffset(), run.bounds()));
+                    position = run.toSequence();
+                } else if (prefetchChunk(table, table.getLog(), position, request.timestamp())) {
+                    table.readChunk(position++, request.timestamp(), _ -> true, rows);
+                    page.tryAddRows(rows, Long.MAX_VALUE);
+                } else {
+                    break;
+                }
+                page.countExaminedRows(CHUNK_COST_IN_ROWS + rows.getRowCount());
+            }
+            return position < limit ? position : ReadPage.END;
+        });
+        return rowPage.withSharedRuns(runs);
     }
 
     private boolean prefetchChunk(KeylessTable table, ChunkScan scan, long position, long timestamp) {

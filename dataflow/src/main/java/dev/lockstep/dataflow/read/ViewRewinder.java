@@ -13,7 +13,6 @@ import dev.lockstep.expression.ExpressionCosts;
 import dev.lockstep.expression.Expressions;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.objects.Object2LongLinkedOpenCustomHashMap;
-import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
@@ -90,6 +89,11 @@ public final class ViewRewinder {
 
     /** Adds deltas, in any order. */
     public void addDeltas(List<ViewDelta> deltas) {
+        addDeltas(deltas, 1);
+    }
+
+    /** Adds deltas with their weights multiplied by {@code sign}, which is -1 for those that lead from an earlier p to t. */
+    public void addDeltas(List<ViewDelta> deltas, int sign) {
         try (RowSelector selector = new RowSelector(
                 earlyFilter, deltas.stream().mapToLong(ViewDelta::rowCount).sum(), pool)) {
             for (ViewDelta delta : deltas) {
@@ -99,7 +103,7 @@ public final class ViewRewinder {
                     int row = (int) selector.getMatches().getWeight(index);
                     long[] words = rows.copyRow(row);
                     if (isInRange(words)) {
-                        addNetWeight(words, rows.getWeight(row));
+                        addNetWeight(words, sign * rows.getWeight(row));
                     }
                     while (getEntryBytes() > maxSizeBytes && canShrinkRange()) {
                         shrinkRange();
@@ -140,7 +144,7 @@ public final class ViewRewinder {
             long weight = netWeights.removeFirstLong();
             checkState(weight < 0, "viewId=%s lacks a row that its history added", request.relationId());
             rows.appendRow(row, -weight);
-            Arrays.stream(row).forEach(pool::release);
+            releaseRow(row);
         }
         return rows.isEmpty() ? null : buildPage(rows);
     }
@@ -172,12 +176,15 @@ public final class ViewRewinder {
             long[] row = rows.next();
             if (!isInRange(row)) {
                 rows.remove();
-                Arrays.stream(row).forEach(pool::release);
+                releaseRow(row);
             }
         }
     }
 
     private boolean isInRange(long[] row) {
+        if (toHash - fromHash == HASH_LIMIT) {
+            return true;
+        }
         long hash = hashRow(row);
         return hash >= fromHash && hash < toHash;
     }
@@ -194,10 +201,12 @@ public final class ViewRewinder {
     private void addNetWeight(long[] row, long weight) {
         long oldWeight = netWeights.addTo(row, weight);
         if (oldWeight == 0) {
-            Arrays.stream(row).forEach(pool::retain);
+            for (long word : row) {
+                pool.retain(word);
+            }
         } else if (oldWeight == -weight) {
             netWeights.removeLong(row);
-            Arrays.stream(row).forEach(pool::release);
+            releaseRow(row);
         }
     }
 
@@ -207,6 +216,12 @@ public final class ViewRewinder {
             return page.build(ReadPage.END, List.of());
         } finally {
             pool.sweep();
+        }
+    }
+
+    private void releaseRow(long[] row) {
+        for (long word : row) {
+            pool.release(word);
         }
     }
 }

@@ -12,14 +12,15 @@ import dev.lockstep.query.RowScan;
 import dev.lockstep.query.Snapshot;
 import dev.lockstep.state.StateStore;
 import dev.lockstep.worker.client.WorkerClient;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
 /**
  * Opens scans at timestamps that clients chose. Confined to the event loop.
  *
- * <p>A replica's undo logs begin at the checkpoint that it restored. If no replica of a group can read a timestamp within
- * the window, the rows are reconstructed: a view's from its feed history, and a table's from an older checkpoint and the
+ * <p>A replica's undo logs begin at the checkpoint that it restored. If no replica of a group can read a timestamp,
+ * the rows are reconstructed: a view's from its feed history, and a table's from an older checkpoint and the
  * input since.
  */
 final class AsOfScans {
@@ -40,7 +41,7 @@ final class AsOfScans {
         FallbackScan(Snapshot snapshot, ReadRequest request) {
             this.snapshot = snapshot;
             this.request = request;
-            this.isReconstructed = request.timestamp() <= partlyCompactedTimestamp && isInWindow(request);
+            this.isReconstructed = request.timestamp() <= partlyCompactedTimestamp && canReconstruct(snapshot, request);
             this.scan =
                     isReconstructed ? openReconstruction(snapshot, request) : router.openLiveScan(snapshot, request);
         }
@@ -53,7 +54,9 @@ final class AsOfScans {
         }
 
         private CompletableFuture<Result> handleFailure(LockstepException failure) {
-            if (failure.getCode() != ErrorCode.TIMESTAMP_COMPACTED || isReconstructed || !isInWindow(request)) {
+            if (failure.getCode() != ErrorCode.TIMESTAMP_COMPACTED
+                    || isReconstructed
+                    || !canReconstruct(snapshot, request)) {
                 throw failure;
             }
             if (hasReturnedPages) {
@@ -76,19 +79,22 @@ final class AsOfScans {
         return new FallbackScan(snapshot, request);
     }
 
-    private boolean isInWindow(ReadRequest request) {
-        return request.timestamp() >= timeline.getPublishedTimestamp() - StateStore.HISTORY_MILLIS;
+    /** A view needs only its feed history, whose read fails beyond what is kept, and its present rows. */
+    private boolean canReconstruct(Snapshot snapshot, ReadRequest request) {
+        return snapshot.catalog().withoutRestoredTables().findRelation(request.relationId()) instanceof CatalogView
+                || request.timestamp() >= timeline.getPublishedTimestamp() - StateStore.HISTORY_MILLIS;
     }
 
     private RowScan openReconstruction(Snapshot snapshot, ReadRequest request) {
         Catalog catalog = snapshot.catalog();
         if (catalog.getRelation(request.relationId()) instanceof CatalogView view) {
-            return new RewindingScan(
-                    workers,
+            return router.openRewindingScan(
                     view,
                     request,
-                    () -> Math.max(request.timestamp(), timeline.getPublishedTimestamp()),
-                    later -> router.openLiveScan(new Snapshot(later.timestamp(), catalog), later));
+                    () -> new RewindingScan.Origin(
+                            Math.max(request.timestamp(), timeline.getPublishedTimestamp()),
+                            later -> router.openLiveScan(new Snapshot(later.timestamp(), catalog), later),
+                            List.of()));
         }
         if (request.relationId() == TableDefinition.MISSED_UPDATES.id()) {
             // The shards reconstruct this table themselves, as far as that is possible.

@@ -102,7 +102,7 @@ public final class CatalogCache {
     }
 
     /** Returns the catalog of the published timestamp, or throws STALENESS_EXCEEDED if only later ones are known. */
-    Catalog getCatalogAt(long publishedTimestamp) {
+    public Catalog getCatalogAt(long publishedTimestamp) {
         Map.Entry<Long, Catalog> entry = catalogsByTimestamp.floorEntry(publishedTimestamp);
         if (entry == null) {
             throw LockstepException.format(

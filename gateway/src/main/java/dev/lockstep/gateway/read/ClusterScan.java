@@ -93,13 +93,7 @@ public final class ClusterScan implements RowScan {
                                 view.name(),
                                 request.timestamp());
                     }
-                    if (state.error() != null) {
-                        throw LockstepException.format(
-                                state.error().code(),
-                                "view \"%s\" is in error: %s",
-                                view.name(),
-                                state.error().getMessage());
-                    }
+                    state.checkNoError(view.name());
                 });
     }
 }

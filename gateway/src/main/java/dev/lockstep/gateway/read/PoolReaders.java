@@ -204,18 +204,26 @@ public final class PoolReaders {
                 snapshot.isAsOf() && !placement.moves().isEmpty()
                         ? isCatalogCommitted(placement.moves().getLast().version(), snapshot.timestamp())
                         : completedFuture(true);
-        if (Pools.isDefault(placement.pool())) {
-            return isServed;
+        return hasComputed(placement.pool(), snapshot).thenCombine(isServed, Boolean::logicalAnd);
+    }
+
+    /** Returns whether {@code pool} has computed the timestamp that a snapshot reads. Only a time between two of its timestamps needs the default pool's history. */
+    public CompletableFuture<Boolean> hasComputed(String pool, Snapshot snapshot) {
+        if (Pools.isDefault(pool)) {
+            return completedFuture(true);
         }
-        CompletableFuture<Long> timestamp = snapshot.isAsOf()
-                ? getDefaultReader().cursors().findReadTimestamp(snapshot.timestamp())
-                : completedFuture(snapshot.timestamp());
-        return timestamp
-                .thenCompose(openReader(placement.pool())::hasComputed)
+        return openReader(pool)
+                .cursors()
+                .findLastTimestamp(snapshot.timestamp())
+                .thenCompose(last -> last == snapshot.timestamp() || !snapshot.isAsOf()
+                        ? completedFuture(last == snapshot.timestamp())
+                        : getDefaultReader()
+                                .cursors()
+                                .findReadTimestamp(snapshot.timestamp())
+                                .thenApply(last::equals))
                 .exceptionallyCompose(failure -> LockstepException.from(failure).getCode() == ErrorCode.CURSOR_EXPIRED
                         ? completedFuture(false)
-                        : failedFuture(failure))
-                .thenCombine(isServed, Boolean::logicalAnd);
+                        : failedFuture(failure));
     }
 
     private RowScan createScan(PoolReader reader, Snapshot snapshot, ReadRequest request) {

@@ -3,6 +3,7 @@ package dev.lockstep.gateway.read;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.dataflow.output.MovingViews;
+import dev.lockstep.dataflow.output.ViewDelta;
 import dev.lockstep.dataflow.read.ReadPage;
 import dev.lockstep.dataflow.read.ReadRequest;
 import dev.lockstep.dataflow.read.ViewRewinder;
@@ -12,16 +13,24 @@ import dev.lockstep.worker.client.WorkerClient;
 import dev.lockstep.worker.output.CompletedTimestamp;
 import dev.lockstep.worker.output.ViewSelection;
 import dev.lockstep.worker.rpc.Futures;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
-/** Reads a view at a past timestamp by subtracting its feed history from a later one. Confined to the event loop. */
-final class RewindingScan implements RowScan {
-    /** Decoding this much holds the event loop for a few milliseconds. */
+/** Reads a view at a past timestamp from its rows at another one, and the feed history in between. Confined to the event loop. */
+public final class RewindingScan implements RowScan {
+    /** The rows of a view at {@code timestamp}: those of a scan, plus the deltas of {@code patchReaders}. */
+    public record Origin(
+            long timestamp,
+            Function<ReadRequest, RowScan> scanOpener,
+            List<Supplier<CompletableFuture<List<ViewDelta>>>> patchReaders) {}
+
     private static final int HISTORY_PAGE_BYTES = 256 << 10;
 
     /** Each read of stored history takes several round trips, so this many intervals are read at once. */
@@ -37,30 +46,34 @@ final class RewindingScan implements RowScan {
         }
     }
 
+    private record IntervalPage(List<ViewDelta> deltas, Interval remainder) {}
+
     private final WorkerClient workers;
     private final CatalogView view;
     private final ViewRewinder rewinder;
     private final ViewSelection selection;
     private final long timestamp;
-    private final LongSupplier laterTimestamps;
-    private final Function<ReadRequest, RowScan> scanOpener;
+    private final ComputeThreads threads;
+    private final Supplier<Origin> origins;
+    private final Deque<Supplier<CompletableFuture<List<ViewDelta>>>> patchReaders = new ArrayDeque<>();
 
-    private @Nullable RowScan laterScan;
+    private @Nullable RowScan originScan;
     private List<Interval> intervals = List.of();
-    private boolean isLaterScanComplete;
+    private int historySign;
+    private boolean isOriginScanComplete;
 
-    /** {@code scanOpener} opens a scan of the live shards, which must be able to read the {@code laterTimestamps} of the passes. */
+    /** {@code origins} gives the origin of each pass. */
     RewindingScan(
             WorkerClient workers,
             CatalogView view,
             ReadRequest request,
-            LongSupplier laterTimestamps,
-            Function<ReadRequest, RowScan> scanOpener) {
+            ComputeThreads threads,
+            Supplier<Origin> origins) {
         this.workers = workers;
         this.view = view;
         this.timestamp = request.timestamp();
-        this.laterTimestamps = laterTimestamps;
-        this.scanOpener = scanOpener;
+        this.threads = threads;
+        this.origins = origins;
         this.rewinder =
                 new ViewRewinder(request, view.columns(), Runtime.getRuntime().maxMemory() / HEAP_SHARE_DIVISOR);
         this.selection = rewinder.findKeyHashes()
@@ -71,61 +84,83 @@ final class RewindingScan implements RowScan {
     }
 
     private RowScan startPass() {
-        long laterTimestamp = laterTimestamps.getAsLong();
-        long lengthMillis = laterTimestamp - timestamp;
+        Origin origin = origins.get();
+        patchReaders.addAll(origin.patchReaders);
+        historySign = origin.timestamp < timestamp ? -1 : 1;
+        long earlierTimestamp = Math.min(timestamp, origin.timestamp);
+        long laterTimestamp = Math.max(timestamp, origin.timestamp);
+        long lengthMillis = laterTimestamp - earlierTimestamp;
         long stepMillis = Math.max(MIN_INTERVAL_MILLIS, Math.ceilDiv(lengthMillis, INTERVAL_COUNT));
-        intervals = LongStream.iterate(timestamp, start -> start < laterTimestamp, start -> start + stepMillis)
+        intervals = LongStream.iterate(earlierTimestamp, start -> start < laterTimestamp, start -> start + stepMillis)
                 .mapToObj(start -> new Interval(start, Math.min(start + stepMillis, laterTimestamp)))
                 .toList();
-        isLaterScanComplete = false;
-        return scanOpener.apply(rewinder.getLaterRequest(laterTimestamp));
+        isOriginScanComplete = false;
+        return origin.scanOpener.apply(rewinder.getLaterRequest(origin.timestamp));
     }
 
     /** Each call does a bounded amount of work, and returns no pages until the history has been read. */
     @Override
     public CompletableFuture<Result> fetchPages() {
-        if (laterScan == null) {
-            laterScan = startPass();
+        if (originScan == null) {
+            originScan = startPass();
         }
         if (!intervals.isEmpty()) {
-            return Futures.collectAll(intervals.stream().map(this::addHistory).toList())
-                    .thenApply(advanced -> {
-                        intervals =
-                                advanced.stream().filter(Interval::hasRemaining).toList();
-                        return createPartialResult(List.of());
+            return Futures.collectAll(intervals.stream().map(this::readHistory).toList())
+                    .thenCompose(pages -> {
+                        intervals = pages.stream()
+                                .map(IntervalPage::remainder)
+                                .filter(Interval::hasRemaining)
+                                .toList();
+                        return addDeltas(
+                                pages.stream()
+                                        .flatMap(page -> page.deltas.stream())
+                                        .toList(),
+                                historySign);
                     });
         }
-        if (!isLaterScanComplete) {
-            return laterScan.fetchPages().thenApply(later -> {
-                isLaterScanComplete = later.isLast();
-                return createPartialResult(
-                        later.pages().stream().map(rewinder::rewindPage).toList());
+        if (!patchReaders.isEmpty()) {
+            return patchReaders.remove().get().thenCompose(deltas -> addDeltas(deltas, -1));
+        }
+        if (!isOriginScanComplete) {
+            return originScan.fetchPages().thenCompose(result -> {
+                isOriginScanComplete = result.isLast();
+                return threads.submitTask(() -> createPartialResult(
+                        result.pages().stream().map(rewinder::rewindPage).toList()));
             });
         }
-        ReadPage removed = rewinder.pollRemovedRows();
-        if (removed != null) {
-            return CompletableFuture.completedFuture(createPartialResult(List.of(removed)));
-        }
-        laterScan = null;
-        return CompletableFuture.completedFuture(new Result(List.of(), !rewinder.startNextPass()));
+        return threads.submitTask(() -> Optional.ofNullable(rewinder.pollRemovedRows()))
+                .thenApply(removed -> {
+                    if (removed.isPresent()) {
+                        return createPartialResult(List.of(removed.get()));
+                    }
+                    originScan = null;
+                    return new Result(List.of(), !rewinder.startNextPass());
+                });
+    }
+
+    private CompletableFuture<Result> addDeltas(List<ViewDelta> deltas, int sign) {
+        return threads.submitTask(() -> {
+            rewinder.addDeltas(deltas, sign);
+            return createPartialResult(List.of());
+        });
     }
 
     private Result createPartialResult(List<ReadPage> pages) {
         return new Result(pages, false, rewinder.getSizeBytes());
     }
 
-    /** Adds the deltas of one page of {@code interval}, and returns the rest of it. */
-    private CompletableFuture<Interval> addHistory(Interval interval) {
+    private CompletableFuture<IntervalPage> readHistory(Interval interval) {
         return workers.readStoredHistory(selection, interval.cursor, HISTORY_PAGE_BYTES)
                 .thenApply(page -> {
                     List<CompletedTimestamp> included = page.stream()
                             .filter(completed -> completed.timestamp() <= interval.endTimestamp)
                             .toList();
                     included.forEach(this::checkNotFailed);
-                    rewinder.addDeltas(included.stream()
-                            .flatMap(completed -> completed.deltas().stream())
-                            .toList());
-                    return new Interval(page.getLast().timestamp(), interval.endTimestamp);
+                    return new IntervalPage(
+                            included.stream()
+                                    .flatMap(completed -> completed.deltas().stream())
+                                    .toList(),
+                            new Interval(page.getLast().timestamp(), interval.endTimestamp));
                 });
     }
 

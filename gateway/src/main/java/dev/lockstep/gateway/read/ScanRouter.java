@@ -7,13 +7,16 @@ import dev.lockstep.dataflow.read.ReadPage;
 import dev.lockstep.dataflow.read.ReadRequest;
 import dev.lockstep.dataflow.read.ReadRouting;
 import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.catalog.CatalogView;
 import dev.lockstep.query.RowScan;
 import dev.lockstep.query.Snapshot;
+import dev.lockstep.transport.Environment;
 import dev.lockstep.worker.client.ScanPosition;
 import dev.lockstep.worker.client.ScanResult;
 import dev.lockstep.worker.client.WorkerClient;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Sends a key lookup to the one shard that can answer it, and any other scan to all. Confined to the event loop. */
@@ -23,7 +26,10 @@ public final class ScanRouter {
     private final AsOfScans asOfScans;
     private final SourceFreshness sourceFreshness = new SourceFreshness(this);
 
-    public ScanRouter(WorkerClient workers, Timeline timeline) {
+    private final ComputeThreads rewinderThreads;
+
+    public ScanRouter(Environment environment, WorkerClient workers, Timeline timeline) {
+        this.rewinderThreads = new ComputeThreads(environment, "rewinder", 2);
         this.workers = workers;
         this.timeline = timeline;
         this.asOfScans = new AsOfScans(workers, timeline, this);
@@ -35,6 +41,10 @@ public final class ScanRouter {
 
     public RowScan openScan(Snapshot snapshot, ReadRequest request) {
         return snapshot.isAsOf() ? asOfScans.openScan(snapshot, request) : openLiveScan(snapshot, request);
+    }
+
+    public RowScan openRewindingScan(CatalogView view, ReadRequest request, Supplier<RewindingScan.Origin> origins) {
+        return new RewindingScan(workers, view, request, rewinderThreads, origins);
     }
 
     /** Opens a scan that reaches back only as far as the shards' undo logs. */

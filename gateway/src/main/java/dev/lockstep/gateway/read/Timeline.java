@@ -181,7 +181,7 @@ public final class Timeline {
     }
 
     /** Completes once timestamp is published, or fails with UNAVAILABLE if the cluster stalls. */
-    CompletableFuture<Void> awaitTimestamp(long timestamp) {
+    public CompletableFuture<Void> awaitTimestamp(long timestamp) {
         if (timestamp <= publishedTimestamp) {
             return CompletableFuture.completedFuture(null);
         }

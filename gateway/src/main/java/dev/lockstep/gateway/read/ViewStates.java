@@ -66,7 +66,7 @@ public final class ViewStates {
     }
 
     /** Takes the view's creation from {@code catalog}, because the newest catalog forgets it when the view is dropped. */
-    CompletableFuture<ViewState> getViewState(Catalog catalog, int viewId, long timestamp) {
+    public CompletableFuture<ViewState> getViewState(Catalog catalog, int viewId, long timestamp) {
         return getViewState(catalog.getActivationVersion(viewId), viewId, timestamp);
     }
 

@@ -64,7 +64,7 @@ public final class QueryRunner {
                         query.ordering(),
                         query.asOfTimestamp())
                 : query;
-        nowTimestamp = snapshot.isAsOf() && containsNow(select)
+        nowTimestamp = snapshot.isAsOf() && snapshot.stored() == null && containsNow(select)
                 ? waiter.await(backend.findReadTimestamp(snapshot.timestamp()))
                 : snapshot.timestamp();
         meter.addHeapGauge(pool::getSizeBytes);

@@ -90,7 +90,8 @@ public final class ArchiveExport {
                 state.getHistory(),
                 state.getTruncatedTimestamp(),
                 state.getLatestTimestamp(),
-                state.getUptimeMillis());
+                state.getUptimeMillis(),
+                state.getLeases().hashSnapshots());
     }
 
     public SnapshotPage readSnapshot(SnapshotRequest request) {
@@ -103,7 +104,8 @@ public final class ArchiveExport {
                     state.getTruncatedTimestamp(),
                     state.getUptimeMillis(),
                     state.mergeRestorableLeases(),
-                    chunks.size());
+                    chunks.size(),
+                    state.getLeases().hashSnapshots());
             snapshot = new Snapshot(header, chunks);
             snapshotsByOwner.put(request.owner(), snapshot);
         } else if (snapshot == null || snapshot.header.id() != request.snapshotId()) {

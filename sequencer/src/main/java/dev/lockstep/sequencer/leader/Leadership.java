@@ -30,6 +30,7 @@ import dev.lockstep.transport.Cancellable;
 import dev.lockstep.transport.Environment;
 import dev.lockstep.transport.rpc.Messenger;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -217,7 +218,8 @@ public final class Leadership {
     private void updateMembers() {
         registry.updateNodes();
         archiveBarrier.updateMode().ifPresent(this::commitCommand);
-        List<String> endedLeases = archiveExport.selectEndedLeases(directory.getNodes());
+        List<String> endedLeases = new ArrayList<>(archiveExport.selectEndedLeases(directory.getNodes()));
+        endedLeases.addAll(state.getLeases().listExpiredNames(state.getLatestTimestamp()));
         if (!endedLeases.isEmpty()) {
             var _ = updateLeases(LeaseUpdate.forRemoval(endedLeases));
         }

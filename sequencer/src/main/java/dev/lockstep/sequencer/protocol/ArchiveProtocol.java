@@ -36,14 +36,21 @@ public final class ArchiveProtocol {
             ClusterHistory history,
             long truncatedTimestamp,
             long latestTimestamp,
-            long uptimeMillis) {}
+            long uptimeMillis,
+            long namedSnapshotHash) {}
 
     /** Asks for the chunks from {@code firstIndex} of the snapshot with {@code snapshotId}. Index 0 takes a new snapshot. */
     public record SnapshotRequest(String owner, long snapshotId, int firstIndex) {}
 
     /** @param lease retains all that a restore needs besides the input after {@code truncatedTimestamp} */
     public record SnapshotHeader(
-            long id, long timestamp, long truncatedTimestamp, long uptimeMillis, Lease lease, int chunkCount) {}
+            long id,
+            long timestamp,
+            long truncatedTimestamp,
+            long uptimeMillis,
+            Lease lease,
+            int chunkCount,
+            long namedSnapshotHash) {}
 
     /** Consecutive chunks of a snapshot. */
     public record SnapshotPage(SnapshotHeader header, List<byte[]> chunks) {}

@@ -204,6 +204,12 @@ public final class SequencerProtocol {
     public static final RpcType<LeaseUpdate, Boolean> UPDATE_LEASES =
             RpcType.of(282, Lane.LIVE, LeaseUpdate.class, Boolean.class);
 
+    /** The leases whose names start with a prefix. */
+    public record LeaseList(Map<String, Lease> leasesByName) {}
+
+    public static final RpcType<String, LeaseList> LIST_LEASES =
+            RpcType.of(860, Lane.LIVE, String.class, LeaseList.class);
+
     /** Renews the sender's lease on {@link #RECORD} messages. Sent to every member, so that a new leader knows it. */
     public static final MessageType<Progress> FOLLOW_RECORDS = MessageType.of(220, Lane.LIVE, Progress.class);
 

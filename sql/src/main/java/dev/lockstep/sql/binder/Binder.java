@@ -47,6 +47,7 @@ import dev.lockstep.sql.syntax.StatementSyntax.SessionCommand;
 import dev.lockstep.sql.syntax.StatementSyntax.SubscribeSyntax;
 import dev.lockstep.sql.syntax.StatementSyntax.TruncateSyntax;
 import dev.lockstep.sql.syntax.StatementSyntax.UpdateSyntax;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumSet;
@@ -144,6 +145,7 @@ public final class Binder {
             case QueryStatement query ->
                 new RowExpressionBinder(new BindingContext(Catalog.EMPTY, parameters, zone))
                         .evaluateTimestamp(query.asOf(), "AS OF");
+            case StatementSyntax.CreateTableAsSyntax create -> findAsOfTimestamp(create.query(), parameterValues, zone);
             case DeclareSyntax declare -> findAsOfTimestamp(declare.source(), parameterValues, zone);
             case CopyToSyntax copy -> findAsOfTimestamp(copy.source(), parameterValues, zone);
             default -> null;
@@ -243,6 +245,17 @@ public final class Binder {
             case StatementSyntax.CreateTableAsSyntax create -> {
                 access.requireGrant(Privilege.ADMIN, Grant.ALL_RELATIONS);
                 yield TableBinder.bindTableAs(create, bindSelect(create.query()), context);
+            }
+            case StatementSyntax.CreateSnapshotSyntax create -> {
+                access.requireGrant(Privilege.ADMIN, Grant.ALL_RELATIONS);
+                Options options = new Options(create.options());
+                Duration retention = options.takeDuration("retention");
+                options.checkAllTaken();
+                yield new Statement.CreateSnapshot(create.name(), create.ifNotExists(), retention);
+            }
+            case StatementSyntax.DropSnapshotSyntax drop -> {
+                access.requireGrant(Privilege.ADMIN, Grant.ALL_RELATIONS);
+                yield new Statement.DropSnapshot(drop.name(), drop.ifExists());
             }
             case SchemaChange change -> new SchemaBinder(context, access).bind(change);
             case AccessChange change -> new UserBinder(context.getCatalog(), access).bind(change);

@@ -81,6 +81,14 @@ final class StatementParser {
     }
 
     private StatementSyntax parseDefinition(String keyword) {
+        if (keyword.equals("create") && tokens.accept("snapshot")) {
+            boolean ifNotExists = tokens.accept("if", "not", "exists");
+            return new StatementSyntax.CreateSnapshotSyntax(
+                    tokens.expectIdentifier(), ifNotExists, OptionParser.parseWithOptions(tokens));
+        } else if (keyword.equals("drop") && tokens.accept("snapshot")) {
+            boolean ifExists = tokens.accept("if", "exists");
+            return new StatementSyntax.DropSnapshotSyntax(tokens.expectIdentifier(), ifExists);
+        }
         if (tokens.acceptAny("user", "role")) {
             AccessParser parser = new AccessParser(tokens);
             return keyword.equals("drop")

@@ -16,6 +16,7 @@ import dev.lockstep.plan.logical.SortKey;
 import dev.lockstep.sql.syntax.StatementSyntax;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -241,6 +242,13 @@ public sealed interface Statement {
             return List.of(new Column(columnName, DataType.TEXT, true));
         }
     }
+
+    /** CREATE SNAPSHOT. Without a {@code retention}, the snapshot stays until it is dropped. */
+    record CreateSnapshot(
+            String name, boolean ifNotExists, @Nullable Duration retention) implements Statement {}
+
+    /** DROP SNAPSHOT. */
+    record DropSnapshot(String name, boolean ifExists) implements Statement {}
 
     /** A statement that has nothing to do, and is allowed in a read-only transaction. */
     record NoOperation(String commandTag) implements Statement {}

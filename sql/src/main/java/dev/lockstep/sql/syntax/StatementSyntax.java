@@ -128,6 +128,13 @@ public sealed interface StatementSyntax {
     record SetComment(
             ObjectKind kind, String relationName, @Nullable String columnName, String text) implements SchemaChange {}
 
+    /** CREATE SNAPSHOT. */
+    record CreateSnapshotSyntax(String name, boolean ifNotExists, Map<String, String> options)
+            implements StatementSyntax {}
+
+    /** DROP SNAPSHOT. */
+    record DropSnapshotSyntax(String name, boolean ifExists) implements StatementSyntax {}
+
     record IndexKey(ExpressionSyntax expression, boolean descending, boolean nullsFirst) {}
 
     /** CREATE INDEX. Each of its expressions is valid if its query in {@code checkedQueries} is. */

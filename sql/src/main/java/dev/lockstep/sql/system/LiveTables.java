@@ -9,6 +9,8 @@ public final class LiveTables {
     /** Methods may block. */
     public interface Source {
         List<PoolStatus> fetchPools();
+
+        List<SnapshotStatus> fetchSnapshots();
     }
 
     private static final ScopedValue<Source> SOURCE = ScopedValue.newInstance();

@@ -133,6 +133,11 @@ final class SystemTables {
             new Field<>("superuser", DataType.BOOLEAN, CatalogUser::superuser),
             new Field<>("can_login", DataType.BOOLEAN, user -> user.verifier() != null));
 
+    private static final List<Field<SnapshotStatus>> SNAPSHOT_FIELDS = List.of(
+            new Field<>("name", DataType.TEXT, SnapshotStatus::name),
+            new Field<>("timestamp", DataType.BIGINT, SnapshotStatus::timestamp),
+            new Field<>("expiry_timestamp", DataType.BIGINT, SnapshotStatus::expiryTimestamp));
+
     private static final List<Field<PostgresType>> TYPE_FIELDS = List.of(
             new Field<>("oid", DataType.INTEGER, PostgresType::getOid),
             new Field<>("name", DataType.TEXT, PostgresType::getCatalogName),
@@ -232,6 +237,7 @@ final class SystemTables {
             case "lockstep.comments" -> createCommentTable(catalog);
             case "lockstep.settings" -> createTable(SETTING_FIELDS, SessionVariables.getValues().entrySet().stream());
             case "lockstep.pools" -> createTable(listPoolFields(catalog), LiveTables.getSource().fetchPools().stream());
+            case "lockstep.snapshots" -> createTable(SNAPSHOT_FIELDS, LiveTables.getSource().fetchSnapshots().stream());
             case "lockstep.users" -> createTable(USER_FIELDS, catalog.getUsers().stream());
             case "lockstep.types" -> createTable(TYPE_FIELDS, Arrays.stream(PostgresType.values()));
             default -> null;

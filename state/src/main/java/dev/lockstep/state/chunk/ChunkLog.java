@@ -27,6 +27,7 @@ import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -266,6 +267,19 @@ public final class ChunkLog implements ChunkScan {
     /** Returns the chunks of one of the log's runs, and blocks while they are read. */
     public ChunkPart readRun(ChunkRun run) {
         return parts.getChunks(run);
+    }
+
+    /** Returns the offloaded run that starts at {@code sequence}, if it has exactly the chunks of its range as of a readable {@code timestamp}. */
+    public @Nullable ChunkRun findUnchangedRun(long sequence, long timestamp) {
+        ChunkRun run = findCurrentRun(sequence);
+        return run != null
+                        && run.fromSequence() == sequence
+                        && run.toSequence() <= getSequenceLimitAt(timestamp)
+                        && Stream.of(versionedSequences.elementSet(), replacedBeforeMark, replacedSinceMark)
+                                .allMatch(changed -> changed.subSet(sequence, run.toSequence())
+                                        .isEmpty())
+                ? run
+                : null;
     }
 
     /** Starts reading a run, and returns whether {@link #readRun} would not block. */

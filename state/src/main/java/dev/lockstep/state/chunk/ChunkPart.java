@@ -22,7 +22,8 @@ public final class ChunkPart {
         this(partReader.readSlice(run.indexOffset()));
     }
 
-    ChunkPart(ByteReader reader) {
+    /** Reads the chunks that fill {@code reader}. */
+    public ChunkPart(ByteReader reader) {
         for (long firstSequence = -1; reader.hasRemaining(); ) {
             long sequence = reader.readVarint();
             firstSequence = firstSequence < 0 ? sequence : firstSequence;

@@ -30,7 +30,10 @@ public record WorkerLeases(LeaseTable table, String pool) {
     public static final String POOL_PREFIX = "pool/";
 
     private static final String INPUT_NAME = "input";
-    private static final String CHECKPOINT_PREFIX = "checkpoint/";
+
+    /** Precedes the timestamp in the name of a checkpoint's lease. */
+    public static final String CHECKPOINT_PREFIX = "checkpoint/";
+
     private static final String REPLICA_PREFIX = "replica/";
 
     public static String formatReplicaName(String pool, long generation, Address worker) {

@@ -1,0 +1,63 @@
+package dev.lockstep.gateway.read;
+
+import com.google.common.collect.Sets;
+import dev.lockstep.core.Pools;
+import dev.lockstep.transport.Clock;
+import dev.lockstep.transport.Environment;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Keeps timestamps readable in all pools while no scan renews their leases. */
+public final class TimestampHolds {
+    /** The shards end a lease at this age. */
+    public static final Duration MAX_DURATION = Duration.ofMinutes(10);
+
+    /** A third of the duration of a lease. */
+    private static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(10);
+
+    private final Clock clock;
+    private final PoolReaders pools;
+    private final CatalogCache catalogs;
+    private final AtomicLong lastId = new AtomicLong();
+    private final Set<Hold> holds = ConcurrentHashMap.newKeySet();
+
+    private record Hold(long id, long timestamp, long startMillis) {}
+
+    public TimestampHolds(Environment environment, PoolReaders pools, CatalogCache catalogs) {
+        this.clock = environment.getClock();
+        this.pools = pools;
+        this.catalogs = catalogs;
+        environment.getScheduler().scheduleRepeating(RENEWAL_INTERVAL, this::renewLeases);
+    }
+
+    /** Returns the action that ends the hold. Thread-safe. */
+    public Runnable holdTimestamp(long timestamp) {
+        Hold hold = new Hold(lastId.incrementAndGet(), timestamp, clock.getMonotonicMillis());
+        holds.add(hold);
+        return () -> holds.remove(hold);
+    }
+
+    /** A lease also covers all later timestamps, so one for each interval suffices, however many holds there are. */
+    private void renewLeases() {
+        long nowMillis = clock.getMonotonicMillis();
+        long recentTimestamp =
+                pools.getDefaultReader().timeline().getPublishedTimestamp() - RENEWAL_INTERVAL.toMillis();
+        holds.removeIf(hold -> nowMillis - hold.startMillis > MAX_DURATION.toMillis());
+        Map<Long, Long> oldestByInterval = new TreeMap<>();
+        holds.stream()
+                .map(Hold::timestamp)
+                .filter(timestamp -> timestamp < recentTimestamp)
+                .forEach(timestamp ->
+                        oldestByInterval.merge(timestamp / RENEWAL_INTERVAL.toMillis(), timestamp, Math::min));
+        for (long timestamp : oldestByInterval.values()) {
+            for (String pool :
+                    Sets.union(Set.of(Pools.DEFAULT), catalogs.getCatalog().listPools())) {
+                var _ = pools.openReader(pool).workers().renewLease(Integer.MAX_VALUE, timestamp);
+            }
+        }
+    }
+}

@@ -1,0 +1,183 @@
+package dev.lockstep.gateway.snapshot;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.math.LongMath;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.dataflow.read.Extent;
+import dev.lockstep.gateway.read.ComputeThreads;
+import dev.lockstep.gateway.read.EventLoopCalls;
+import dev.lockstep.log.BlobKind;
+import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.catalog.CatalogCodec;
+import dev.lockstep.query.Snapshot;
+import dev.lockstep.query.SnapshotService;
+import dev.lockstep.query.ViewRebuilds;
+import dev.lockstep.sql.system.SnapshotStatus;
+import dev.lockstep.storage.LeaseTable;
+import dev.lockstep.storage.LeaseUpdate;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Creates, lists and opens named snapshots. Each is the lease {@code snapshot/TIMESTAMP/NAME} on an {@link ExportManifest}. */
+public final class NamedSnapshots implements SnapshotService {
+    /** Each log node fetches all leases every few seconds. */
+    private static final int MAX_SNAPSHOT_COUNT = 10_000;
+
+    /** Each export has a sort buffer. */
+    private static final int MAX_EXPORT_COUNT = 4;
+
+    private final ExportContext context;
+    private final ComputeThreads threads;
+    private int exportCount;
+
+    public NamedSnapshots(ExportContext context) {
+        this.context = context;
+        this.threads = new ComputeThreads(context.environment(), "snapshot-writer", 1);
+    }
+
+    @Override
+    public CompletableFuture<Optional<Creation>> createSnapshot(String name, @Nullable Duration retention) {
+        CompletableFuture<ExportWriter> opened = new CompletableFuture<>();
+        CompletableFuture<Optional<Creation>> result = EventLoopCalls.callOnEventLoop(
+                context.environment(),
+                () -> context.catalogs()
+                        .acquireStrictSnapshot()
+                        .thenCompose(strict -> context.pools()
+                                .advanceSnapshot(strict, strict.catalog().listPools())
+                                .thenCompose(snapshot -> {
+                                    checkCanExport(
+                                            snapshot.catalog(), strict.catalog().listPools());
+                                    ExportWriter writer = new ExportWriter(
+                                            context,
+                                            threads,
+                                            snapshot,
+                                            LeaseTable.SNAPSHOT_PREFIX + name,
+                                            BlobKind.CHECKPOINT,
+                                            List.of());
+                                    exportCount++;
+                                    opened.complete(writer);
+                                    return exportIfAbsent(name, retention, snapshot, writer);
+                                })));
+        result.whenComplete((_, _) -> opened.thenAcceptAsync(
+                writer -> {
+                    exportCount--;
+                    writer.close();
+                },
+                context.environment().getScheduler()));
+        return result;
+    }
+
+    @Override
+    public CompletableFuture<Boolean> dropSnapshot(String name) {
+        return listSnapshots()
+                .thenComposeAsync(
+                        snapshots -> {
+                            List<String> leaseNames = snapshots.stream()
+                                    .filter(snapshot -> snapshot.name().equals(name))
+                                    .map(snapshot -> formatLeaseName(snapshot.timestamp(), name))
+                                    .toList();
+                            return context.sequencer()
+                                    .getLeaseService()
+                                    .updateLeases(LeaseUpdate.forRemoval(leaseNames))
+                                    .thenApply(_ -> !leaseNames.isEmpty());
+                        },
+                        context.environment().getScheduler());
+    }
+
+    @Override
+    public CompletableFuture<List<SnapshotStatus>> listSnapshots() {
+        return EventLoopCalls.callOnEventLoop(
+                        context.environment(), () -> context.sequencer().listLeases(LeaseTable.SNAPSHOT_PREFIX))
+                .thenApply(leases -> leases.entrySet().stream()
+                        .map(lease -> {
+                            String[] fields = lease.getKey().split("/", 3);
+                            return new SnapshotStatus(
+                                    fields[2],
+                                    Long.parseLong(fields[1]),
+                                    lease.getValue().expiryTimestamp());
+                        })
+                        .toList());
+    }
+
+    /** Returns the named snapshot that has {@code timestamp}, if there is one. Thread-safe. */
+    public CompletableFuture<Optional<Snapshot>> findSnapshot(long timestamp) {
+        return EventLoopCalls.callOnEventLoop(
+                context.environment(),
+                () -> context.sequencer()
+                        .listLeases(formatLeaseName(timestamp, ""))
+                        .thenCompose(leases -> leases.isEmpty()
+                                ? completedFuture(Optional.empty())
+                                : context.reader()
+                                        .readManifest(leases.values().iterator().next())
+                                        .thenCompose(manifest -> openSnapshot(timestamp, manifest))
+                                        .thenApply(Optional::of)));
+    }
+
+    private static String formatLeaseName(long timestamp, String name) {
+        return LeaseTable.SNAPSHOT_PREFIX + timestamp + "/" + name;
+    }
+
+    /** @param awaitedPools those that are known to have computed the timestamp of {@code catalog} */
+    private void checkCanExport(Catalog catalog, Set<String> awaitedPools) {
+        if (exportCount >= MAX_EXPORT_COUNT) {
+            throw LockstepException.format(
+                    ErrorCode.OVERLOADED, "this gateway is already creating %d snapshots", exportCount);
+        }
+        if (ViewRebuilds.hasOldBindings(catalog) || !awaitedPools.containsAll(catalog.listPools())) {
+            throw new LockstepException(
+                    ErrorCode.UNAVAILABLE, "views are being upgraded or placed in a new pool; repeat the statement");
+        }
+    }
+
+    /** Checking the name under the write lease of that name keeps it unique. */
+    private CompletableFuture<Optional<Creation>> exportIfAbsent(
+            String name, @Nullable Duration retention, Snapshot snapshot, ExportWriter writer) {
+        return writer.awaitLease().thenCompose(_ -> listSnapshots()).thenCompose(snapshots -> {
+            if (snapshots.stream().anyMatch(existing -> existing.name().equals(name))) {
+                return completedFuture(Optional.empty());
+            }
+            if (snapshots.size() >= MAX_SNAPSHOT_COUNT) {
+                throw LockstepException.format(
+                        ErrorCode.LIMIT_EXCEEDED, "the cluster has the maximum of %d snapshots", MAX_SNAPSHOT_COUNT);
+            }
+            Long expiryTimestamp =
+                    retention == null ? null : LongMath.saturatedAdd(snapshot.timestamp(), retention.toMillis());
+            return new SnapshotExport(context, snapshot, writer)
+                    .exportSnapshot(formatLeaseName(snapshot.timestamp(), name), expiryTimestamp)
+                    .thenApply(Optional::of);
+        });
+    }
+
+    private CompletableFuture<Snapshot> openSnapshot(long timestamp, ExportManifest manifest) {
+        ExportManifest.Relations relations = (ExportManifest.Relations) manifest.content();
+        return context.reader()
+                .readMetadata(manifest, relations.catalog(), CatalogCodec::decode, Catalog.class)
+                .thenApply(catalog -> new Snapshot(
+                        timestamp,
+                        catalog,
+                        true,
+                        0,
+                        request -> context.openLazyScan(() -> {
+                            ExportManifest.ReadError error =
+                                    relations.errorsByRelationId().get(request.relationId());
+                            if (error != null) {
+                                throw new LockstepException(ErrorCode.fromId(error.codeId()), error.message());
+                            }
+                            Extent rows = relations.rowsByRelationId().get(request.relationId());
+                            if (rows == null) {
+                                throw LockstepException.format(
+                                        ErrorCode.UNDEFINED_TABLE,
+                                        "a table of the query was created after the snapshot's timestamp=%d",
+                                        timestamp);
+                            }
+                            return context.reader()
+                                    .openScan(manifest, rows, catalog.getRelation(request.relationId()), request);
+                        })));
+    }
+}
