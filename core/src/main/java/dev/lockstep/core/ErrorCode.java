@@ -22,6 +22,7 @@ public enum ErrorCode {
     NEGATIVE_SUBSTRING_LENGTH(23, "22011", Category.INPUT),
     INVALID_REGULAR_EXPRESSION(24, "2201B", Category.INPUT),
     INVALID_ESCAPE_SEQUENCE(25, "22025", Category.INPUT),
+    RECURSION_LIMIT_EXCEEDED(26, "54000", Category.INPUT),
 
     // Statements and requests.
     SYNTAX_ERROR(100, "42601", Category.INPUT),
@@ -61,6 +62,7 @@ public enum ErrorCode {
     WINDOWING_ERROR(141, "42P20", Category.INPUT),
     VIEW_ZONE_UNKNOWN(142, "0A000", Category.INPUT),
     VIEW_QUERY_REFUSED(143, "0A000", Category.INPUT),
+    INVALID_RECURSION(144, "42P19", Category.INPUT),
 
     // Access.
     AUTHENTICATION_FAILED(200, "28P01", Category.ACCESS),
@@ -145,6 +147,8 @@ public enum ErrorCode {
     public String getDescription() {
         return switch (this) {
             case CARDINALITY_VIOLATION -> "more than one row returned by a subquery used as an expression";
+            case RECURSION_LIMIT_EXCEEDED ->
+                "a recursive query exceeds max_recursion_iterations=100000 or max_recursion_size=256 MiB; if its data has a cycle, remove the cycle, use UNION without a depth or path column, or bound the depth";
             case VIEW_ZONE_UNKNOWN ->
                 "a view of an earlier release depends on a time zone that was not stored; run SET TIME ZONE with the zone of its creation, then drop the view and create it again from its definition in pg_matviews or pg_views";
             case VIEW_QUERY_REFUSED ->

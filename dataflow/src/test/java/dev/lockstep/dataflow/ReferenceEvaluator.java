@@ -96,6 +96,8 @@ final class ReferenceEvaluator {
             case Operator.TopK topK -> ordered.selectTopRows(topK, input.toList(), errors);
             case Operator.OrderedAggregate aggregate -> ordered.aggregateRows(aggregate, input);
             case Operator.Window window -> ordered.computeWindow(window, input, errors);
+            case Operator.WorkingTable _, Operator.Recursion _ ->
+                throw new IllegalArgumentException("node=" + node + " is part of a loop");
             case Operator.Sink sink -> {
                 publishRows(sink, input.toList(), errors);
                 yield Stream.empty();

@@ -20,7 +20,6 @@ import dev.lockstep.query.StatementResult.Rows;
 import dev.lockstep.query.StatementResult.Write;
 import dev.lockstep.query.budget.QueryMemory;
 import dev.lockstep.query.budget.QueryResources;
-import dev.lockstep.query.read.ConstantEvaluator;
 import dev.lockstep.query.read.Explainer;
 import dev.lockstep.query.read.QueryRunner;
 import dev.lockstep.query.read.TextRows;
@@ -32,7 +31,6 @@ import dev.lockstep.sql.SqlErrors;
 import dev.lockstep.sql.binder.Binder;
 import dev.lockstep.sql.parser.ParsedStatement;
 import dev.lockstep.sql.parser.SqlParser;
-import dev.lockstep.sql.query.PlanEvaluator;
 import dev.lockstep.sql.query.SessionVariables;
 import dev.lockstep.sql.query.TransactionTime;
 import dev.lockstep.sql.statement.Statement;
@@ -418,8 +416,7 @@ public final class SqlSession {
         isPreparing = false;
         try {
             return waiter.runStatement(() -> ScopedValue.where(
-                            PlanEvaluator.CURRENT, new ConstantEvaluator(backend, waiter))
-                    .where(TransactionTime.CURRENT, () -> openTransaction().getNowTimestamp())
+                            TransactionTime.CURRENT, () -> openTransaction().getNowTimestamp())
                     .call(() -> SessionVariables.runWithValues(
                             this::getVariables,
                             () -> LiveTables.runWithSource(new LiveTableSource(backend, waiter), action))));

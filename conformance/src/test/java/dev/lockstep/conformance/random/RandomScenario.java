@@ -45,6 +45,7 @@ final class RandomScenario {
             case "star" -> new StarWorkload(choices);
             case "shortcuts" -> new ShortcutWorkload(choices);
             case "range" -> new RangeWorkload(choices);
+            case "recursive" -> new RecursiveWorkload(choices);
             default -> new GeneralWorkload(choices);
         };
     }

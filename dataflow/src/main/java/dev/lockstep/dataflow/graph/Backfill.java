@@ -62,7 +62,8 @@ final class Backfill {
             PhysicalNode node = plan.getNode(neededIds.removeLast());
             StreamOperator original = change.findActiveOperator(node);
             String stateName = (original == null ? "" : DUPLICATE_PREFIX) + node.fingerprint();
-            if (original instanceof AggregateOperator aggregate) {
+            if (original instanceof AggregateOperator aggregate
+                    && !aggregate.getContext().isInLoop()) {
                 aggregateSources.add(new AggregateSource(aggregate, factory.createContext(plan, node, stateName)));
                 operators.put(node.id(), aggregateSources.getLast().getGate());
                 gateIds.add(node.id());
@@ -153,6 +154,7 @@ final class Backfill {
                 : BackfillStep.SCANNING;
         for (Map.Entry<Integer, StreamOperator> node : graph.getOperators().entrySet()) {
             if (node.getValue() instanceof DeferringOperator operator
+                    && !node.getValue().getContext().isInLoop()
                     && !node.getValue().hasFailed()) {
                 long rowCount = step != null && node.getKey() <= step.phase() ? step.rowCount() : 0;
                 operator.planOutput(isActivation ? Long.MAX_VALUE : rowCount);

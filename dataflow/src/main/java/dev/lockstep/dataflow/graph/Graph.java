@@ -6,13 +6,16 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.SortedMultiset;
+import com.google.common.collect.Streams;
 import com.google.common.collect.TreeMultiset;
+import com.google.common.graph.Traverser;
 import dev.lockstep.dataflow.exchange.ExchangeOperator;
 import dev.lockstep.dataflow.exchange.PackedRun;
 import dev.lockstep.dataflow.join.IndexOperator;
 import dev.lockstep.dataflow.join.LookupJoin;
 import dev.lockstep.dataflow.operator.AggregateOperator;
 import dev.lockstep.dataflow.operator.CombineOperator;
+import dev.lockstep.dataflow.recursion.RecursionOperator;
 import dev.lockstep.dataflow.runtime.StreamOperator;
 import dev.lockstep.dataflow.sink.SinkOperator;
 import dev.lockstep.plan.physical.Operator;
@@ -21,6 +24,7 @@ import dev.lockstep.plan.physical.PhysicalPlan;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -123,11 +127,23 @@ public final class Graph {
             exchange.setChannel(getChannel(node.id()));
         } else if (operator instanceof SinkOperator sink) {
             sinks.put(node.id(), sink);
+        } else if (operator instanceof RecursionOperator recursion) {
+            recursion.connectLoop(listLoopOperators(vertex));
         }
         if (node.operator() instanceof Operator.Exchange) {
             exchangesByChannel.put(getChannel(node.id()), vertex);
         }
         return vertex;
+    }
+
+    /** Returns the working table of a recursion that has no consumers yet, and the operators between the two, in topological order. */
+    private static List<StreamOperator> listLoopOperators(Vertex recursion) {
+        Traverser<Vertex> dependents = Traverser.forGraph(vertex -> vertex.consumers);
+        return Streams.stream(dependents.breadthFirst(recursion.inputs.getLast()))
+                .filter(vertex -> !vertex.equals(recursion))
+                .sorted(Comparator.comparingInt(vertex -> vertex.nodeId))
+                .map(vertex -> vertex.operator)
+                .toList();
     }
 
     /** A failed input may be a placeholder, which has none of the state that the join would read. */
@@ -200,7 +216,7 @@ public final class Graph {
     public void assumeSingleTimestamp() {
         BitSet insertOnlyIds = InsertOnlyStreams.findNodes(plan);
         getOperators().forEach((id, operator) -> {
-            if (getInputIds(id).stream().allMatch(insertOnlyIds::get)) {
+            if (!operator.getContext().isInLoop() && getInputIds(id).stream().allMatch(insertOnlyIds::get)) {
                 operator.assumeInsertOnlyInput();
             }
         });

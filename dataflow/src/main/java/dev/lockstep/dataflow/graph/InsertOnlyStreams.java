@@ -16,7 +16,8 @@ final class InsertOnlyStreams {
             // An outer or anti join emits an unmatched row at once, and retracts it when a match arrives.
             boolean retracts =
                     node.operator() instanceof Operator.Join join && join.kind().keepsUnmatchedRows();
-            boolean consolidates = node.operator() instanceof Operator.Aggregate;
+            boolean consolidates =
+                    node.operator() instanceof Operator.Aggregate || node.operator() instanceof Operator.Recursion;
             nodeIds.set(
                     node.id(),
                     consolidates || (!retracts && node.inputs().stream().allMatch(nodeIds::get)));

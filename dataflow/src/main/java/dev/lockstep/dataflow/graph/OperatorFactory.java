@@ -20,6 +20,7 @@ import dev.lockstep.dataflow.order.OrderedAggregateOperator;
 import dev.lockstep.dataflow.order.TopKOperator;
 import dev.lockstep.dataflow.order.WindowOperator;
 import dev.lockstep.dataflow.output.DeltaCodec;
+import dev.lockstep.dataflow.recursion.RecursionOperator;
 import dev.lockstep.dataflow.runtime.OperatorContext;
 import dev.lockstep.dataflow.runtime.ResourceLimitException;
 import dev.lockstep.dataflow.runtime.ShardContext;
@@ -70,7 +71,8 @@ public final class OperatorFactory {
     private StreamOperator createOperator(PhysicalPlan plan, PhysicalNode node, OperatorContext context) {
         return switch (node.operator()) {
             case Operator.Scan scan -> new ScanOperator(context, scan);
-            case Operator.Input _, Operator.Union _ -> new UnionOperator(context);
+            case Operator.Input _, Operator.Union _, Operator.WorkingTable _ -> new UnionOperator(context);
+            case Operator.Recursion recursion -> new RecursionOperator(context, recursion);
             case Operator.Constant constant -> new ConstantOperator(context, constant);
             case Operator.Filter filter -> new FilterOperator(context, filter);
             case Operator.Project project -> new ProjectOperator(context, project);

@@ -29,6 +29,7 @@ public final class OperatorContext {
     private final List<Runnable> cleanups = new ArrayList<>(0);
     private final List<Runnable> stateCleanups = new ArrayList<>(0);
     private boolean isDropped;
+    private boolean isInLoop;
 
     /** @param stateName the prefix of the operator's table names; equal on all shards */
     public OperatorContext(ShardContext shard, PhysicalPlan plan, PhysicalNode node, String stateName) {
@@ -64,6 +65,15 @@ public final class OperatorContext {
     /** Returns the number of group keys of the first input, if that is an aggregate. */
     public int getInputKeyCount() {
         return inputKeyCount;
+    }
+
+    /** Returns whether the operator depends on the working table of a recursion, and so may be flushed many times at one timestamp. */
+    public boolean isInLoop() {
+        return isInLoop;
+    }
+
+    public void markInLoop() {
+        isInLoop = true;
     }
 
     public String getStateName() {

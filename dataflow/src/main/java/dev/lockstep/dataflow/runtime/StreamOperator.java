@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One node of a shard's dataflow. Within a timestamp it receives chunks of its inputs' deltas in any order and at any
- * stage up to its own, and then one {@link #flush}. Chunks need not be consolidated: only their sum is defined. A chunk
+ * stage up to its own, and then one {@link #flush}; the loop of a recursion repeats both for each iteration. Chunks need not be consolidated: only their sum is defined. A chunk
  * belongs to the caller, has at most {@link Scratch#CHUNK_ROWS} rows or {@linkplain UpdateBatch updates} and must not be modified.
  *
  * <p>An operator that overflows a weight or exceeds a {@link ResourceLimits resource limit} fails: it ignores its input

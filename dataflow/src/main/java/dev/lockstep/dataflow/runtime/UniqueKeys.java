@@ -36,7 +36,12 @@ final class UniqueKeys {
                                 && join.kind().hasRightColumns()
                         ? null
                         : mapKey(plan, node, join.outputColumns());
-            case Operator.Constant _, Operator.Input _, Operator.Union _, Operator.Sink _ -> null;
+            case Operator.Constant _,
+                    Operator.Input _,
+                    Operator.Union _,
+                    Operator.Sink _,
+                    Operator.WorkingTable _,
+                    Operator.Recursion _ -> null;
         };
     }
 

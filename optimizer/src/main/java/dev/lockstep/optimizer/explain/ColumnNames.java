@@ -70,6 +70,10 @@ final class ColumnNames {
             case Operator.Scan scan -> listStoredNames(catalog.getRelation(scan.tableId()), scan.columns());
             case Operator.Constant _, Operator.Input _ ->
                 Scalars.mapAll(Scalars.listIndexes(node.valueTypes().size()), index -> "column" + (index + 1));
+            case Operator.WorkingTable _ ->
+                Scalars.mapAll(
+                        Scalars.listIndexes(node.valueTypes().size()),
+                        index -> index == 0 ? "iteration" : "column" + index);
             case Operator.Project project -> formatExpressions(project.expressions(), node);
             case Operator.Combine combine -> formatExpressions(combine.keys(), node);
             case Operator.Sink sink -> formatExpressions(sink.expressions(), node);

@@ -45,7 +45,8 @@ final class OperatorFormatter {
             case Operator.Constant constant -> constant.rows().size() + " rows";
             case Operator.Filter filter ->
                 names.formatExpression(filter.predicate(), node) + (filter.keepErrors() ? ", keeping errors" : "");
-            case Operator.Project _ -> outputs;
+            case Operator.Project _, Operator.WorkingTable _ -> outputs;
+            case Operator.Recursion recursion -> outputs + (recursion.isDistinct() ? ", distinct" : "");
             case Operator.Combine combine ->
                 (combine.hashed() ? "hashed " : "")
                         + outputs

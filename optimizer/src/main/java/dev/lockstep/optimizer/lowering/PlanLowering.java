@@ -142,6 +142,13 @@ public final class PlanLowering {
             case RelationNode.Union union ->
                 RowStream.of(
                         builder, builder.add(new Operator.Union(), Scalars.mapAll(union.inputs(), this::materialize)));
+            case RelationNode.WorkingTable table ->
+                RowStream.of(builder, LoopLowering.addPlaceholder(builder, table.types()));
+            case RelationNode.Recursion recursion ->
+                RowStream.of(
+                        builder,
+                        LoopLowering.addLoop(
+                                builder, recursion, materialize(recursion.seed()), materialize(recursion.step())));
             case RelationNode.Partitioned partitioned ->
                 PartitionedLowering.lower(partitioned, RowStream.of(builder, materialize(partitioned.input())));
         };

@@ -15,7 +15,8 @@ public sealed interface RelationNode {
     /** Returns the relations that this one reads, apart from the definitions of views. */
     default List<Relation> getInputs() {
         return switch (this) {
-            case Table _, View _, Input _, Constant _ -> List.of();
+            case Table _, View _, Input _, Constant _, WorkingTable _ -> List.of();
+            case Recursion recursion -> List.of(recursion.seed(), recursion.step());
             case Chained chained -> chained.chain().getSources();
             case Partitioned partitioned -> List.of(partitioned.input());
             case Union union -> union.inputs();
@@ -103,4 +104,11 @@ public sealed interface RelationNode {
     }
 
     record Union(List<Relation> inputs) implements RelationNode {}
+
+    /** A {@link dev.lockstep.plan.logical.LogicalPlan.Recursion}. */
+    record Recursion(Relation seed, Relation step, boolean isDistinct, List<Integer> keyColumns)
+            implements RelationNode {}
+
+    /** The input of a recursion's step. All recursions with these types share it, until their loops are built. */
+    record WorkingTable(List<DataType> types) implements RelationNode {}
 }

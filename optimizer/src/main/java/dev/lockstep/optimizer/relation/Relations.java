@@ -40,6 +40,9 @@ public final class Relations {
             case RelationNode.Aggregation aggregation -> describeAggregation(aggregation);
             case RelationNode.Partitioned partitioned -> describePartitioned(partitioned);
             case RelationNode.Union union -> describeUnion(union.inputs());
+            case RelationNode.Recursion recursion ->
+                describeNullable(recursion.seed().getTypes());
+            case RelationNode.WorkingTable table -> describeNullable(table.types());
         };
     }
 
@@ -101,7 +104,9 @@ public final class Relations {
             case RelationNode.Selection selection -> selection.chain().findUniqueKeys(selection.outputs());
             case RelationNode.Aggregation aggregation -> List.of(getGroupKeyColumns(aggregation));
             case RelationNode.Partitioned partitioned -> derivePartitionedKeys(partitioned);
-            case RelationNode.Union _ -> List.of();
+            case RelationNode.Recursion recursion ->
+                recursion.isDistinct() ? List.of(recursion.keyColumns()) : List.of();
+            case RelationNode.Union _, RelationNode.WorkingTable _ -> List.of();
         };
     }
 

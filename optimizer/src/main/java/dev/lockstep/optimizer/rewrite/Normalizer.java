@@ -50,12 +50,11 @@ public final class Normalizer {
     public static Relation normalize(
             LogicalPlan plan, Relations relations, StoredRelations storedRelations, Set<Rule> rules) {
         LogicalPlan expanded = CompoundOperators.expand(ClockColumns.extract(plan));
-        return new Normalizer(relations, storedRelations, rules, expanded)
-                .select(
-                        expanded,
-                        List.of(),
-                        Scalars.createColumns(0, expanded.getColumnTypes()),
-                        LogicalPlan.TopK.UNLIMITED);
+        return new Normalizer(relations, storedRelations, rules, expanded).selectAll(expanded);
+    }
+
+    private Relation selectAll(LogicalPlan plan) {
+        return select(plan, List.of(), Scalars.createColumns(0, plan.getColumnTypes()), LogicalPlan.TopK.UNLIMITED);
     }
 
     /** Returns {@code outputs} over the rows of {@code plan} that satisfy {@code predicates}; {@code rowLimit} rows suffice. */
@@ -140,7 +139,7 @@ public final class Normalizer {
         return !barriers.contains(leaf)
                 && switch (leaf) {
                     case LogicalPlan.TableScan _, LogicalPlan.ViewScan _ -> storedRelations.filtersScans();
-                    case LogicalPlan.ConstantRows _ -> false;
+                    case LogicalPlan.ConstantRows _, LogicalPlan.Recursion _, LogicalPlan.WorkingTable _ -> false;
                     case LogicalPlan.Aggregate aggregate ->
                         Scalars.getColumns(List.of(predicate), 0).getLast()
                                 < aggregate.groupKeys().size();
@@ -174,6 +173,13 @@ public final class Normalizer {
             case LogicalPlan.UnionAll union ->
                 relations.intern(new RelationNode.Union(
                         Scalars.mapAll(union.inputs(), input -> select(input, predicates, outputs, rowLimit))));
+            case LogicalPlan.Recursion recursion ->
+                relations.intern(new RelationNode.Recursion(
+                        selectAll(recursion.seed()),
+                        selectAll(recursion.step()),
+                        recursion.isDistinct(),
+                        recursion.keyColumns()));
+            case LogicalPlan.WorkingTable table -> relations.intern(new RelationNode.WorkingTable(table.columnTypes()));
             case LogicalPlan.Project _, LogicalPlan.Filter _, LogicalPlan.Join _ ->
                 select(plan, predicates, outputs, rowLimit);
         };

@@ -45,6 +45,8 @@ final class RequiredColumns {
         if (node instanceof LogicalPlan.TopK || node instanceof LogicalPlan.Window) {
             // Ties are broken on the whole row.
             columns.set(0, node.getInputs().getFirst().getColumnCount());
+        } else if (node instanceof LogicalPlan.Recursion recursion) {
+            columns.set(0, recursion.step().getColumnCount());
         } else if (!(node instanceof LogicalPlan.Project || node instanceof LogicalPlan.Aggregate)) {
             columns.or(outputColumns);
         }

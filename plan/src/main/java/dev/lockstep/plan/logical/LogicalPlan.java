@@ -125,6 +125,35 @@ public sealed interface LogicalPlan {
     }
 
     /**
+     * The rows of all iterations. Iteration 0 has the rows of {@code seed}, and iteration i + 1 those of {@code step} whose first
+     * column is i, without that column. They may depend only on the rows of iteration i.
+     *
+     * @param step reads a {@link WorkingTable}, which belongs to the nearest recursion above it. No recursion reads that of another.
+     * @param isDistinct whether an iteration omits the rows whose {@code keyColumns} an earlier row has. The rows of one iteration
+     *     that agree on those columns must then be identical.
+     */
+    record Recursion(LogicalPlan seed, LogicalPlan step, boolean isDistinct, List<Integer> keyColumns)
+            implements LogicalPlan {
+        @Override
+        public List<LogicalPlan> getInputs() {
+            return List.of(seed, step);
+        }
+
+        @Override
+        public List<DataType> getColumnTypes() {
+            return seed.getColumnTypes();
+        }
+    }
+
+    /** The rows of a {@link Recursion}, each preceded by the number of its iteration as an integer. */
+    record WorkingTable(List<DataType> columnTypes) implements LogicalPlan {
+        @Override
+        public List<DataType> getColumnTypes() {
+            return columnTypes;
+        }
+    }
+
+    /**
      * In each partition, the {@code limit} rows after the first {@code offset}. Ties in {@code ordering}, which may be
      * empty, are broken on the whole row.
      */

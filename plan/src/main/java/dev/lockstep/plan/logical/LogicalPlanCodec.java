@@ -12,11 +12,13 @@ import dev.lockstep.plan.logical.LogicalPlan.ConstantRows;
 import dev.lockstep.plan.logical.LogicalPlan.Filter;
 import dev.lockstep.plan.logical.LogicalPlan.Join;
 import dev.lockstep.plan.logical.LogicalPlan.Project;
+import dev.lockstep.plan.logical.LogicalPlan.Recursion;
 import dev.lockstep.plan.logical.LogicalPlan.TableScan;
 import dev.lockstep.plan.logical.LogicalPlan.TopK;
 import dev.lockstep.plan.logical.LogicalPlan.UnionAll;
 import dev.lockstep.plan.logical.LogicalPlan.ViewScan;
 import dev.lockstep.plan.logical.LogicalPlan.Window;
+import dev.lockstep.plan.logical.LogicalPlan.WorkingTable;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -37,7 +39,9 @@ public final class LogicalPlanCodec {
         AGGREGATE,
         UNION_ALL,
         TOP_K,
-        WINDOW
+        WINDOW,
+        RECURSION,
+        WORKING_TABLE
     }
 
     private LogicalPlanCodec() {}
@@ -85,6 +89,12 @@ public final class LogicalPlanCodec {
                 writer.writeEnum(Tag.AGGREGATE)
                         .writeList(aggregate.groupKeys(), ExpressionCodec::write)
                         .writeList(aggregate.calls(), AggregateCall::writeTo);
+            case Recursion recursion ->
+                writer.writeEnum(Tag.RECURSION)
+                        .writeBoolean(recursion.isDistinct())
+                        .writeIntList(recursion.keyColumns());
+            case WorkingTable table ->
+                writer.writeEnum(Tag.WORKING_TABLE).writeList(table.columnTypes(), DataType::writeTo);
             case UnionAll _ -> writer.writeEnum(Tag.UNION_ALL);
             case TopK topK ->
                 writer.writeEnum(Tag.TOP_K)
@@ -117,6 +127,9 @@ public final class LogicalPlanCodec {
                         ExpressionCodec.read(reader));
             case AGGREGATE ->
                 new Aggregate(inputs.getFirst(), readExpressions(reader), reader.readList(AggregateCall::readFrom));
+            case RECURSION ->
+                new Recursion(inputs.getFirst(), inputs.getLast(), reader.readBoolean(), reader.readIntList());
+            case WORKING_TABLE -> new WorkingTable(reader.readList(DataType::readFrom));
             case UNION_ALL -> new UnionAll(inputs);
             case TOP_K ->
                 new TopK(

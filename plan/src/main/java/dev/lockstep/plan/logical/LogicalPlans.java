@@ -8,11 +8,13 @@ import dev.lockstep.plan.logical.LogicalPlan.ConstantRows;
 import dev.lockstep.plan.logical.LogicalPlan.Filter;
 import dev.lockstep.plan.logical.LogicalPlan.Join;
 import dev.lockstep.plan.logical.LogicalPlan.Project;
+import dev.lockstep.plan.logical.LogicalPlan.Recursion;
 import dev.lockstep.plan.logical.LogicalPlan.TableScan;
 import dev.lockstep.plan.logical.LogicalPlan.TopK;
 import dev.lockstep.plan.logical.LogicalPlan.UnionAll;
 import dev.lockstep.plan.logical.LogicalPlan.ViewScan;
 import dev.lockstep.plan.logical.LogicalPlan.Window;
+import dev.lockstep.plan.logical.LogicalPlan.WorkingTable;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
@@ -124,7 +126,9 @@ public final class LogicalPlans {
     private static LogicalPlan rebuildNode(
             LogicalPlan node, List<LogicalPlan> inputs, UnaryOperator<Expression> mapper) {
         return switch (node) {
-            case TableScan _, ViewScan _, ConstantRows _ -> node;
+            case TableScan _, ViewScan _, ConstantRows _, WorkingTable _ -> node;
+            case Recursion recursion ->
+                new Recursion(inputs.getFirst(), inputs.getLast(), recursion.isDistinct(), recursion.keyColumns());
             case Project project -> new Project(inputs.getFirst(), mapAll(project.expressions(), mapper));
             case Filter filter -> new Filter(inputs.getFirst(), mapper.apply(filter.predicate()));
             case Join join ->

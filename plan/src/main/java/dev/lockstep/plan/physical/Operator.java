@@ -181,6 +181,24 @@ public sealed interface Operator {
     }
 
     /**
+     * The start of a loop: the rows that its {@link Recursion} has found, each preceded by the number of its iteration.
+     *
+     * @param loopId differs between loops, because the state of every operator in a loop depends on all of the loop
+     */
+    record WorkingTable(String loopId) implements Operator {}
+
+    /**
+     * The end of a loop, which computes a {@link dev.lockstep.plan.logical.LogicalPlan.Recursion}. Its inputs are the seed, the step and the
+     * {@link WorkingTable}. The operators that depend on the working table are on one shard, contain no exchange and no index, and
+     * feed only this loop. They are flushed once for each iteration that changes. A row with an error in any column moves to the error collection.
+     *
+     * @param maxIterationCount a row of a later iteration is an error
+     * @param maxSizeBytes so is the first iteration with which the rows are larger, and the recursion ends before it
+     */
+    record Recursion(boolean isDistinct, List<Integer> keyColumns, int maxIterationCount, long maxSizeBytes)
+            implements Operator {}
+
+    /**
      * Publishes a family of views that differ only in constants; a single view has no route columns and one route. An
      * input row belongs to the view whose route has its values in {@code routeColumns}, or to none. It is then
      * filtered and projected, and an error in either step is an error of that view alone. An error in a route column

@@ -30,7 +30,9 @@ final class OperatorCodec {
         TEMPORAL_FILTER,
         SINK,
         INDEX,
-        COMPARING_JOIN
+        COMPARING_JOIN,
+        WORKING_TABLE,
+        RECURSION
     }
 
     private enum TermTag {
@@ -84,6 +86,14 @@ final class OperatorCodec {
             case Operator.TemporalFilter filter ->
                 writeExpression(
                         filter.bound(), writer.writeEnum(Tag.TEMPORAL_FILTER).writeEnum(filter.comparison()));
+            case Operator.WorkingTable table ->
+                writer.writeEnum(Tag.WORKING_TABLE).writeString(table.loopId());
+            case Operator.Recursion recursion ->
+                writer.writeEnum(Tag.RECURSION)
+                        .writeBoolean(recursion.isDistinct())
+                        .writeIntList(recursion.keyColumns())
+                        .writeVarint(recursion.maxIterationCount())
+                        .writeLong(recursion.maxSizeBytes());
             case Operator.Sink sink -> writeSink(sink, writer.writeEnum(Tag.SINK));
         };
     }
@@ -120,6 +130,10 @@ final class OperatorCodec {
                         reader.readList(WindowCall::readFrom));
             case TEMPORAL_FILTER ->
                 new Operator.TemporalFilter(reader.readEnum(Operator.Comparison.class), ExpressionCodec.read(reader));
+            case WORKING_TABLE -> new Operator.WorkingTable(reader.readString());
+            case RECURSION ->
+                new Operator.Recursion(
+                        reader.readBoolean(), reader.readIntList(), reader.readVarintAsInt(), reader.readLong());
             case SINK -> readSink(reader);
         };
     }

@@ -17,8 +17,11 @@ record OutputProperties(List<DataType> valueTypes, List<DataType> measureTypes, 
         PhysicalNode input = inputs.getFirst();
         Distribution distribution = input.distribution();
         return switch (operator) {
-            case Operator.Filter _, Operator.Index _, Operator.TopK _, Operator.TemporalFilter _ ->
-                passColumns(input, distribution);
+            case Operator.Filter _,
+                    Operator.Index _,
+                    Operator.TopK _,
+                    Operator.TemporalFilter _,
+                    Operator.Recursion _ -> passColumns(input, distribution);
             case Operator.Exchange exchange -> passColumns(input, Distribution.hashedOn(exchange.columns()));
             case Operator.Union _ ->
                 passColumns(
@@ -49,7 +52,7 @@ record OutputProperties(List<DataType> valueTypes, List<DataType> measureTypes, 
                         input.valueTypes().size(),
                         window.calls().stream().map(WindowCall::type));
             case Operator.Join join -> deriveForJoin(join, input, inputs.getLast());
-            case Operator.Scan _, Operator.Input _, Operator.Constant _ ->
+            case Operator.Scan _, Operator.Input _, Operator.Constant _, Operator.WorkingTable _ ->
                 throw new IllegalArgumentException("operator=" + operator + " takes no inputs");
         };
     }

@@ -33,7 +33,7 @@ public final class PhysicalPlanBuilder {
                 new OutputProperties(types, List.of(), distribution));
     }
 
-    /** Adds an {@link Operator.Input} or an {@link Operator.Constant}. */
+    /** Adds an {@link Operator.Input}, an {@link Operator.Constant} or an {@link Operator.WorkingTable}. */
     public PhysicalNode addSource(Operator operator, List<DataType> types) {
         return addNode(operator, List.of(), new OutputProperties(types, List.of(), Distribution.SINGLE));
     }

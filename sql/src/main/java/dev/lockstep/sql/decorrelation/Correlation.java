@@ -6,6 +6,8 @@ import dev.lockstep.expression.Expressions;
 import dev.lockstep.plan.logical.LogicalPlan;
 import dev.lockstep.plan.logical.LogicalPlan.Aggregate;
 import dev.lockstep.plan.logical.LogicalPlan.Project;
+import dev.lockstep.plan.logical.LogicalPlan.Recursion;
+import dev.lockstep.plan.logical.LogicalPlan.WorkingTable;
 import dev.lockstep.plan.logical.LogicalPlans;
 import java.util.Collections;
 import java.util.IdentityHashMap;
@@ -19,28 +21,49 @@ final class Correlation {
     private final List<ColumnReference> variables;
     private final Set<LogicalPlan> correlatedNodes = Collections.newSetFromMap(new IdentityHashMap<>());
 
+    private final boolean isStep;
+
     /** Analyzes {@code subplan}. Variables that are not {@code isProvided} belong to other queries and act as constants. */
     Correlation(LogicalPlan subplan, Predicate<ColumnReference> isProvided) {
-        variables = Variables.collect(subplan).stream().filter(isProvided).toList();
+        this(subplan, Variables.collect(subplan).stream().filter(isProvided).toList(), false);
+    }
+
+    private Correlation(LogicalPlan subplan, List<ColumnReference> variables, boolean isStep) {
+        this.variables = variables;
+        this.isStep = isStep;
+        Set<LogicalPlan> loopNodes = Collections.newSetFromMap(new IdentityHashMap<>());
         for (LogicalPlan node : LogicalPlans.listNodes(subplan)) {
             if (node.getInputs().stream().anyMatch(correlatedNodes::contains)
                     || LogicalPlans.getExpressions(node).stream().anyMatch(this::isCorrelated)) {
                 correlatedNodes.add(node);
             }
+            if (node instanceof WorkingTable
+                    ? isStep
+                    : !(node instanceof Recursion) && node.getInputs().stream().anyMatch(loopNodes::contains)) {
+                loopNodes.add(node);
+            }
         }
+        correlatedNodes.addAll(loopNodes);
+    }
+
+    /** Analyzes the step of a recursion, whose working table is correlated too. */
+    static Correlation ofStep(LogicalPlan step, List<ColumnReference> variables) {
+        return new Correlation(step, variables, true);
     }
 
     List<ColumnReference> getVariables() {
         return variables;
     }
 
-    /** Returns whether a correlated node may raise an error, as opposed to passing it on as a value. */
+    /** Returns whether a correlated node may raise an error, as opposed to passing it on as a value. Any recursion may exceed its limits. */
     boolean canFail() {
-        return correlatedNodes.stream()
-                .anyMatch(node -> !(node instanceof Project || node instanceof Aggregate)
-                        && LogicalPlans.listNodes(node).stream()
-                                .filter(this::isCorrelated)
-                                .anyMatch(Correlation::hasFallibleExpression));
+        return isStep
+                || correlatedNodes.stream().anyMatch(Recursion.class::isInstance)
+                || correlatedNodes.stream()
+                        .anyMatch(node -> !(node instanceof Project || node instanceof Aggregate)
+                                && LogicalPlans.listNodes(node).stream()
+                                        .filter(this::isCorrelated)
+                                        .anyMatch(Correlation::hasFallibleExpression));
     }
 
     private static boolean hasFallibleExpression(LogicalPlan node) {

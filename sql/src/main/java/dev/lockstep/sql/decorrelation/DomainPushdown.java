@@ -4,6 +4,7 @@ import dev.lockstep.core.DataType;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.Call;
 import dev.lockstep.expression.Expression.Coalesce;
+import dev.lockstep.expression.Expression.ColumnReference;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.expression.ScalarFunction;
 import dev.lockstep.expression.binding.Calls;
@@ -15,11 +16,13 @@ import dev.lockstep.plan.logical.LogicalPlan.ConstantRows;
 import dev.lockstep.plan.logical.LogicalPlan.Filter;
 import dev.lockstep.plan.logical.LogicalPlan.Join;
 import dev.lockstep.plan.logical.LogicalPlan.Project;
+import dev.lockstep.plan.logical.LogicalPlan.Recursion;
 import dev.lockstep.plan.logical.LogicalPlan.TableScan;
 import dev.lockstep.plan.logical.LogicalPlan.TopK;
 import dev.lockstep.plan.logical.LogicalPlan.UnionAll;
 import dev.lockstep.plan.logical.LogicalPlan.ViewScan;
 import dev.lockstep.plan.logical.LogicalPlan.Window;
+import dev.lockstep.plan.logical.LogicalPlan.WorkingTable;
 import dev.lockstep.plan.logical.LogicalPlans;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -48,6 +51,17 @@ final class DomainPushdown {
         this.correlation = correlation;
         this.domain = domain;
         this.variableCount = domain.getColumnCount();
+    }
+
+    /** Rewrites the step of a recursion, given its rewritten working table. */
+    static LogicalPlan rewriteStep(
+            LogicalPlan step, List<ColumnReference> variables, LogicalPlan domain, LogicalPlan workingTable) {
+        DomainPushdown pushdown = new DomainPushdown(Correlation.ofStep(step, variables), domain, false);
+        // The working tables of inner recursions are rewritten by other instances.
+        LogicalPlans.listNodes(step).stream()
+                .filter(WorkingTable.class::isInstance)
+                .forEach(node -> pushdown.rewrittenNodes.put(node, workingTable));
+        return pushdown.rewrite(step);
     }
 
     LogicalPlan rewrite(LogicalPlan node) {
@@ -132,9 +146,25 @@ final class DomainPushdown {
                         new Window(bound.input(), keys, bound.ordering(), bound.calls()),
                         window.input().getColumnCount());
             }
-            case TableScan _, ViewScan _, ConstantRows _ ->
+            case Recursion recursion -> rewriteRecursion(recursion);
+            case TableScan _, ViewScan _, ConstantRows _, WorkingTable _ ->
                 throw new IllegalStateException("leaf=" + node + " is correlated");
         };
+    }
+
+    /** All bindings iterate together, as further columns of the working table. */
+    private LogicalPlan rewriteRecursion(Recursion recursion) {
+        LogicalPlan workingTable =
+                new WorkingTable(Plans.concatenate(recursion.step().getColumnTypes(), domain.getColumnTypes()));
+        List<Integer> bindingColumns = IntStream.range(
+                        recursion.getColumnCount(), recursion.getColumnCount() + variableCount)
+                .boxed()
+                .toList();
+        return new Recursion(
+                rewrite(recursion.seed()),
+                rewriteStep(recursion.step(), correlation.getVariables(), domain, workingTable),
+                recursion.isDistinct(),
+                Plans.concatenate(recursion.keyColumns(), bindingColumns));
     }
 
     /** Returns a unary node over its rewritten input, with the variables replaced by that input's binding columns. */

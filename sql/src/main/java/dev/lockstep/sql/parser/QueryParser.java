@@ -27,6 +27,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Parses queries: WITH, SELECT, VALUES, set operations, ORDER BY and LIMIT. */
@@ -66,7 +67,15 @@ final class QueryParser {
                 return parseOrderedQuery();
             }
             boolean isRecursive = tokens.accept("recursive");
-            List<CommonTable> commonTables = tokens.parseList(() -> parseCommonTable(isRecursive));
+            int referenceCount = references.size();
+            List<CommonTable> commonTables = tokens.parseList(this::parseCommonTable);
+            if (isRecursive) {
+                Set<String> names = commonTables.stream().map(CommonTable::name).collect(Collectors.toSet());
+                references
+                        .subList(referenceCount, references.size())
+                        .removeIf(reference -> !reference.table().isQualified()
+                                && names.contains(reference.table().name()));
+            }
             QuerySyntax body = parseOrderedQuery();
             commonTables.forEach(table -> visibleCommonTables.remove(table.name()));
             return new WithQuery(isRecursive, commonTables, body);
@@ -89,16 +98,17 @@ final class QueryParser {
         return references;
     }
 
-    private CommonTable parseCommonTable(boolean isRecursive) {
+    private CommonTable parseCommonTable() {
         String name = tokens.expectIdentifier();
         List<String> columnNames = tokens.parseOptionalIdentifiers();
         tokens.expect("as");
         if (!tokens.accept("materialized")) {
             tokens.accept("not", "materialized");
         }
-        visibleCommonTables.add(name, isRecursive ? 1 : 0);
         QuerySyntax query = parseParenthesizedQuery();
-        visibleCommonTables.add(name, isRecursive ? 0 : 1);
+        tokens.refuse("the SEARCH clause of a WITH query", "search");
+        tokens.refuse("the CYCLE clause of a WITH query", "cycle");
+        visibleCommonTables.add(name);
         return new CommonTable(name, columnNames, query);
     }
 

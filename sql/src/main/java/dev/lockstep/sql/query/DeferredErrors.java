@@ -59,7 +59,7 @@ final class DeferredErrors {
         if (rewritten == null) {
             rewritten = switch (node) {
                 case Filter filter -> rewriteFilter(filter);
-                case Join _ -> node;
+                case Join _, LogicalPlan.Recursion _ -> node;
                 case LogicalPlan _ when context.breaksSharedTies(node) -> node;
                 default ->
                     LogicalPlans.replaceInputs(

@@ -77,7 +77,7 @@ final class FromBinder {
     }
 
     private FromItem bindNamedTable(NamedTable table) {
-        BoundQuery commonTable = table.isQualified() ? null : scope.findCommonTable(table.name());
+        BoundQuery commonTable = table.isQualified() ? null : scope.findCommonTable(table, scope.level());
         if (commonTable != null) {
             scope.context().markShared(commonTable.plan());
             return createItem(table.name(), commonTable, List.of());

@@ -23,18 +23,14 @@ import dev.lockstep.sql.syntax.ExpressionSyntax.ColumnName;
 import dev.lockstep.sql.syntax.ExpressionSyntax.NumberConstant;
 import dev.lockstep.sql.syntax.ExpressionSyntax.SortItem;
 import dev.lockstep.sql.syntax.QuerySyntax;
-import dev.lockstep.sql.syntax.QuerySyntax.CommonTable;
 import dev.lockstep.sql.syntax.QuerySyntax.OrderedQuery;
 import dev.lockstep.sql.syntax.QuerySyntax.SelectSyntax;
 import dev.lockstep.sql.syntax.QuerySyntax.SetOperation;
 import dev.lockstep.sql.syntax.QuerySyntax.ValuesSyntax;
 import dev.lockstep.sql.syntax.QuerySyntax.WithQuery;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -61,7 +57,7 @@ public final class QueryBinder {
     private static BoundQuery bindSorted(QuerySyntax query, List<SortItem> ordering, Scope scope) {
         return scope.context().bindNested(() -> switch (query) {
             case SelectSyntax select -> SetReturningCalls.bindSelect(select, ordering, scope);
-            case WithQuery with -> bindWith(with, ordering, scope);
+            case WithQuery with -> WithBinder.bindWith(with, scope, inner -> bindSorted(with.body(), ordering, inner));
             case ValuesSyntax values -> sortOutput(ValuesBinder.bindValues(values, scope), ordering, scope);
             case SetOperation operation -> sortOutput(bindSetOperations(operation, scope), ordering, scope);
             case OrderedQuery ordered ->
@@ -70,26 +66,6 @@ public final class QueryBinder {
                         ordering,
                         scope);
         });
-    }
-
-    private static BoundQuery bindWith(WithQuery with, List<SortItem> ordering, Scope enclosingScope) {
-        List<LogicalPlan> ownNodes = new ArrayList<>();
-        Map<String, BoundQuery> boundTables = new HashMap<>();
-        Scope scope = enclosingScope.withCommonTables(boundTables);
-        for (CommonTable table : with.tables()) {
-            BoundQuery query = with.isRecursive()
-                    ? RecursiveTables.bindTable(table, scope)
-                    : bindQuery(table.query(), scope).withAliases(table.columnNames(), table.name());
-            scope.context().getParameterUses().recordTypes(query.plan());
-            ownNodes.addAll(scope.context().listUnsharedNodes(query.plan()));
-            if (boundTables.put(table.name(), query) != null) {
-                throw LockstepException.format(
-                        ErrorCode.DUPLICATE_OBJECT, "WITH query name \"%s\" specified more than once", table.name());
-            }
-        }
-        BoundQuery body = bindSorted(with.body(), ordering, scope);
-        scope.context().markOutOfScope(ownNodes);
-        return body;
     }
 
     /** Walks a chain of operations iteratively, so that its length does not count as nesting. */

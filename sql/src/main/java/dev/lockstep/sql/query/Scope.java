@@ -10,6 +10,7 @@ import dev.lockstep.sql.query.Namespace.NamedValue;
 import dev.lockstep.sql.syntax.ExpressionSyntax;
 import dev.lockstep.sql.syntax.ExpressionSyntax.ColumnName;
 import dev.lockstep.sql.syntax.ExpressionSyntax.SortItem;
+import dev.lockstep.sql.syntax.TableSyntax.NamedTable;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -20,28 +21,41 @@ record Scope(
         QueryLevel level,
         @Nullable Scope parent,
         Namespace namespace,
-        Map<String, BoundQuery> commonTables) {
+        CommonTables commonTables) {
+    /** The queries of one WITH clause. */
+    interface CommonTables {
+        CommonTables NONE = (_, _) -> null;
+
+        /** Returns the query that {@code reference}, a FROM item of {@code level}, names. */
+        @Nullable
+        BoundQuery findTable(NamedTable reference, QueryLevel level);
+    }
+
     static Scope createRoot(BindingContext context, Namespace namespace) {
-        return new Scope(context, context.createLevel(Clause.ROW_EXPRESSION), null, namespace, Map.of());
+        return new Scope(context, context.createLevel(Clause.ROW_EXPRESSION), null, namespace, CommonTables.NONE);
     }
 
     /** Returns the scope of a new SELECT inside this one. */
     Scope enterLevel() {
-        return new Scope(context, context.createLevel(Clause.FROM), this, Namespace.EMPTY, Map.of());
+        return new Scope(context, context.createLevel(Clause.FROM), this, Namespace.EMPTY, CommonTables.NONE);
     }
 
     Scope withNamespace(Namespace names) {
-        return new Scope(context, level, this, names, Map.of());
+        return new Scope(context, level, this, names, CommonTables.NONE);
     }
 
     Scope withCommonTables(Map<String, BoundQuery> tables) {
+        return withCommonTables((reference, _) -> tables.get(reference.name()));
+    }
+
+    Scope withCommonTables(CommonTables tables) {
         return new Scope(context, level, this, Namespace.EMPTY, tables);
     }
 
     @Nullable
-    BoundQuery findCommonTable(String name) {
-        BoundQuery table = commonTables.get(name);
-        return table != null || parent == null ? table : parent.findCommonTable(name);
+    BoundQuery findCommonTable(NamedTable reference, QueryLevel readingLevel) {
+        BoundQuery table = commonTables.findTable(reference, readingLevel);
+        return table != null || parent == null ? table : parent.findCommonTable(reference, readingLevel);
     }
 
     List<NamedValue> getTableColumns(String alias) {

@@ -30,12 +30,14 @@ final class SetOperations {
 
     private SetOperations() {}
 
-    static BoundQuery combine(SetOperation operation, BoundQuery left, BoundQuery right, BindingContext context) {
+    /** Returns for each column its left and its right value, converted to their common type. */
+    static List<List<Expression>> unifyColumns(
+            SetOperation operation, BoundQuery left, BoundQuery right, BindingContext context) {
         if (left.names().size() != right.names().size()) {
             throw LockstepException.format(
                     ErrorCode.SYNTAX_ERROR, "each %s query must have the same number of columns", operation.operator());
         }
-        List<List<Expression>> pairs = IntStream.range(0, left.names().size())
+        return IntStream.range(0, left.names().size())
                 .mapToObj(index -> Coercions.unify(
                         StringTypes.alignWithFirst(
                                 List.of(
@@ -44,6 +46,10 @@ final class SetOperations {
                                 context),
                         operation.operator().name()))
                 .toList();
+    }
+
+    static BoundQuery combine(SetOperation operation, BoundQuery left, BoundQuery right, BindingContext context) {
+        List<List<Expression>> pairs = unifyColumns(operation, left, right, context);
         LogicalPlan leftPlan =
                 Plans.project(left.plan(), pairs.stream().map(List::getFirst).toList());
         LogicalPlan rightPlan =
