@@ -79,6 +79,8 @@ SELECT format('%s %I %L %L%% %s', true, 'a b', 'it''s \', NULL, NULL), string_to
     array_remove(ARRAY[1, NULL, 1, 2], 1), array_remove(ARRAY['a', NULL], NULL), array_position(ARRAY['a', 'b'], 'b');
 SELECT name, name = 'v'::regclass FROM (SELECT oid::regclass AS name FROM pg_class WHERE relname IN ('kept', 'v')) r ORDER BY 1;
 WITH RECURSIVE r (n) AS (SELECT 1 FROM pg_class WHERE relname = 't' UNION SELECT n % 7 + 1 FROM r) SELECT sum(n) FROM r;
+WITH RECURSIVE r (n) AS (SELECT 1 FROM pg_class WHERE relname = 't' UNION ALL SELECT n + 1 FROM r WHERE n < 20 AND now() > '2020-01-01') SELECT * FROM r WHERE n > 5 ORDER BY 1;
+WITH RECURSIVE r (n, path) AS (SELECT 1, ARRAY[1] UNION ALL SELECT n % 4 + 1, path || n % 4 + 1 FROM r WHERE n % 4 + 1 <> ALL (path)) SELECT * FROM r ORDER BY 1;
 SELECT set_config('application_name', 'report', false);
 SELECT current_setting('application_name'), current_setting('absent', true), current_setting('server_version_num')::int / 10000;
 

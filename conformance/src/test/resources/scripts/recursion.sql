@@ -12,6 +12,11 @@ WITH RECURSIVE tree (id, depth, path, share) AS (SELECT id, 0, name::text, 1.0 F
 WITH RECURSIVE up AS (SELECT * FROM entities WHERE id = 4 UNION SELECT e.* FROM entities e, up WHERE e.id = up.parent_id) TABLE up;
 WITH RECURSIVE reach (id) AS (SELECT 1 UNION SELECT target FROM reach JOIN edges ON source = id) TABLE reach;
 WITH RECURSIVE reach (id) AS (SELECT 1 UNION SELECT CASE id WHEN source THEN target ELSE source END FROM reach JOIN edges ON id IN (source, target)) TABLE reach;
+WITH RECURSIVE walk (id, path, is_cycle) AS (SELECT 1, ARRAY[1], false
+  UNION ALL SELECT target, path || target, target = ANY (path) FROM walk JOIN edges ON source = id WHERE NOT is_cycle)
+  SELECT id, array_to_string(path, '>'), cardinality(path), path[2], is_cycle FROM walk;
+WITH RECURSIVE tree (id, names) AS (SELECT id, ARRAY[name::text] FROM entities WHERE parent_id IS NULL
+  UNION SELECT e.id, names || e.name::text FROM tree JOIN entities e ON parent_id = tree.id WHERE e.name <> ALL (names)) SELECT id, names::text FROM tree;
 -- Queries without a reference to themselves, references to later queries, and hidden names.
 WITH RECURSIVE a AS (SELECT NULL AS x UNION SELECT 1), b AS (SELECT count(*) FROM entities) SELECT * FROM a, b;
 WITH RECURSIVE a (n) AS (SELECT * FROM b UNION SELECT n + 1 FROM a WHERE n < 9), b (n) AS (SELECT 5 UNION ALL SELECT n + 1 FROM b WHERE n < 7) TABLE a;

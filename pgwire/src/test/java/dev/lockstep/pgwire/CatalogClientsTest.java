@@ -108,12 +108,10 @@ final class CatalogClientsTest {
                 "SELECT ARRAY[ARRAY[1]]",
                 "SELECT unnest(ARRAY[1, 2]), row_number() OVER () FROM accounts",
                 "SELECT json_build_object('name', relname) FROM pg_class",
-                "WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r) SELECT * FROM r",
                 "SELECT pg_advisory_lock(1)",
                 "LOCK accounts",
                 "SELECT id, unnest(ARRAY[1, 2]) FROM accounts ORDER BY id FETCH FIRST 1 ROW WITH TIES",
                 "SELECT array_agg(DISTINCT id::float8) FROM accounts",
-                "WITH RECURSIVE r (n) AS (SELECT 1 FROM pg_database UNION ALL SELECT n + 1 FROM r WHERE n < 20 AND now() > '2020-01-01') SELECT * FROM r WHERE n > 5",
                 "SET ROLE another",
                 "SELECT DISTINCT ON (id) unnest(ARRAY[5, 6]) FROM accounts",
                 "SELECT count(*), unnest(ARRAY[5, 6]) FROM accounts",
@@ -121,6 +119,7 @@ final class CatalogClientsTest {
                 "SELECT ARRAY[1] @> ARRAY[1]",
                 "CREATE TABLE keyless (id int); COMMIT; INSERT INTO keyless VALUES (1); ALTER TABLE keyless ADD PRIMARY KEY (id)",
                 "CREATE MATERIALIZED VIEW ids AS SELECT array_agg(id) FROM accounts",
+                "CREATE VIEW paths AS WITH RECURSIVE r (path) AS (SELECT ARRAY[1] UNION SELECT path FROM r) TABLE r",
                 "CREATE VIEW caller AS SELECT current_user",
                 "BEGIN; DELETE FROM accounts; SAVEPOINT late; INSERT INTO accounts VALUES (7); ROLLBACK TO late"
             })

@@ -57,6 +57,8 @@ public final class BindingContext {
     private boolean usesZone;
 
     private @Nullable String adHocConstruct;
+    private @Nullable DataType arrayType;
+    private boolean hasRecursion;
     private boolean defersZone;
     private boolean readsSystemView;
     private int levelCount;
@@ -98,7 +100,23 @@ public final class BindingContext {
         adHocConstruct = construct;
     }
 
+    void recordArray(DataType type) {
+        arrayType = type;
+    }
+
+    void recordRecursion() {
+        hasRecursion = true;
+    }
+
+    /** Returns whether the statement has arrays that a definition may use without storing them, such as the path of a recursion. */
+    boolean hasArraysInRecursion() {
+        return arrayType != null && hasRecursion;
+    }
+
     public @Nullable String getAdHocConstruct() {
+        if (adHocConstruct == null && !readsSystemView && arrayType != null && !hasRecursion) {
+            return "a value of type " + arrayType;
+        }
         return readsSystemView ? "a system catalog" : adHocConstruct;
     }
 

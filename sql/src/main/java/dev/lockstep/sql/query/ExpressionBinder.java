@@ -87,7 +87,9 @@ final class ExpressionBinder {
         Expression bound = scope.context()
                 .bindNested(() -> keys == null ? bindNode(syntax) : keys.bindNode(syntax, () -> bindNode(syntax)));
         scope.context().getParameterUses().recordOperandTypes(bound);
-        if (bound.type().derived() != null) {
+        if (bound.type().isArray() && bound.type().getElementType().derived() == null) {
+            scope.context().recordArray(bound.type());
+        } else if (bound.type().derived() != null) {
             scope.context().requireAdHoc("a value of type " + bound.type());
         }
         return bound;
@@ -261,7 +263,6 @@ final class ExpressionBinder {
                             .toList(),
                     true);
         }
-        scope.context().requireAdHoc("an array");
         return ArrayExpressions.testMembership(syntax.symbol(), syntax.isAll(), bind(syntax.operand()), array);
     }
 

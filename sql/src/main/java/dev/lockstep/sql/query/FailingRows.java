@@ -63,7 +63,8 @@ final class FailingRows {
     }
 
     private LogicalPlan rewriteNode(LogicalPlan node) {
-        if (context.breaksSharedTies(node) && !context.isOutOfScope(node)) {
+        // The reaching rows may be those of an enclosing recursion, which an inner one cannot read.
+        if (node instanceof LogicalPlan.Recursion || (context.breaksSharedTies(node) && !context.isOutOfScope(node))) {
             return node;
         }
         LogicalPlan rewritten = rewrittenNodes.get(node);

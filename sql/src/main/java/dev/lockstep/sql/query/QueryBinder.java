@@ -1,5 +1,6 @@
 package dev.lockstep.sql.query;
 
+import dev.lockstep.plan.logical.LogicalPlanCodec;
 import com.google.common.math.LongMath;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.ErrorCode;
@@ -42,11 +43,23 @@ public final class QueryBinder {
     public static BoundQuery bind(QuerySyntax query, BindingContext context) {
         Scope scope = Scope.createRoot(context, Namespace.EMPTY);
         BoundQuery bound = new SystemCallBinder(scope).formatOidAliases(bindQuery(query, scope));
+        LogicalPlan plan = ScaledSums.rewrite(context.finish(bound.plan()), context.getCatalog());
         return new BoundQuery(
-                ScaledSums.rewrite(context.finish(bound.plan()), context.getCatalog()),
+                context.hasArraysInRecursion() ? eraseArrayTypes(plan, context) : plan,
                 bound.names(),
                 bound.outputs(),
                 bound.ordering());
+    }
+
+    /** Returns {@code plan} as the catalog stores it, where an array is its text, unless its result has one. */
+    private static LogicalPlan eraseArrayTypes(LogicalPlan plan, BindingContext context) {
+        plan.getColumnTypes().stream().filter(DataType::isArray).forEach(type -> context.requireAdHoc("a column of type " + type));
+        if (context.getAdHocConstruct() != null) {
+            return plan;
+        }
+        ByteWriter writer = new ByteWriter();
+        LogicalPlanCodec.write(plan, writer);
+        return LogicalPlanCodec.read(new ByteReader(writer.toByteArray()));
     }
 
     /** Binds a query that may refer to the names in {@code scope}. */

@@ -117,6 +117,7 @@ final class RecursiveTableBinder {
                     "aggregate functions are not allowed in a recursive query's recursive term");
         }
         checkNesting(right.plan(), leaf);
+        scope.context().recordRecursion();
         List<Expression> termColumns =
                 SetOperations.unifyColumns(union, BoundQuery.of(seed, left.names()), right, scope.context()).stream()
                         .map(List::getLast)
