@@ -40,10 +40,18 @@ final class RandomPlanTest {
     private Map<Integer, Multiset<List<Long>>> previousRows = Map.of();
     private Catalog catalog = Catalog.EMPTY;
     private int nextSinkNumber;
+    private boolean hasRecursions;
 
     static LongStream listSeeds() {
         long firstSeed = Long.getLong("lockstep.firstSeed", 0);
         return LongStream.range(firstSeed, firstSeed + Long.getLong("lockstep.seedCount", 120));
+    }
+
+    @ParameterizedTest(name = "seed={0}")
+    @MethodSource("listSeeds")
+    void matchesFromScratchEvaluationOfRecursions(long seed) {
+        hasRecursions = true;
+        matchesFromScratchEvaluation(seed);
     }
 
     @ParameterizedTest(name = "seed={0}")
@@ -78,7 +86,7 @@ final class RandomPlanTest {
         for (int count = sinkNumbers.isEmpty() ? 3 : random.nextInt(3); count > 0; count--) {
             sinkNumbers.add(nextSinkNumber++);
         }
-        PhysicalPlan plan = RandomPlans.generatePlan(seed, sinkNumbers);
+        PhysicalPlan plan = RandomPlans.generatePlan(seed, sinkNumbers, hasRecursions);
         catalog = TestTables.createCatalog(catalog, plan);
         plansByVersion.put(catalog.getVersion(), plan);
         return catalog;

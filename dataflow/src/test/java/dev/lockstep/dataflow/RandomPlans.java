@@ -41,12 +41,12 @@ final class RandomPlans {
     private Random random = new Random(0);
 
     /** Returns a plan with one sink per number. A number's views are the same in every plan of one seed. */
-    static PhysicalPlan generatePlan(long seed, Collection<Integer> sinkNumbers) {
+    static PhysicalPlan generatePlan(long seed, Collection<Integer> sinkNumbers, boolean hasRecursions) {
         RandomPlans plans = new RandomPlans();
         for (int sinkNumber : sinkNumbers) {
             // Two sinks draw the same stream, so that a later plan often extends the operators of an earlier one.
             plans.random = new Random(Hashing.combine(seed, sinkNumber / 2));
-            PhysicalNode stream = plans.addStream(2);
+            PhysicalNode stream = hasRecursions ? plans.addRecursion(seed + "/" + sinkNumber / 2) : plans.addStream(2);
             plans.random = new Random(Hashing.combine(~seed, sinkNumber));
             plans.addSink(plans.addOperator(stream, 1), VIEW_IDS_PER_SINK * (1 + sinkNumber));
         }
@@ -98,6 +98,20 @@ final class RandomPlans {
             case 9 -> addTemporalFilter(input);
             default -> addJoin(input, depth);
         };
+    }
+
+    /** Follows edges from k to v % 8. The limits are so low that changes often cross them. */
+    private PhysicalNode addRecursion(String loopId) {
+        PhysicalNode seed = exchange(builder.add(new Operator.Filter(call("<", number(1), literal(8)), false), addStream(1)));
+        PhysicalNode edges = exchange(addStream(random.nextInt(2)));
+        PhysicalNode workingTable = builder.addSource(
+                new Operator.WorkingTable(loopId), List.of(DataType.BIGINT, DataType.BIGINT, DataType.BIGINT, DataType.TEXT));
+        Operator.Join join = new Operator.Join(
+                JoinKind.INNER, List.of(1), List.of(0), Expressions.TRUE, List.of(0, 5, 2, 3), Operator.RightAccess.MULTIMAP);
+        PhysicalNode step = project(builder.add(join, workingTable, edges), number(0), call("%", generateValue(), literal(8)), number(2), text(3));
+        Operator.Recursion recursion = new Operator.Recursion(
+                random.nextBoolean(), COLUMN_INDEXES, choose(List.of(1, 3, 20)), choose(List.of(100, 400, 1500, 4000)));
+        return builder.add(recursion, seed, step, workingTable);
     }
 
     /** Sometimes divides by zero, for a few rows. */

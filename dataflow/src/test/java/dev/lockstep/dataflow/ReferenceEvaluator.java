@@ -1,5 +1,6 @@
 package dev.lockstep.dataflow;
 
+import java.util.HashSet;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashMultiset;
@@ -82,7 +83,7 @@ final class ReferenceEvaluator {
         return switch (node.operator()) {
             case Operator.Scan scan -> scanTable(scan, node);
             case Operator.Constant constant -> constant.rows().stream().map(cells -> evaluateAll(cells, new long[0]));
-            case Operator.Exchange _, Operator.Input _ -> input;
+            case Operator.Exchange _, Operator.Input _, Operator.WorkingTable _ -> input;
             case Operator.Union _, Operator.Index _ ->
                 node.inputs().stream().flatMap(id -> rowsByNode.get(id).stream());
             case Operator.Filter filter -> input.filter(row -> isTrue(filter.predicate(), row, errors));
@@ -96,13 +97,42 @@ final class ReferenceEvaluator {
             case Operator.TopK topK -> ordered.selectTopRows(topK, input.toList(), errors);
             case Operator.OrderedAggregate aggregate -> ordered.aggregateRows(aggregate, input);
             case Operator.Window window -> ordered.computeWindow(window, input, errors);
-            case Operator.WorkingTable _, Operator.Recursion _ ->
-                throw new IllegalArgumentException("node=" + node + " is part of a loop");
+            case Operator.Recursion recursion -> iterateLoop(recursion, node, errors).stream();
             case Operator.Sink sink -> {
                 publishRows(sink, input.toList(), errors);
                 yield Stream.empty();
             }
         };
+    }
+
+    /** Evaluates the nodes from the working table up to {@code node} again for each iteration. */
+    private List<long[]> iterateLoop(Operator.Recursion recursion, PhysicalNode node, Set<ErrorCode> errors) {
+        int workingTableId = node.inputs().getLast();
+        List<long[]> result = new ArrayList<>();
+        Set<List<Long>> keys = new HashSet<>();
+        Stream<long[]> derived = rowsByNode.get(node.inputs().getFirst()).stream();
+        for (long iteration = 0, sizeBytes = 0; ; iteration++) {
+            List<long[]> rows = derived.filter(row -> isValid(errors, row))
+                    .filter(row -> !recursion.isDistinct() || keys.add(Longs.asList(selectWords(row, recursion.keyColumns()))))
+                    .toList();
+            for (long[] row : rows) {
+                sizeBytes += Long.BYTES * (row.length + 1L)
+                        + Arrays.stream(row).filter(Words::isHandle).map(pool::getByteCount).sum();
+            }
+            if (rows.isEmpty()) {
+                return result;
+            } else if (iteration > recursion.maxIterationCount() || sizeBytes > recursion.maxSizeBytes()) {
+                errors.add(ErrorCode.RECURSION_LIMIT_EXCEEDED);
+                return result;
+            }
+            result.addAll(rows);
+            long[] prefix = {iteration};
+            rowsByNode.set(workingTableId, rows.stream().map(row -> Longs.concat(prefix, row)).toList());
+            for (int id = workingTableId + 1; id < node.id(); id++) {
+                rowsByNode.set(id, evaluateNode(plan.getNode(id), errors).toList());
+            }
+            derived = rowsByNode.get(node.inputs().get(1)).stream().map(row -> dropValues(row, 1));
+        }
     }
 
     long evaluate(Expression expression, long[] row) {

@@ -1,5 +1,7 @@
 package dev.lockstep.sql.query;
 
+import dev.lockstep.core.ByteWriter;
+import dev.lockstep.core.ByteReader;
 import dev.lockstep.plan.logical.LogicalPlanCodec;
 import com.google.common.math.LongMath;
 import dev.lockstep.core.DataType;
