@@ -24,7 +24,7 @@ series of positions. That parses the array once for each element, so a constant 
 
 - It printed a `regclass` as text in every select list. pg_dump unites one with an `oid`. Only a statement's outputs are now formatted.
 - It unrolled recursion twice. pg_dump orders its `REFRESH` statements by a recursive query over all chains of views. An uncorrelated
-  recursion now runs to its fixed point during binding; asyncpg's correlated one is still unrolled.
+  recursion now runs to its fixed point during binding; asyncpg's correlated one was still unrolled. [recursion.md](recursion.md) replaced both.
 - It could roll back only to a savepoint before all writes and DDL. Now DDL is undone by binding the earlier statements again, and a
   savepoint after writes works if none followed it. Undoing only some writes needs a marker in the uploaded chunks, and is refused.
 - A comparison of 45 further statements with PostgreSQL found wrong answers: `DISTINCT ON` beside `unnest` lost rows (now refused),

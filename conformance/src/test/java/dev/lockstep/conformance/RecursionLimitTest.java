@@ -24,14 +24,16 @@ class RecursionLimitTest {
         String query = "WITH RECURSIVE r AS (%s) SELECT id, count(*) FROM r GROUP BY id".formatted(definition);
         try (ViewComparison comparison = new ViewComparison(3)) {
             LockstepDatabase lockstep = comparison.getLockstep();
-            comparison.execute("CREATE TABLE edges (source integer, target integer); INSERT INTO edges VALUES (1, 2), (2, 3), (1, 4), (4, 5), (5, 3)");
+            comparison.execute(
+                    "CREATE TABLE edges (source integer, target integer); INSERT INTO edges VALUES (1, 2), (2, 3), (1, 4), (4, 5), (5, 3)");
             comparison.createViews(Map.of("paths", query, "edge_count", "SELECT count(*) FROM edges"));
 
             comparison.execute("INSERT INTO edges VALUES (3, 1)");
             assertLimitIsExceeded(lockstep, "TABLE paths");
             assertLimitIsExceeded(lockstep, query);
             assertThat(lockstep.query("TABLE edge_count"))
-                    .isInstanceOfSatisfying(Succeeded.class, result -> assertThat(result.rows()).containsExactly(List.of("6")));
+                    .isInstanceOfSatisfying(
+                            Succeeded.class, result -> assertThat(result.rows()).containsExactly(List.of("6")));
             lockstep.restoreFromCheckpoint(2);
             assertLimitIsExceeded(lockstep, "TABLE paths");
 

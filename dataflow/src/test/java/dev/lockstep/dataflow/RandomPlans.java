@@ -102,13 +102,25 @@ final class RandomPlans {
 
     /** Follows edges from k to v % 8. The limits are so low that changes often cross them. */
     private PhysicalNode addRecursion(String loopId) {
-        PhysicalNode seed = exchange(builder.add(new Operator.Filter(call("<", number(1), literal(8)), false), addStream(1)));
+        PhysicalNode seed =
+                exchange(builder.add(new Operator.Filter(call("<", number(1), literal(8)), false), addStream(1)));
         PhysicalNode edges = exchange(addStream(random.nextInt(2)));
         PhysicalNode workingTable = builder.addSource(
-                new Operator.WorkingTable(loopId), List.of(DataType.BIGINT, DataType.BIGINT, DataType.BIGINT, DataType.TEXT));
+                new Operator.WorkingTable(loopId),
+                List.of(DataType.BIGINT, DataType.BIGINT, DataType.BIGINT, DataType.TEXT));
         Operator.Join join = new Operator.Join(
-                JoinKind.INNER, List.of(1), List.of(0), Expressions.TRUE, List.of(0, 5, 2, 3), Operator.RightAccess.MULTIMAP);
-        PhysicalNode step = project(builder.add(join, workingTable, edges), number(0), call("%", generateValue(), literal(8)), number(2), text(3));
+                JoinKind.INNER,
+                List.of(1),
+                List.of(0),
+                Expressions.TRUE,
+                List.of(0, 5, 2, 3),
+                Operator.RightAccess.MULTIMAP);
+        PhysicalNode step = project(
+                builder.add(join, workingTable, edges),
+                number(0),
+                call("%", generateValue(), literal(8)),
+                number(2),
+                text(3));
         Operator.Recursion recursion = new Operator.Recursion(
                 random.nextBoolean(), COLUMN_INDEXES, choose(List.of(1, 3, 20)), choose(List.of(100, 400, 1500, 4000)));
         return builder.add(recursion, seed, step, workingTable);

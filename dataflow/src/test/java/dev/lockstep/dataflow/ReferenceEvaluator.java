@@ -1,6 +1,5 @@
 package dev.lockstep.dataflow;
 
-import java.util.HashSet;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashMultiset;
@@ -24,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -113,11 +113,15 @@ final class ReferenceEvaluator {
         Stream<long[]> derived = rowsByNode.get(node.inputs().getFirst()).stream();
         for (long iteration = 0, sizeBytes = 0; ; iteration++) {
             List<long[]> rows = derived.filter(row -> isValid(errors, row))
-                    .filter(row -> !recursion.isDistinct() || keys.add(Longs.asList(selectWords(row, recursion.keyColumns()))))
+                    .filter(row ->
+                            !recursion.isDistinct() || keys.add(Longs.asList(selectWords(row, recursion.keyColumns()))))
                     .toList();
             for (long[] row : rows) {
                 sizeBytes += Long.BYTES * (row.length + 1L)
-                        + Arrays.stream(row).filter(Words::isHandle).map(pool::getByteCount).sum();
+                        + Arrays.stream(row)
+                                .filter(Words::isHandle)
+                                .map(pool::getByteCount)
+                                .sum();
             }
             if (rows.isEmpty()) {
                 return result;
@@ -127,7 +131,9 @@ final class ReferenceEvaluator {
             }
             result.addAll(rows);
             long[] prefix = {iteration};
-            rowsByNode.set(workingTableId, rows.stream().map(row -> Longs.concat(prefix, row)).toList());
+            rowsByNode.set(
+                    workingTableId,
+                    rows.stream().map(row -> Longs.concat(prefix, row)).toList());
             for (int id = workingTableId + 1; id < node.id(); id++) {
                 rowsByNode.set(id, evaluateNode(plan.getNode(id), errors).toList());
             }

@@ -1,9 +1,8 @@
 package dev.lockstep.sql.query;
 
-import dev.lockstep.core.ByteWriter;
-import dev.lockstep.core.ByteReader;
-import dev.lockstep.plan.logical.LogicalPlanCodec;
 import com.google.common.math.LongMath;
+import dev.lockstep.core.ByteReader;
+import dev.lockstep.core.ByteWriter;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
@@ -14,6 +13,7 @@ import dev.lockstep.plan.logical.LogicalPlan;
 import dev.lockstep.plan.logical.LogicalPlan.Filter;
 import dev.lockstep.plan.logical.LogicalPlan.TopK;
 import dev.lockstep.plan.logical.LogicalPlan.Window;
+import dev.lockstep.plan.logical.LogicalPlanCodec;
 import dev.lockstep.plan.logical.SortKey;
 import dev.lockstep.plan.logical.WindowCall;
 import dev.lockstep.plan.logical.WindowFrame;
@@ -55,7 +55,9 @@ public final class QueryBinder {
 
     /** Returns {@code plan} as the catalog stores it, where an array is its text, unless its result has one. */
     private static LogicalPlan eraseArrayTypes(LogicalPlan plan, BindingContext context) {
-        plan.getColumnTypes().stream().filter(DataType::isArray).forEach(type -> context.requireAdHoc("a column of type " + type));
+        plan.getColumnTypes().stream()
+                .filter(DataType::isArray)
+                .forEach(type -> context.requireAdHoc("a column of type " + type));
         if (context.getAdHocConstruct() != null) {
             return plan;
         }

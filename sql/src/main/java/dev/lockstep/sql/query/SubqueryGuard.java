@@ -176,22 +176,25 @@ final class SubqueryGuard {
         Stream<Expression> expressions =
                 LogicalPlans.listNodes(plan instanceof LogicalPlan.Project project ? project.input() : plan).stream()
                         .flatMap(node -> LogicalPlans.getExpressions(node).stream());
-        return hasCorrelatedRecursion(plan) || Stream.concat(aliasedValues, expressions).anyMatch(Expressions::isFallible);
+        return hasCorrelatedRecursion(plan)
+                || Stream.concat(aliasedValues, expressions).anyMatch(Expressions::isFallible);
     }
 
     private static boolean hasCorrelatedRecursion(LogicalPlan plan) {
         return LogicalPlans.listNodes(plan).stream()
-                .anyMatch(node -> node instanceof LogicalPlan.Recursion && !Variables.collect(node).isEmpty());
+                .anyMatch(node -> node instanceof LogicalPlan.Recursion
+                        && !Variables.collect(node).isEmpty());
     }
 
     boolean canFailOnOuterValue(LogicalPlan plan) {
-        return hasCorrelatedRecursion(plan) || LogicalPlans.listNodes(plan).stream()
-                .flatMap(node -> LogicalPlans.getExpressions(node).stream())
-                .anyMatch(expression -> Variables.collect(List.of(expression)).stream()
-                        .filter(this::isOwnVariable)
-                        .anyMatch(variable -> Expressions.isFallible(expression)
-                                || (context.getDefinition(variable) instanceof Alias alias
-                                        && Expressions.isFallible(alias.value()))));
+        return hasCorrelatedRecursion(plan)
+                || LogicalPlans.listNodes(plan).stream()
+                        .flatMap(node -> LogicalPlans.getExpressions(node).stream())
+                        .anyMatch(expression -> Variables.collect(List.of(expression)).stream()
+                                .filter(this::isOwnVariable)
+                                .anyMatch(variable -> Expressions.isFallible(expression)
+                                        || (context.getDefinition(variable) instanceof Alias alias
+                                                && Expressions.isFallible(alias.value()))));
     }
 
     private boolean isOwnVariable(ColumnReference reference) {
