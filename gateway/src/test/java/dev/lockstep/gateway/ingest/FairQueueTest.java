@@ -19,13 +19,18 @@ class FairQueueTest {
 
     private final class Producer implements FairQueue.Source {
         private final long entryBytes;
+        private final FairQueue.Flow flow = new FairQueue.Flow(this);
         private long remainingCount;
         private long submittedBytes;
 
         Producer(long entryBytes, long entryCount) {
             this.entryBytes = entryBytes;
-            this.remainingCount = entryCount;
-            queue.submitEntries(List.of(new FairQueue.Flow(this)), nowMillis);
+            addEntries(entryCount);
+        }
+
+        void addEntries(long entryCount) {
+            remainingCount += entryCount;
+            queue.submitEntries(List.of(flow), nowMillis);
         }
 
         @Override
@@ -91,6 +96,43 @@ class FairQueueTest {
                 .isGreaterThan(speed * 2 / 3);
     }
 
+    @ParameterizedTest
+    @CsvSource({"30, 200", "30, 800", "90, 400"})
+    void queuesNothingAfterAShortStallOfASustainedLoad(long stepMillis, long stallMillis) {
+        bytesPerMillisecond = 25_000;
+        fixedStepMillis = stepMillis;
+        Producer producer = new Producer(5_000, 0);
+        for (int step = 0; step < 100; step++) {
+            runStepWithInput(producer);
+        }
+
+        for (int step = 0; step < 100; step++) {
+            fixedStepMillis = step % 50 == 0 ? stallMillis : stepMillis;
+            runStepWithInput(producer);
+            assertThat(producer.remainingCount).isZero();
+        }
+    }
+
+    @Test
+    void shortensTheStepsOfAClientThatDoesNotFillTheWindow() {
+        bytesPerMillisecond = 25_000;
+        fixedStepMillis = 30;
+        Producer producer = new Producer(5_000, 0);
+        for (int step = 0; step < 100; step++) {
+            runStepWithInput(producer);
+        }
+        bytesPerMillisecond = 4_000;
+        fixedStepMillis = 5;
+        long maxStepMillis = 0;
+
+        for (int step = 0; step < 60; step++) {
+            producer.addEntries(600 - producer.remainingCount - permits.size());
+            long stepMillis = runSteps(1);
+            maxStepMillis = step < 10 ? 0 : Math.max(maxStepMillis, stepMillis);
+        }
+        assertThat(maxStepMillis).isLessThan(200);
+    }
+
     @Test
     void passesAllInputToTheSequencerClientDuringAStall() {
         Producer producer = new Producer(20_000, 100);
@@ -113,6 +155,11 @@ class FairQueueTest {
         for (int index = 0; index < producerCount; index++) {
             var _ = new Producer(20_000, Integer.MAX_VALUE);
         }
+    }
+
+    /** Runs a step, during which {@code producer} offers one entry a millisecond. */
+    private void runStepWithInput(Producer producer) {
+        producer.addEntries(runSteps(1));
     }
 
     /** Returns the duration of the longest step. */
