@@ -353,8 +353,8 @@ public final class SequencerClient {
     }
 
     /** Also reports that the workers are ready for the successor of {@code readyTimestamp}, which may be in progress; see {@link Progress}. */
-    public void reportProgress(long completedTimestamp, long readyTimestamp, long computeMicros) {
-        progress = progress.merge(new Progress(completedTimestamp, readyTimestamp, computeMicros));
+    public void reportProgress(long completedTimestamp, long readyTimestamp, long meanStepMicros) {
+        progress = progress.merge(new Progress(completedTimestamp, readyTimestamp, meanStepMicros));
         if (recordSource != null && !recordListeners.isEmpty()) {
             messenger.send(recordSource, SequencerProtocol.PROGRESS, progress);
         }

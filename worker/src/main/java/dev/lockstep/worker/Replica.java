@@ -449,7 +449,7 @@ final class Replica implements ReplicaSupervisor.Listener {
 
     private void reportProgress(long reportedTimestamp, long readyTimestamp) {
         if (phase == Phase.RUNNING && topology.isServing(layout.generation()) && Pools.isDefault(topology.pool())) {
-            context.sequencers().reportProgress(reportedTimestamp, readyTimestamp, driver.getActiveMicros());
+            context.sequencers().reportProgress(reportedTimestamp, readyTimestamp, driver.getStepMicros());
         }
     }
 
@@ -516,17 +516,17 @@ final class Replica implements ReplicaSupervisor.Listener {
 
     private UploadSchedule getUploadSchedule() {
         UploadSchedule schedule = UploadSchedule.forGroup(
-                        groupIndex,
-                        layout.getGroupCount(),
-                        context.sequencers()
-                                .getLogClient()
-                                .getPlacement()
-                                .getView()
-                                .members()
-                                .size(),
-                        context.configuration().checkpointBytesPerSecond())
-                .withThrottle(topology.isDegraded());
-        return topology.isCheckpointAwaited() ? schedule.withoutDelay() : schedule;
+                groupIndex,
+                layout.getGroupCount(),
+                context.sequencers()
+                        .getLogClient()
+                        .getPlacement()
+                        .getView()
+                        .members()
+                        .size(),
+                context.configuration().checkpointBytesPerSecond());
+        UploadSchedule timed = topology.isCheckpointAwaited() ? schedule.asUrgent() : schedule;
+        return topology.isDegraded() ? timed.withLongThrottle() : timed;
     }
 
     /**

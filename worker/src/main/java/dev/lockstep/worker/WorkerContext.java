@@ -6,6 +6,7 @@ import dev.lockstep.storage.ObjectClient;
 import dev.lockstep.storage.cache.ObjectCache;
 import dev.lockstep.transport.Environment;
 import dev.lockstep.transport.rpc.Messenger;
+import dev.lockstep.worker.checkpoint.ManifestThread;
 import dev.lockstep.worker.checkpoint.PartAccess;
 import dev.lockstep.worker.coordinator.CoordinatorClient;
 import dev.lockstep.worker.exchange.ExchangeSpool;
@@ -30,6 +31,7 @@ record WorkerContext(
         CoordinatorClient coordinator,
         ReplicaCaller caller,
         HistoryThreads historyThreads,
+        ManifestThread manifestThread,
         ExchangeSpool exchangeSpool,
         ObjectCache cache,
         WorkerConfiguration configuration,
@@ -40,7 +42,11 @@ record WorkerContext(
 
     PartAccess createPartAccess() {
         return new PartAccess(
-                getEnvironment(), new ObjectClient(getEnvironment(), sequencers.getLogClient()), cache, configuration);
+                getEnvironment(),
+                new ObjectClient(getEnvironment(), sequencers.getLogClient()),
+                cache,
+                manifestThread,
+                configuration);
     }
 
     /** Creates the threads of one group's shards. {@code corruptionListener} runs if one of them has discarded its state. */

@@ -11,6 +11,7 @@ import dev.lockstep.storage.cache.ObjectCache;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.rpc.MessageType;
 import dev.lockstep.transport.rpc.Messenger;
+import dev.lockstep.worker.checkpoint.ManifestThread;
 import dev.lockstep.worker.coordinator.CoordinatorClient;
 import dev.lockstep.worker.coordinator.HistoryUsage;
 import dev.lockstep.worker.exchange.Exchange;
@@ -73,6 +74,7 @@ public final class WorkerNode {
                 new CoordinatorClient(messenger, sequencers).selectPool(configuration.getPool()),
                 new ReplicaCaller(messenger),
                 new HistoryThreads(messenger.getEnvironment(), Math.ceilDiv(configuration.threadCount(), 2)),
+                new ManifestThread(messenger.getEnvironment()),
                 new ExchangeSpool(messenger.getEnvironment()),
                 new ObjectCache(
                         messenger.getEnvironment(), configuration.storage().cacheLimitBytes()),

@@ -19,8 +19,8 @@ import java.util.function.IntSupplier;
  * <p>The interval lets streams of input collect. Clients that wait for each commit send nothing in the meantime, so if
  * only such input waits, a fraction of the interval suffices.
  *
- * <p>Larger steps cost less for each transaction, so the interval grows, by up to a half, while the shards would
- * otherwise compute for more than half of the time (journal/pacing.md).
+ * <p>Larger steps cost less for each transaction, so the interval grows, by up to a half, while steps would otherwise
+ * take more than half of the time. A replica on a slower machine then keeps up too (journal/business-day.md).
  *
  * <p>The catch-up steps after an outage have no input and no catalog change, so they follow each other as fast as the workers
  * apply them, and do not count as backlog.
@@ -46,7 +46,7 @@ final class Pacer {
     private static final int FAST_REPLAY_INTERVAL_FACTOR = 2;
     private static final int SYNCHRONOUS_INTERVAL_DIVISOR = 10;
     private static final long MAX_SLACK_MILLIS = 100;
-    private static final int INTERVAL_PER_COMPUTE_TIME = 2;
+    private static final int INTERVAL_PER_STEP_TIME = 2;
 
     private final Clock clock;
     private final long intervalMillis;
@@ -58,7 +58,7 @@ final class Pacer {
     private long stepStartMillis;
     private long stepMillis;
     private long replayStepMillis;
-    private long computeMicros;
+    private long meanStepMicros;
 
     Pacer(Clock clock, Duration interval, IntSupplier nodeCount) {
         this.nodeCount = nodeCount;
@@ -124,14 +124,14 @@ final class Pacer {
         intervalStartMillis = startMillis;
     }
 
-    void setComputeMicros(long micros) {
-        computeMicros = micros;
+    void setMeanStepMicros(long micros) {
+        meanStepMicros = micros;
     }
 
     /** Returns the interval between timestamps for streams of input. */
     long getIntervalMillis() {
         return Math.clamp(
-                INTERVAL_PER_COMPUTE_TIME * computeMicros / 1_000, intervalMillis, intervalMillis + intervalMillis / 2);
+                INTERVAL_PER_STEP_TIME * meanStepMicros / 1_000, intervalMillis, intervalMillis + intervalMillis / 2);
     }
 
     void recordCommit(long timestamp, long inputBytes, boolean isCatchUpStep) {

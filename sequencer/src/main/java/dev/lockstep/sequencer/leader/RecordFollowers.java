@@ -41,8 +41,8 @@ public final class RecordFollowers {
         return progress.completedTimestamp();
     }
 
-    long getComputeMicros() {
-        return progress.computeMicros();
+    long getMeanStepMicros() {
+        return progress.meanStepMicros();
     }
 
     long getReadyTimestamp() {

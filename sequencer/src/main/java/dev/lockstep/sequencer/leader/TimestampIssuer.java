@@ -217,7 +217,7 @@ public final class TimestampIssuer {
     /** Commits the next timestamp if it is due, and otherwise sets the timer. */
     public void issueWhenDue() {
         pacer.recordProgress(followers.getReadyTimestamp());
-        pacer.setComputeMicros(followers.getComputeMicros());
+        pacer.setMeanStepMicros(followers.getMeanStepMicros());
         if (isCommitting || !demotion.isDone() || state.getHistory().isStandby() || replica.getLeaderTerm() != term) {
             return;
         }

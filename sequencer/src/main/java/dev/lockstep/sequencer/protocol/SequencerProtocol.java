@@ -141,16 +141,16 @@ public final class SequencerProtocol {
     /**
      * The newest timestamp that the sender has completed, and the newest whose successor it is ready for.
      *
-     * @param computeMicros the recent mean duration of its steps, without their waits for other groups
+     * @param meanStepMicros the recent mean duration of its steps, including their exchanges
      */
-    public record Progress(long completedTimestamp, long readyTimestamp, long computeMicros) {
+    public record Progress(long completedTimestamp, long readyTimestamp, long meanStepMicros) {
         public static final Progress INITIAL = new Progress(0, 0, 0);
 
         public Progress merge(Progress other) {
             return new Progress(
                     Math.max(completedTimestamp, other.completedTimestamp),
                     Math.max(readyTimestamp, other.readyTimestamp),
-                    other.readyTimestamp > readyTimestamp ? other.computeMicros : computeMicros);
+                    other.readyTimestamp > readyTimestamp ? other.meanStepMicros : meanStepMicros);
         }
     }
 

@@ -44,8 +44,8 @@ class PacerTest {
         Pacer pacer = pacers.getFirst();
         pacer.recordIssue();
 
-        Map.of(4_000, 20, 14_000, 28, 90_000, 30).forEach((computeMicros, expectedMillis) -> {
-            pacer.setComputeMicros(computeMicros);
+        Map.of(4_000, 20, 14_000, 28, 90_000, 30).forEach((meanStepMicros, expectedMillis) -> {
+            pacer.setMeanStepMicros(meanStepMicros);
             assertThat(pacer.getDueMillis(true, false, false) - pacer.getLastIssueMillis())
                     .isEqualTo((long) expectedMillis);
             assertThat(pacer.getDueMillis(true, true, false) - pacer.getLastIssueMillis())

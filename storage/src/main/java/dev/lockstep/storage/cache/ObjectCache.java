@@ -54,6 +54,9 @@ public final class ObjectCache {
 
     private static final int READ_AVERAGE_WEIGHT = 16;
 
+    /** One slow read moves about the next 20 to other threads, so that a lookup does not wait for each run's read in turn. */
+    private static final long MAX_COUNTED_READ_NANOS = 3_000_000;
+
     /** The files may take one part in this many of the space that would be free without them. */
     private static final int DISK_SHARE_DIVISOR = 2;
 
@@ -214,7 +217,7 @@ public final class ObjectCache {
         long startNanos = environment.getClock().getNanos();
         byte[] bytes = disk.readBuffered(getFileName(getKey(range.object())), range.offset(), range.length());
         long nanos = Math.min(
-                environment.getClock().getNanos() - startNanos, READ_AVERAGE_WEIGHT / 2 * MAX_INLINE_READ_NANOS);
+                environment.getClock().getNanos() - startNanos, MAX_COUNTED_READ_NANOS);
         meanReadNanos.updateAndGet(mean -> mean + (nanos - mean) / READ_AVERAGE_WEIGHT);
         if (!range.validator().test(bytes)) {
             throw new IOException("the cached copy of %s has a wrong size or checksum".formatted(range));

@@ -47,7 +47,7 @@ final class CheckpointConfirmer {
             pendingManifests = manifests;
             isPendingCached = false;
             partAccess.prefetchRuns(manifests, () -> {
-                isPendingCached = true;
+                isPendingCached |= timestamp == getPendingTimestamp();
                 confirmIfCached();
             });
         }

@@ -133,7 +133,18 @@ public final class Checkpointer implements AutoCloseable {
             if (history == null || shardManifests.size() < source.threads.size()) {
                 return;
             }
-            ManifestTree.Content content = GroupManifest.createContent(shardManifests.values(), history);
+            List<CheckpointManifest> manifests = List.copyOf(shardManifests.values());
+            HistoryManifest savedHistory = history;
+            environment.whenComplete(
+                    partAccess.getManifestThread().runTask(() -> GroupManifest.createContent(manifests, savedHistory)),
+                    this::writeManifest,
+                    environment::halt);
+        }
+
+        private void writeManifest(ManifestTree.Content content) {
+            if (attempt != this || isFinished) {
+                return;
+            }
             attemptBaseTree.writeVersion(access, content, tree -> {
                 writtenTree = tree;
                 reportCheckpoint(new CheckpointReport(
@@ -258,15 +269,24 @@ public final class Checkpointer implements AutoCloseable {
                         blobs,
                         checkpoint.manifests().get(source.groupIndex),
                         attempt != null && attempt.writtenTree != null ? attempt.writtenTree : baseTree),
-                stored -> {
-                    GroupManifest manifest = stored.manifest();
-                    List<CheckpointManifest> shardManifests = GroupManifest.decodeShardManifests(List.of(manifest));
-                    if (isReached && timestamp > baseTimestamp) {
-                        baseTree = stored.tree();
-                        setBase(timestamp, shardManifests, List.of(manifest.history()));
-                    }
-                    confirmer.addCheckpoint(shardManifests);
-                },
+                stored -> environment.whenComplete(
+                        partAccess
+                                .getManifestThread()
+                                .runTask(() -> GroupManifest.decodeShardManifests(List.of(stored.manifest()))),
+                        shardManifests -> {
+                            if (partAccess.isClosed()) {
+                                return;
+                            }
+                            if (isReached && timestamp > baseTimestamp) {
+                                baseTree = stored.tree();
+                                setBase(
+                                        timestamp,
+                                        shardManifests,
+                                        List.of(stored.manifest().history()));
+                            }
+                            confirmer.addCheckpoint(shardManifests);
+                        },
+                        environment::halt),
                 _ -> requestedBaseTimestamp = baseTimestamp);
     }
 

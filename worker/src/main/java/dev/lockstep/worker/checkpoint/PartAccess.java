@@ -45,6 +45,7 @@ public final class PartAccess implements PartSource, AutoCloseable {
     private final ObjectClient objects;
     private final ObjectCache cache;
     private final CacheFiller filler;
+    private final ManifestThread manifestThread;
     private final StorageOptions options;
     private final Counter missedBytes;
     private final CompletableFuture<Void> closure = new CompletableFuture<>();
@@ -111,10 +112,15 @@ public final class PartAccess implements PartSource, AutoCloseable {
 
     /** @param objects is closed with this access */
     public PartAccess(
-            Environment environment, ObjectClient objects, ObjectCache cache, WorkerConfiguration configuration) {
+            Environment environment,
+            ObjectClient objects,
+            ObjectCache cache,
+            ManifestThread manifestThread,
+            WorkerConfiguration configuration) {
         this.environment = environment;
         this.objects = objects;
         this.cache = cache;
+        this.manifestThread = manifestThread;
         this.filler = new CacheFiller(environment, cache, objects, configuration.checkpointBytesPerSecond());
         this.options = configuration.storage();
         this.missedBytes = environment.getMetrics().counter("lockstep.worker.cache.missed.bytes");
@@ -166,23 +172,25 @@ public final class PartAccess implements PartSource, AutoCloseable {
      * read as often as large ones.
      */
     void cacheCheckpoint(List<CheckpointManifest> manifests) {
-        List<Candidate> runParts = listNewestFirst(manifests, CheckpointManifest::listRunParts);
-        List<Candidate> parts = ImmutableList.copyOf(Iterables.concat(
-                listNewestFirst(manifests, CheckpointManifest::listChainParts),
-                runParts,
-                listNewestFirst(manifests, CheckpointManifest::listChunkParts)));
-        isCaching = !runParts.isEmpty()
-                || parts.stream().mapToLong(Candidate::sizeBytes).sum() >= options.minOffloadBytes();
-        if (!closure.isDone()) {
-            filler.selectObjects(isCaching ? parts : List.of());
-        }
+        runInBackground(() -> selectCachedParts(manifests), parts -> {
+            isCaching = !parts.isEmpty();
+            filler.selectObjects(parts);
+        });
     }
 
     /** Downloads the parts that lookups read, even during a backlog, which remote lookups would prolong. Then runs {@code listener}. */
     void prefetchRuns(List<CheckpointManifest> manifests, Runnable listener) {
-        if (!closure.isDone()) {
-            filler.prefetchObjects(listNewestFirst(manifests, CheckpointManifest::listRunParts), listener);
-        }
+        runInBackground(
+                () -> listNewestFirst(manifests, CheckpointManifest::listRunParts),
+                parts -> filler.prefetchObjects(parts, listener));
+    }
+
+    boolean isClosed() {
+        return closure.isDone();
+    }
+
+    ManifestThread getManifestThread() {
+        return manifestThread;
     }
 
     /** Offers the cache a part that the replica has uploaded or downloaded. */
@@ -204,6 +212,28 @@ public final class PartAccess implements PartSource, AutoCloseable {
                     }
                 },
                 environment::halt);
+    }
+
+    private <T> void runInBackground(Supplier<T> task, Consumer<T> receiver) {
+        environment.whenComplete(
+                manifestThread.runTask(task),
+                result -> {
+                    if (!closure.isDone()) {
+                        receiver.accept(result);
+                    }
+                },
+                environment::halt);
+    }
+
+    private List<Candidate> selectCachedParts(List<CheckpointManifest> manifests) {
+        List<Candidate> runParts = listNewestFirst(manifests, CheckpointManifest::listRunParts);
+        List<Candidate> parts = ImmutableList.copyOf(Iterables.concat(
+                listNewestFirst(manifests, CheckpointManifest::listChainParts),
+                runParts,
+                listNewestFirst(manifests, CheckpointManifest::listChunkParts)));
+        boolean isSmall = runParts.isEmpty()
+                && parts.stream().mapToLong(Candidate::sizeBytes).sum() < options.minOffloadBytes();
+        return isSmall ? List.of() : parts;
     }
 
     private CompletableFuture<byte[]> readRange(ObjectRange range, boolean retries) {

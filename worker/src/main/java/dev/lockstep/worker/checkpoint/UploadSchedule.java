@@ -6,13 +6,15 @@ import java.time.Duration;
  * When one group starts to upload its part of a checkpoint, and how fast. All groups at once and at their full rate would
  * delay the input on the log nodes, so they start one after another and share a total rate.
  *
- * @param isThrottled whether the upload starts at a reduced rate, because no peer masks the steps that it slows
+ * @param throttleDuration how long the upload has a reduced rate. It then continues at the full one, to keep up with any input.
  */
-public record UploadSchedule(Duration startDelay, long bytesPerSecond, boolean isThrottled) {
+public record UploadSchedule(Duration startDelay, long bytesPerSecond, Duration throttleDuration) {
     private static final int THROTTLE_DIVISOR = 4;
 
-    /** A checkpoint that takes longer continues at the full rate, so that checkpoints keep up with any input. */
-    private static final Duration THROTTLE_DURATION = Duration.ofSeconds(10);
+    /** The copies of an upload at the full rate can fill the link that the exchanges of several groups use. */
+    private static final Duration THROTTLE_DURATION = Duration.ofSeconds(3);
+
+    private static final Duration LONG_THROTTLE_DURATION = Duration.ofSeconds(10);
 
     private static final long MAX_SPREAD_MILLIS = 8_000;
     private static final long MAX_GROUP_SPACING_MILLIS = 400;
@@ -24,21 +26,23 @@ public record UploadSchedule(Duration startDelay, long bytesPerSecond, boolean i
         return Math.min(MAX_SPREAD_MILLIS, MAX_GROUP_SPACING_MILLIS * groupCount);
     }
 
-    public UploadSchedule withoutDelay() {
-        return new UploadSchedule(Duration.ZERO, bytesPerSecond, isThrottled);
+    /** Returns the schedule of a checkpoint that a replica waits for. */
+    public UploadSchedule asUrgent() {
+        return new UploadSchedule(Duration.ZERO, bytesPerSecond, Duration.ZERO);
     }
 
-    public UploadSchedule withThrottle(boolean throttled) {
-        return new UploadSchedule(startDelay, bytesPerSecond, throttled);
+    /** Returns the schedule for when no peer masks the steps that the upload slows. */
+    public UploadSchedule withLongThrottle() {
+        return new UploadSchedule(startDelay, bytesPerSecond, LONG_THROTTLE_DURATION);
     }
 
     UploadSchedule withRate(long newBytesPerSecond) {
-        return new UploadSchedule(startDelay, newBytesPerSecond, isThrottled);
+        return new UploadSchedule(startDelay, newBytesPerSecond, throttleDuration);
     }
 
     /** Returns the rate of an upload that has run for {@code elapsedNanos}. */
     long getBytesPerSecond(long elapsedNanos) {
-        return isThrottled && elapsedNanos < THROTTLE_DURATION.toNanos()
+        return elapsedNanos < throttleDuration.toNanos()
                 ? Math.ceilDiv(bytesPerSecond, THROTTLE_DIVISOR)
                 : bytesPerSecond;
     }
@@ -50,6 +54,6 @@ public record UploadSchedule(Duration startDelay, long bytesPerSecond, boolean i
         return new UploadSchedule(
                 Duration.ofMillis(spreadMillis * groupIndex / groupCount),
                 Math.ceilDiv(maxBytesPerSecond * Math.min(fullRateGroupCount, groupCount), groupCount),
-                false);
+                groupCount > 1 && groupCount <= fullRateGroupCount ? THROTTLE_DURATION : Duration.ZERO);
     }
 }

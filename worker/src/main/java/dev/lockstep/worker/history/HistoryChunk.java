@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -109,10 +110,12 @@ record HistoryChunk(
 
     /** Returns this chunk with expired sections in place of those that have one of {@code deletedBlobs}. */
     HistoryChunk discardDeleted(BlobRanges deletedBlobs) {
-        return replaceSections(section -> List.of(
-                section.getBlobs().stream().anyMatch(deletedBlobs::contains)
-                        ? HistorySection.createExpired(section.getViews())
-                        : section));
+        return deletedBlobs.isEmpty()
+                ? this
+                : replaceSections(section -> List.of(
+                        section.getBlobs().stream().anyMatch(deletedBlobs::contains)
+                                ? HistorySection.createExpired(section.getViews())
+                                : section));
     }
 
     /** Adds each saved blob to {@code neededBlobs} or to {@code expiredBlobs}. */
@@ -131,10 +134,14 @@ record HistoryChunk(
 
     private Set<HistorySection> findNeededSections(long ageMillis, RetentionPolicy policy) {
         Set<HistorySection> needed = new HashSet<>();
-        if (ageMillis <= RetentionPolicy.DEFAULT_RETENTION_MILLIS) {
+        boolean isRecent = ageMillis <= RetentionPolicy.DEFAULT_RETENTION_MILLIS;
+        if (isRecent) {
             needed.add(sections.getLast());
         }
-        for (int viewId : policy.getRetentionMillisByView().keySet()) {
+        Iterator<Integer> viewIds =
+                (isRecent ? policy.getRetentionMillisByView().keySet() : policy.getLongLivedViews()).iterator();
+        while (needed.size() < sections.size() && viewIds.hasNext()) {
+            int viewId = viewIds.next();
             if (viewId < viewIdLimit && policy.isStored(viewId, throughTimestamp, ageMillis)) {
                 needed.add(getSection(viewId));
             }

@@ -30,6 +30,7 @@ public final class RetentionPolicy {
     /** Computed when it is first needed, because most policies are replaced before that while DDL runs. */
     private final Supplier<Map<Integer, Long>> retentions;
 
+    private final Supplier<List<Integer>> longLivedViews;
     private final Supplier<RetentionPolicy> fullDisksPolicy;
 
     record RetentionClass(long retentionMillis, boolean isHeld) {}
@@ -51,6 +52,12 @@ public final class RetentionPolicy {
             millisByView.values().removeIf(millis -> millis == PendingRetentions.DROPPED);
             return millisByView;
         });
+        this.longLivedViews = Suppliers.memoize(() -> getRetentionMillisByView().keySet().stream()
+                .filter(viewId -> {
+                    RetentionClass retention = getRetentionClass(viewId);
+                    return retention.isHeld || retention.retentionMillis > DEFAULT_RETENTION_MILLIS;
+                })
+                .toList());
         this.fullDisksPolicy = Suppliers.memoize(() -> new RetentionPolicy(catalog, holds, pending, true));
     }
 
@@ -71,6 +78,11 @@ public final class RetentionPolicy {
     /** Returns the retention of each materialized view of the active catalog. */
     Map<Integer, Long> getRetentionMillisByView() {
         return retentions.get();
+    }
+
+    /** Returns the views whose history may be kept for longer than {@link #DEFAULT_RETENTION_MILLIS}. */
+    List<Integer> getLongLivedViews() {
+        return longLivedViews.get();
     }
 
     /** Returns an id above that of every view that has been active. */

@@ -49,6 +49,7 @@ public final class StepDriver {
     private final Timer computeTimer;
     private final Timer exchangeTimer;
     private final MovingAverage activeMicros = new MovingAverage();
+    private final MovingAverage stepMicros = new MovingAverage();
     private @Nullable Step step;
     private boolean areRoutesSet;
 
@@ -140,6 +141,7 @@ public final class StepDriver {
             exchangeTimer.record(trace.getExchangeMicros(), TimeUnit.MICROSECONDS);
             if (computesViews) {
                 activeMicros.addSample(trace.getComputeMicros());
+                stepMicros.addSample(trace.getComputeMicros() + trace.getExchangeMicros());
             }
             LOGGER.debug(
                     "Finished timestamp={}: entryCount={}, {}",
@@ -197,6 +199,11 @@ public final class StepDriver {
     /** Returns the recent mean time for a step, less the time spent waiting for other groups. */
     public long getActiveMicros() {
         return activeMicros.getAverage();
+    }
+
+    /** Returns the recent mean time for a step, including its exchanges. */
+    public long getStepMicros() {
+        return stepMicros.getAverage();
     }
 
     public void startStep(Input input, ControlRecord control, boolean computesViews) {

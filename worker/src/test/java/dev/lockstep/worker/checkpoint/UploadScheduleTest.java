@@ -9,19 +9,28 @@ import org.junit.jupiter.api.Test;
 
 class UploadScheduleTest {
     @Test
+    void startsSlowlyBesideExchangesUnlessAReplicaWaits() {
+        UploadSchedule schedule = UploadSchedule.forGroup(1, 3, 9, 100);
+
+        assertThat(schedule.getBytesPerSecond(0)).isEqualTo(25);
+        assertThat(schedule.getBytesPerSecond(Duration.ofSeconds(3).toNanos())).isEqualTo(100);
+        assertThat(schedule.asUrgent().getBytesPerSecond(0)).isEqualTo(100);
+    }
+
+    @Test
     void throttlesOnlyTheStartOfAnUpload() {
-        UploadSchedule schedule = UploadSchedule.forGroup(0, 2, 3, 100);
+        UploadSchedule schedule = UploadSchedule.forGroup(0, 1, 3, 100);
 
         assertThat(schedule.getBytesPerSecond(0)).isEqualTo(100);
-        assertThat(schedule.withThrottle(true).getBytesPerSecond(0)).isEqualTo(25);
-        assertThat(schedule.withThrottle(true)
+        assertThat(schedule.withLongThrottle().getBytesPerSecond(0)).isEqualTo(25);
+        assertThat(schedule.withLongThrottle()
                         .getBytesPerSecond(Duration.ofSeconds(11).toNanos()))
                 .isEqualTo(100);
     }
 
     @Test
     void uploadsTheOnlyGroupAtOnceAndAtTheFullRate() {
-        assertThat(UploadSchedule.forGroup(0, 1, 3, 1_000)).isEqualTo(new UploadSchedule(Duration.ZERO, 1_000, false));
+        assertThat(UploadSchedule.forGroup(0, 1, 3, 1_000)).isEqualTo(new UploadSchedule(Duration.ZERO, 1_000, Duration.ZERO));
     }
 
     @Test
