@@ -7,6 +7,7 @@ import dev.lockstep.state.TableLayout;
 import dev.lockstep.state.checkpoint.PartSource;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
@@ -26,6 +27,9 @@ public final class RunReader {
     private final LongValueReader values;
     private int[] selectedRows = new int[0];
 
+    /** The last read of each run, if the reader is sequential. */
+    private @Nullable IdentityHashMap<Run, BlockRead> lastReads;
+
     /** Consecutive blocks of one part. */
     private final class BlockRead {
         final Run run;
@@ -35,12 +39,16 @@ public final class RunReader {
         int toBlock;
         PartSource.@Nullable Read read;
 
+        /** The first block of {@link #read}, which may have more than these blocks. */
+        int firstReadBlock;
+
         BlockRead(Run run, RunPart part, BlockIndex index, int fromBlock) {
             this.run = run;
             this.part = part;
             this.index = index;
             this.fromBlock = fromBlock;
             this.toBlock = fromBlock;
+            this.firstReadBlock = fromBlock;
         }
 
         int getSizeBytes() {
@@ -49,9 +57,27 @@ public final class RunReader {
 
         PartSource.Read startRead() {
             if (read == null) {
-                read = indexes.startBlockRead(part, index, fromBlock, toBlock);
+                BlockRead source = lastReads == null ? this : lastReads.compute(run, (_, last) -> coverBlocks(last));
+                if (source.read == null) {
+                    source.read = indexes.startBlockRead(part, index, source.fromBlock, source.toBlock);
+                }
+                read = source.read;
+                firstReadBlock = source.fromBlock;
             }
             return read;
+        }
+
+        /** Returns {@code last} if it has these blocks, or else a read of them and of the following ones. */
+        private BlockRead coverBlocks(@Nullable BlockRead last) {
+            if (last != null && last.part.equals(part) && last.fromBlock <= fromBlock && last.toBlock >= toBlock) {
+                return last;
+            }
+            BlockRead extended = new BlockRead(run, part, index, fromBlock);
+            extended.toBlock = toBlock;
+            while (extended.toBlock < index.getBlockCount() && extended.getSizeBytes() < MAX_READ_BYTES) {
+                extended.toBlock++;
+            }
+            return extended;
         }
     }
 
@@ -100,7 +126,7 @@ public final class RunReader {
                 BlockRead read = blocks.remove();
                 byte[] bytes = read.startRead().getBytes();
                 for (int block = read.fromBlock; block < read.toBlock; block++) {
-                    int offset = read.index.getOffset(block) - read.index.getOffset(read.fromBlock);
+                    int offset = read.index.getOffset(block) - read.index.getOffset(read.firstReadBlock);
                     int count = decodeBlock(read.run, new ByteReader(bytes, offset, bytes.length - offset), keyPrefix);
                     appendRows(read, block, count, rows);
                 }
@@ -138,6 +164,14 @@ public final class RunReader {
         this.indexes = indexes;
         this.values = new LongValueReader(pool, indexes.getSource());
         this.columns = new long[layout.getWidth()][0];
+    }
+
+    /**
+     * Makes each read of a run include the blocks that follow, for ranges in ascending order. Old runs are rarely in the page cache, and
+     * small reads would use up the disk's operations, for which lookups wait. It discards the blocks that were read ahead so far.
+     */
+    void beginSequentialReads() {
+        lastReads = new IdentityHashMap<>();
     }
 
     /** Releases the long values that reads have cached. The owner must call it before it drops the reader. */

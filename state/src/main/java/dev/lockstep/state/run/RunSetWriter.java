@@ -77,6 +77,7 @@ public final class RunSetWriter {
             if (!output.hasPendingRows()) {
                 if (isPieceComplete()) {
                     checkDigest();
+                    reader.beginSequentialReads();
                     return output.finishRun() ? SliceResult.COMPLETE : SliceResult.INCOMPLETE;
                 }
                 if (!tryReadRows()) {
@@ -137,6 +138,7 @@ public final class RunSetWriter {
         this.buffer = buffer;
         this.advancesMerges = advancesMerges;
         this.reader = store.createRunReader(layout);
+        reader.beginSequentialReads();
         this.rows = new RowList(layout, store.getPool());
         this.newRun = new RunWriter(Run.EMPTY, layout.getWidth(), store, buffer);
         this.minMergedRowCount = minOffloadBytes / MERGE_ROW_DIVISOR;

@@ -52,6 +52,7 @@ public final class ObjectCache {
     /** Reads that take longer on average miss the page cache, so they move to other threads, where they overlap. */
     private static final long MAX_INLINE_READ_NANOS = 50_000;
 
+    private static final int MAX_INLINE_READ_BYTES = 64 << 10;
     private static final int READ_AVERAGE_WEIGHT = 16;
 
     /** One slow read moves about the next 20 to other threads, so that a lookup does not wait for each run's read in turn. */
@@ -142,7 +143,7 @@ public final class ObjectCache {
             return null;
         }
         CompletableFuture<byte[]> result = new CompletableFuture<>();
-        Executor executor = meanReadNanos.get() < MAX_INLINE_READ_NANOS
+        Executor executor = range.length() <= MAX_INLINE_READ_BYTES && meanReadNanos.get() < MAX_INLINE_READ_NANOS
                 ? Runnable::run
                 : readThreads.get().get(Math.floorMod(readCount.getAndIncrement(), READ_THREAD_COUNT));
         executor.execute(() -> {
@@ -216,9 +217,10 @@ public final class ObjectCache {
     private byte[] readBuffered(ObjectRange range) throws IOException {
         long startNanos = environment.getClock().getNanos();
         byte[] bytes = disk.readBuffered(getFileName(getKey(range.object())), range.offset(), range.length());
-        long nanos = Math.min(
-                environment.getClock().getNanos() - startNanos, MAX_COUNTED_READ_NANOS);
-        meanReadNanos.updateAndGet(mean -> mean + (nanos - mean) / READ_AVERAGE_WEIGHT);
+        long nanos = Math.min(environment.getClock().getNanos() - startNanos, MAX_COUNTED_READ_NANOS);
+        if (range.length() <= MAX_INLINE_READ_BYTES) {
+            meanReadNanos.updateAndGet(mean -> mean + (nanos - mean) / READ_AVERAGE_WEIGHT);
+        }
         if (!range.validator().test(bytes)) {
             throw new IOException("the cached copy of %s has a wrong size or checksum".formatted(range));
         }

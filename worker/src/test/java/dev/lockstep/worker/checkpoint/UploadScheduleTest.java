@@ -30,7 +30,8 @@ class UploadScheduleTest {
 
     @Test
     void uploadsTheOnlyGroupAtOnceAndAtTheFullRate() {
-        assertThat(UploadSchedule.forGroup(0, 1, 3, 1_000)).isEqualTo(new UploadSchedule(Duration.ZERO, 1_000, Duration.ZERO));
+        assertThat(UploadSchedule.forGroup(0, 1, 3, 1_000))
+                .isEqualTo(new UploadSchedule(Duration.ZERO, 1_000, Duration.ZERO));
     }
 
     @Test
