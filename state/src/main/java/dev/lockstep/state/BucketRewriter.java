@@ -214,11 +214,29 @@ final class BucketRewriter {
         int count = ends[ends.length - 1];
         boolean isSplit = count > maxBucketRows || (count > maxRowCount && hasSeveralGroups(words, count));
         if (isSplit && bucket.depth < RowPositions.BITS) {
-            splitRows(bucket, words, ends, maxRowCount);
+            splitRows(splitDownToGroup(bucket, words, count), words, ends, maxRowCount);
         } else {
             fillLeaf(bucket, words, ends);
             bucket.rewriteCount = computeRewriteCount(bucket, count);
         }
+    }
+
+    /**
+     * If all rows of an empty leaf's {@code words} have one group key, splits the leaf down to the depth of that group, and returns the
+     * group's leaf. Otherwise returns {@code leaf}. Each of those levels would hash and move all rows only to keep them together.
+     */
+    private Bucket splitDownToGroup(Bucket leaf, long[] words, int count) {
+        if (leaf.depth >= RowPositions.GROUP_HASH_BITS || hasSeveralGroups(words, count)) {
+            return leaf;
+        }
+        Bucket groupLeaf = leaf;
+        while (groupLeaf.depth < RowPositions.GROUP_HASH_BITS) {
+            int child = selectChild(groupLeaf, words, 0);
+            Bucket[] children = trie.splitLeaf(groupLeaf);
+            storeRows(children[1 - child], words, new int[BucketMarks.RANGE_COUNT], Integer.MAX_VALUE);
+            groupLeaf = children[child];
+        }
+        return groupLeaf;
     }
 
     private void splitRows(Bucket bucket, long[] words, int[] ends, int maxRowCount) {
@@ -229,7 +247,7 @@ final class BucketRewriter {
             childIndexes[index] = (byte) selectChild(bucket, words, index * width);
             secondCount += childIndexes[index];
         }
-        // The larger child keeps the array, because one group's rows stay together for 32 levels of the recursion.
+        // The larger child keeps the array, because a large group's rows stay together for many levels of the recursion.
         long[][] childWords = {words, words};
         childWords[2 * secondCount > count ? 0 : 1] = new long[Math.min(secondCount, count - secondCount) * width];
         int[] counts = new int[2];
