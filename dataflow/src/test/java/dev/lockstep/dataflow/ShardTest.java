@@ -329,6 +329,41 @@ final class ShardTest {
         }
     }
 
+    /** Each step replaces all 1,000 left rows of key 0, so the join stores several versions of each. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void changedRightRowMeetsOnlyTheCurrentRowsOfALargeGroup(boolean isRestored) {
+        PhysicalPlanBuilder builder = new PhysicalPlanBuilder();
+        Operator.Join join = new Operator.Join(
+                JoinKind.INNER, List.of(0), List.of(0), Expressions.TRUE, List.of(1, 3), Operator.RightAccess.TABLE);
+        PhysicalNode pairs = builder.add(join, scanByKey(builder, FACTS), builder.addScan(OTHERS, List.of(0, 1)));
+        PhysicalNode exchange = builder.add(new Operator.Exchange(List.of(0)), pairs);
+        builder.add(createSink(JOIN_VIEW, List.of(number(0), number(1)), List.of(), false), exchange);
+        ToLongFunction<OperatorStatistics> pairCounter = operator ->
+                operator.stateName().equals(exchange.fingerprint().toString()) ? operator.inputRowCount() : 0;
+        try (ReplicatedEngine engine = new ReplicatedEngine(ShardConfiguration.of(0, 1), random)) {
+            step(engine, builder.build());
+            for (int key : List.of(0, 1, 0, 1, 0)) {
+                insertRows(FACTS, 0, 1_000, id -> key);
+                step(engine, null);
+                if (isRestored) {
+                    engine.restoreFromCheckpoint(1);
+                }
+            }
+            long oldPairCount = sumStatistics(engine.getShards(), pairCounter);
+
+            insertRows(OTHERS, 0, 1, id -> 7);
+            step(engine, null);
+
+            assertThat(sumStatistics(engine.getShards(), pairCounter) - oldPairCount)
+                    .isEqualTo(1_000);
+            assertThat(engine.readView(JOIN_VIEW, timestamp, pool))
+                    .containsExactlyInAnyOrderElementsOf(IntStream.range(0, 1_000)
+                            .mapToObj(id -> List.of((long) id, 7L))
+                            .toList());
+        }
+    }
+
     /** Checkpoints of build 2bbc5462 hold the left rows of such a join only for an order comparison. */
     @ParameterizedTest
     @CsvSource({"SEMI, <, 10", "ANTI, >=, 10", "SEMI, <>, 0", "ANTI, <>, 0", "SEMI, =, 0"})

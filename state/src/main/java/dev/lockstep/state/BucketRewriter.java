@@ -247,7 +247,8 @@ final class BucketRewriter {
             childIndexes[index] = (byte) selectChild(bucket, words, index * width);
             secondCount += childIndexes[index];
         }
-        // The larger child keeps the array, because a large group's rows stay together for many levels of the recursion.
+        // The larger child keeps the array, because a large group's rows stay together for many levels of the
+        // recursion.
         long[][] childWords = {words, words};
         childWords[2 * secondCount > count ? 0 : 1] = new long[Math.min(secondCount, count - secondCount) * width];
         int[] counts = new int[2];

@@ -69,7 +69,7 @@ public final class DeltaTable {
     private final RowList runRows;
     private final BucketRewriter rewriter;
 
-    /** Copies of the offloaded rows that lookups have found. Their ids are the complements of their indexes. */
+    /** Copies of the offloaded or consolidated rows that lookups have found. Their ids are the complements of their indexes. */
     private final RowStorage foundRows;
 
     private @Nullable DeltaCapture capture;
@@ -173,7 +173,7 @@ public final class DeltaTable {
         }
     }
 
-    /** Returns the number of offloaded rows that lookups have copied since {@link #clearFoundRows}. */
+    /** Returns the number of rows that lookups have copied since {@link #clearFoundRows}. */
     public int getFoundRowCount() {
         return foundRows.getRowLimit();
     }
@@ -226,6 +226,21 @@ public final class DeltaTable {
         }
     }
 
+    /** Replaces the ids that {@link #findRows} has passed to its visitor by those of consolidated copies. The table does not change. */
+    public void consolidateFoundRows(IntArrayList rows) {
+        int offset = runRows.addRows(rows.size());
+        long[] words = runRows.getWords();
+        for (int index = 0; index < rows.size(); index++) {
+            long address = getAddress(rows.getInt(index));
+            for (int column = 0; column < width; column++) {
+                words[offset++] = Memory.getWord(address, column);
+            }
+        }
+        rows.clear();
+        runRows.consolidateRows(getConsolidator());
+        moveFoundRows(rows);
+    }
+
     private long computePosition(int row) {
         long[] key = buffers.getBucketWords(layout.keyWidth());
         Memory.getWords(pages.getAddress(row), key, 0, layout.keyWidth());
@@ -235,7 +250,10 @@ public final class DeltaTable {
     private void moveFoundRows(IntArrayList rows) {
         for (int index = 0; index < runRows.getRowCount(); index++) {
             int row = foundRows.allocateUninitializedRow();
-            Memory.putWords(foundRows.getAddress(row), runRows.getWords(), index * width, width);
+            long address = foundRows.getAddress(row);
+            for (int column = 0; column < width; column++) {
+                Memory.putWord(address, column, runRows.getWords()[index * width + column]);
+            }
             rows.add(~row);
         }
         runRows.clear();

@@ -7,11 +7,49 @@ import dev.lockstep.dataflow.runtime.Scratch;
 import dev.lockstep.state.DeltaTable;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A side of a join in {@link AppendedRows}. */
 record AppendedSide(AppendedRows rows, Scratch scratch) implements StoredSide {
     private static final int MAX_FOUND_ROW_COUNT = 4096;
+    private static final int MIN_CONSOLIDATED_ROW_COUNT = 256;
+    private static final double MAX_DISTINCT_FRACTION = 0.75;
+
+    /**
+     * Pairs the ranges of one group with the probes from {@code fromProbe} up to {@code toProbe}. A stored row costs the operators
+     * downstream several times as much as its consolidation, so large ranges are consolidated until that removes few rows.
+     */
+    private static final class GroupVisitor implements Consumer<IntArrayList> {
+        private final DeltaTable table;
+        private final PairBuffer pairs;
+        private final int fromProbe;
+        private final int toProbe;
+        private boolean consolidatesRows = true;
+
+        GroupVisitor(DeltaTable table, PairBuffer pairs, int fromProbe, int toProbe) {
+            this.table = table;
+            this.pairs = pairs;
+            this.fromProbe = fromProbe;
+            this.toProbe = toProbe;
+        }
+
+        @Override
+        public void accept(IntArrayList rowIds) {
+            int storedCount = rowIds.size();
+            if (consolidatesRows && storedCount >= MIN_CONSOLIDATED_ROW_COUNT) {
+                table.consolidateFoundRows(rowIds);
+                consolidatesRows = rowIds.size() <= MAX_DISTINCT_FRACTION * storedCount;
+            }
+            for (int index = 0; index < rowIds.size(); index++) {
+                pairs.addPairs(rowIds.getInt(index), fromProbe, toProbe);
+            }
+            if (table.getFoundRowCount() > MAX_FOUND_ROW_COUNT) {
+                pairs.flush();
+                table.clearFoundRows();
+            }
+        }
+    }
 
     @Override
     public void addRows(Batch delta, long @Nullable [] counters) {
@@ -41,17 +79,7 @@ record AppendedSide(AppendedRows rows, Scratch scratch) implements StoredSide {
                 pairs.flush();
                 table.splitBucket(key);
             }
-            int fromProbe = from;
-            int toProbe = to;
-            table.findRows(key, rowIds, found -> {
-                for (int index = 0; index < found.size(); index++) {
-                    pairs.addPairs(found.getInt(index), fromProbe, toProbe);
-                }
-                if (table.getFoundRowCount() > MAX_FOUND_ROW_COUNT) {
-                    pairs.flush();
-                    table.clearFoundRows();
-                }
-            });
+            table.findRows(key, rowIds, new GroupVisitor(table, pairs, from, to));
         }
         pairs.flush();
         table.clearFoundRows();
