@@ -22,6 +22,7 @@ import java.util.stream.Stream;
 final class BufferSet {
     private static final long MIN_SWEEP_BYTES = 4 << 20;
     private static final int MAX_RETAINED_CAPACITY = 1 << 18;
+    private static final int MAX_SMALL_DELTA_ROW_COUNT = 2048;
 
     private final MemoryAccount account;
     private final MemoryAccount.Reservation poolReservation;
@@ -31,6 +32,7 @@ final class BufferSet {
     private final OverlapBudget overlapBudget = new OverlapBudget();
     private final Int2ObjectOpenHashMap<ViewRouter> routersByViewId = new Int2ObjectOpenHashMap<>();
     private final Int2ObjectOpenHashMap<Batch> scratchByColumnCount = new Int2ObjectOpenHashMap<>();
+    private final List<ViewRouter> changedRouters = new ArrayList<>();
     private long sweepThresholdBytes = MIN_SWEEP_BYTES;
 
     BufferSet(MemoryAccount account) {
@@ -97,7 +99,7 @@ final class BufferSet {
         }
         buffer.releaseMemory();
         if (topic.buffers.remove(buffer) && topic.buffers.isEmpty()) {
-            ViewRouter router = routersByViewId.get(topic.view.id());
+            ViewRouter router = getRouter(buffer);
             router.removeTopic(topic);
             if (router.isEmpty()) {
                 routersByViewId.remove(topic.view.id());
@@ -124,12 +126,8 @@ final class BufferSet {
         }
     }
 
-    /**
-     * Decodes each delta that has a subscriber, once, and adds its rows to the buffers. It goes view by view, so that
-     * a view's index and buffers stay in the processor's cache across shards and timestamps.
-     */
-    void appendDeltas(List<CompletedTimestamp> timestamps) {
-        List<ViewRouter> changedRouters = new ArrayList<>();
+    /** Queues each delta that has a subscriber. A view's buffers lack its rows until they are routed. */
+    void enqueueDeltas(List<CompletedTimestamp> timestamps) {
         for (CompletedTimestamp completed : timestamps) {
             for (ViewDelta delta : completed.deltas()) {
                 ViewRouter router = routersByViewId.get(delta.viewId());
@@ -138,13 +136,46 @@ final class BufferSet {
                 }
             }
         }
-        for (ViewRouter router : changedRouters) {
-            router.routeQueuedDeltas(deltaCodec, getScratch(router.getColumnCount()), account.getLimitBytes() / 2);
-            if (pool.getSizeBytes() > sweepThresholdBytes) {
-                long previousBytes = poolReservation.getSizeBytes();
-                sweepPool();
-                limitPoolSize(previousBytes);
+    }
+
+    /** Routes the queued deltas of the views of {@code buffers}, and returns true, unless one of those views has many rows queued. */
+    boolean tryRouteSmallDeltas(DeltaBuffer[] buffers) {
+        if (changedRouters.isEmpty()) {
+            return true;
+        }
+        for (DeltaBuffer buffer : buffers) {
+            if (getRouter(buffer).getQueuedRowCount() > MAX_SMALL_DELTA_ROW_COUNT) {
+                return false;
             }
+        }
+        for (DeltaBuffer buffer : buffers) {
+            routeDeltas(getRouter(buffer));
+        }
+        return true;
+    }
+
+    /**
+     * Decodes each queued delta, once, and adds its rows to the buffers. It goes view by view, so that
+     * a view's index and buffers stay in the processor's cache across shards and timestamps.
+     */
+    void routeAllDeltas() {
+        changedRouters.forEach(this::routeDeltas);
+        changedRouters.clear();
+    }
+
+    private ViewRouter getRouter(DeltaBuffer buffer) {
+        return routersByViewId.get(buffer.topic.view.id());
+    }
+
+    private void routeDeltas(ViewRouter router) {
+        if (!router.hasQueuedDeltas()) {
+            return;
+        }
+        router.routeQueuedDeltas(deltaCodec, getScratch(router.getColumnCount()), account.getLimitBytes() / 2);
+        if (pool.getSizeBytes() > sweepThresholdBytes) {
+            long previousBytes = poolReservation.getSizeBytes();
+            sweepPool();
+            limitPoolSize(previousBytes);
         }
     }
 

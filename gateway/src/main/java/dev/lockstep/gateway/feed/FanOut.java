@@ -32,7 +32,7 @@ import org.slf4j.LoggerFactory;
  * one thread at a time.
  *
  * <p>Invariant: the buffer of a subscriber's view i holds the sum of that view's filtered deltas in {@code
- * (viewCursors[i], position]}. Subscribers with the same interval get their events at the same timestamps, so that
+ * (viewCursors[i], position]}, once its queued deltas are routed. Subscribers with the same interval get their events at the same timestamps, so that
  * they share buffers.
  */
 final class FanOut {
@@ -169,7 +169,7 @@ final class FanOut {
         flushBeforeNewErrors(run.getFirst().errors());
         endFeedsOfRetroactiveFailures(run.getLast());
         endFeedsOfMovedViews(run.getFirst());
-        buffers.appendDeltas(run);
+        buffers.enqueueDeltas(run);
         position = run.getLast().timestamp();
         errors = run.getLast().errors();
         for (IntervalGroup group : groupsByInterval.values()) {
@@ -183,6 +183,7 @@ final class FanOut {
                 group.members.removeIf(member -> removeIfEnded(member, false));
             }
         }
+        buffers.routeAllDeltas();
         groupsByInterval.values().removeIf(group -> group.members.isEmpty());
     }
 
@@ -283,26 +284,37 @@ final class FanOut {
         }
     }
 
-    /** Delivers an event to the members that pass dueFilter, which share no buffer with the others. */
+    /**
+     * Delivers an event to the members that pass dueFilter, which share no buffer with the others. Members with small deltas come first, so that
+     * they do not wait while the deltas of other views are decoded and encoded.
+     */
     private void flushGroup(IntervalGroup group, Predicate<Member> dueFilter) {
         List<Member> flushed = new ArrayList<>(group.members.size());
-        group.members.removeIf(member -> {
-            boolean isDue = dueFilter.test(member);
-            if (removeIfEnded(member, isDue)) {
-                return true;
-            }
-            if (isDue) {
-                try {
-                    deliverEvent(member);
-                } catch (RuntimeException failure) {
-                    LOGGER.error("The event at timestamp={} could not be delivered", position, failure);
-                    member.subscriber().fail(failure);
-                }
-                flushed.add(member);
-            }
-            return false;
-        });
+        Predicate<Member> flusher = member -> flushMember(member, dueFilter.test(member), flushed);
+        List<Member> deferred = new ArrayList<>();
+        group.members.removeIf(
+                member -> buffers.tryRouteSmallDeltas(member.buffers()) ? flusher.test(member) : deferred.add(member));
+        buffers.routeAllDeltas();
+        deferred.removeIf(flusher);
+        group.members.addAll(deferred);
         flushed.forEach(this::resetDeliveredBuffers);
+    }
+
+    /** Delivers an event to a member that is due, and adds it to {@code flushed}. Returns true instead if the member leaves its group. */
+    private boolean flushMember(Member member, boolean isDue, List<Member> flushed) {
+        if (removeIfEnded(member, isDue)) {
+            return true;
+        }
+        if (isDue) {
+            try {
+                deliverEvent(member);
+            } catch (RuntimeException failure) {
+                LOGGER.error("The event at timestamp={} could not be delivered", position, failure);
+                member.subscriber().fail(failure);
+            }
+            flushed.add(member);
+        }
+        return false;
     }
 
     private boolean removeIfEnded(Member member, boolean isDue) {

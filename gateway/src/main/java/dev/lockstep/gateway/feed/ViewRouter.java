@@ -42,6 +42,8 @@ final class ViewRouter {
     /** Keyed topics that get no rows. All their buffers have failed. */
     private final Set<Topic> evictedTopics = new HashSet<>();
 
+    private long queuedRowCount;
+
     ViewRouter(int columnCount, ValuePool pool, Consolidator consolidator, OverlapBudget overlapBudget) {
         this.columnCount = columnCount;
         this.pool = pool;
@@ -93,7 +95,16 @@ final class ViewRouter {
     /** Queues one shard's delta, and returns whether it is the first in the queue. */
     boolean enqueueDelta(long timestamp, ViewDelta delta) {
         queuedDeltas.add(new QueuedDelta(timestamp, delta.rowCount(), delta.bytes()));
+        queuedRowCount += delta.rowCount();
         return queuedDeltas.size() == 1;
+    }
+
+    boolean hasQueuedDeltas() {
+        return !queuedDeltas.isEmpty();
+    }
+
+    long getQueuedRowCount() {
+        return queuedRowCount;
     }
 
     /** Routes the queue. A delta that is malformed, or takes more than maxDecodedBytes, ends only the feeds that need it. */
@@ -122,6 +133,7 @@ final class ViewRouter {
             }
         }
         queuedDeltas.clear();
+        queuedRowCount = 0;
     }
 
     private long getDecodedBytes(long rowCount) {

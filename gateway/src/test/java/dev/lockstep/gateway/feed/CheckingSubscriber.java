@@ -38,6 +38,7 @@ final class CheckingSubscriber {
     /** Whether it takes a new snapshot if a cursor within an error is refused. */
     boolean restartsInError = true;
 
+    Runnable eventListener = () -> {};
     Long cursor;
     List<Integer> suspendedViewIds = List.of();
     LockstepException failure;
@@ -92,6 +93,7 @@ final class CheckingSubscriber {
                 Cursor.parseText("cursor", event.getCursor().toString()).suspendedViewIds();
         isResumable = event.isResumable();
         eventCount++;
+        eventListener.run();
     }
 
     private void checkOrder(FeedEvent event) {

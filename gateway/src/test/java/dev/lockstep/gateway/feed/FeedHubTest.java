@@ -98,6 +98,36 @@ class FeedHubTest {
         assertThat(subscriber.cursor).isGreaterThan(timestamp);
     }
 
+    /** The first and the last subscriber share the buffer of view 2. */
+    @Test
+    void deliversSmallDeltasBeforeItRoutesLargeOnes() {
+        startHealthyHub();
+        CheckingSubscriber large = subscribe(0, bindView(1, null), bindView(2, null));
+        CheckingSubscriber merging = subscribe(250, bindView(1, "key = 1"), bindView(2, null));
+        simulation.runFor(Duration.ofSeconds(1));
+        CheckingSubscriber small = subscribe(0, bindView(2, null));
+        simulation.runFor(Duration.ofSeconds(1));
+        List<Long> overtakingTimestamps = new ArrayList<>();
+        small.eventListener = () -> {
+            if (large.cursor < small.cursor) {
+                overtakingTimestamps.add(small.cursor);
+            }
+        };
+
+        source.replaceRows(LongStream.range(0, 3_000)
+                .mapToObj(amount -> new FakeFeedSource.Row(amount % 2, FakeFeedSource.getLabel(0), amount))
+                .toArray(FakeFeedSource.Row[]::new));
+        source.advanceTimestamp(hub);
+        long largeTimestamp = source.getLatestTimestamp();
+        simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(overtakingTimestamps).contains(largeTimestamp);
+        assertThat(List.of(large, merging, small)).allSatisfy(subscriber -> {
+            assertThat(subscriber.failure).isNull();
+            assertThat(subscriber.cursor).isGreaterThan(largeTimestamp);
+        });
+    }
+
     static LongStream getSeeds() {
         return LongStream.range(0, Long.getLong("lockstep.seedCount", 8));
     }
