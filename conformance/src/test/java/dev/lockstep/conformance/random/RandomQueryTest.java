@@ -14,7 +14,7 @@ class RandomQueryTest {
     private static final long FIRST_SEED = Long.getLong("lockstep.random.seed", 1);
 
     @ParameterizedTest
-    @ValueSource(strings = {"general", "star", "shortcuts", "range", "recursive"})
+    @ValueSource(strings = {"general", "star", "shortcuts", "range", "recursive", "statistics"})
     void agreesWithPostgresAtEveryTimestamp(String workloadName) {
         List<RandomScenario.Outcome> outcomes = LongStream.range(
                         FIRST_SEED, FIRST_SEED + QUERY_COUNT / RandomScenario.QUERY_COUNT)

@@ -12,8 +12,10 @@ final class ShortcutWorkload implements Workload {
     private static final int ROW_COUNT = 30;
 
     private final Choices choices;
+    private final Function<Choices, String> queryGenerator;
 
-    ShortcutWorkload(Choices choices) {
+    ShortcutWorkload(Choices choices, Function<Choices, String> queryGenerator) {
+        this.queryGenerator = queryGenerator;
         this.choices = choices;
     }
 
@@ -40,7 +42,7 @@ final class ShortcutWorkload implements Workload {
 
     @Override
     public Function<Choices, Query> createQueryGenerator() {
-        return queryChoices -> new Query(new ShortcutViewGenerator(queryChoices).generateQuery(), List.of());
+        return queryChoices -> new Query(queryGenerator.apply(queryChoices), List.of());
     }
 
     @Override

@@ -13,28 +13,38 @@ import dev.lockstep.plan.logical.SortKey;
 import dev.lockstep.plan.physical.Operator;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * STRING_AGG by group, with any MIN and MAX beside it: dOut = new row - old row for each changed group. A stored row is the
- * keys followed by the calls' distinct arguments and sort keys. A changed group is read as a whole, which is also the size
- * of its result.
+ * STRING_AGG, modes and percentiles by group, with any MIN and MAX beside them: dOut = new row - old row for each changed group. A stored row is the
+ * keys followed by the calls' distinct arguments and sort keys. STRING_AGG reads a changed group as a whole, which is also the size
+ * of its result. A percentile is a lookup in the group's sorted rows, and a mode visits their distinct values.
  */
 public final class OrderedAggregateOperator extends DeferringPartitionOperator<OrderedAggregateOperator.Group> {
     /** A smaller group is sorted again at each change. */
-    private static final int MIN_SORTED_ROWS = 4096;
+    private static final int MIN_SORTED_ROWS = 32;
+
+    /** Likewise for STRING_AGG, which reads the group anyway. */
+    private static final int MIN_SORTED_ROWS_OF_CONCATENATION = 4096;
+
+    private final int minSortedRowCount;
 
     private final int keyCount;
     private final ColumnEvaluator storedColumns;
     private final List<Call> calls = new ArrayList<>();
 
-    /** A call whose arguments are the stored columns {@code arguments}. */
-    private record Call(boolean isConcatenation, List<Integer> arguments, RowOrdering ordering) {}
+    /** The distinct orderings of the calls. */
+    private final List<RowOrdering> orderings = new ArrayList<>();
 
-    /** During a timestamp, a group's previous output row; and for a large group, its rows in the order of each call. */
+    /** A call whose arguments are the stored columns {@code arguments}. */
+    private record Call(AggregateFunction function, List<Integer> arguments, int orderingIndex) {}
+
+    /** During a timestamp, a group's previous output row; and for a large group, its rows in each ordering. */
     static final class Group {
         private List<SortedPartition> sortedRows = List.of();
         private long @Nullable [] oldRow;
@@ -48,14 +58,23 @@ public final class OrderedAggregateOperator extends DeferringPartitionOperator<O
                 Batches.listRange(0, aggregate.keyCount()));
         keyCount = aggregate.keyCount();
         storedColumns = new ColumnEvaluator(columns, context);
+        Map<List<SortKey>, Integer> orderingIndexes = new LinkedHashMap<>();
         for (AggregateCall call : aggregate.calls()) {
-            calls.add(bindCall(call, columns));
+            int orderingIndex = orderingIndexes.computeIfAbsent(listSortKeys(call), _ -> orderingIndexes.size());
+            calls.add(new Call(
+                    call.function(),
+                    call.arguments().stream().map(columns::indexOf).toList(),
+                    orderingIndex));
         }
+        orderingIndexes.keySet().forEach(keys -> orderings.add(bindOrdering(keys, columns)));
+        minSortedRowCount = calls.stream().anyMatch(call -> call.function() == AggregateFunction.STRING_AGG)
+                ? MIN_SORTED_ROWS_OF_CONCATENATION
+                : MIN_SORTED_ROWS;
     }
 
-    /** Returns the operator for any ordered aggregate; one without STRING_AGG has a faster one. */
+    /** Returns the operator for any ordered aggregate; one with only MIN and MAX has a faster one. */
     public static StreamOperator create(OperatorContext context, Operator.OrderedAggregate aggregate) {
-        return aggregate.calls().stream().anyMatch(call -> call.function() == AggregateFunction.STRING_AGG)
+        return aggregate.calls().stream().anyMatch(call -> !call.function().isExtremum())
                 ? new OrderedAggregateOperator(context, aggregate, listStoredColumns(context, aggregate))
                 : new ExtremumOperator(context, aggregate);
     }
@@ -73,21 +92,27 @@ public final class OrderedAggregateOperator extends DeferringPartitionOperator<O
         return List.copyOf(columns);
     }
 
-    private Call bindCall(AggregateCall call, List<Expression> columns) {
-        List<RowOrdering.Key> keys = new ArrayList<>();
-        for (SortKey key : call.ordering()) {
-            Expression expression = key.expression();
-            keys.add(RowOrdering.Key.of(
-                    columns.indexOf(expression), expression.type(), key.descending(), key.nullsFirst()));
+    private static List<SortKey> listSortKeys(AggregateCall call) {
+        List<SortKey> keys = new ArrayList<>(call.ordering());
+        if (call.function().isExtremum() || call.function() == AggregateFunction.STRING_AGG) {
+            call.arguments()
+                    .forEach(argument ->
+                            keys.add(new SortKey(argument, call.function() == AggregateFunction.MAX, false)));
         }
-        for (Expression argument : call.arguments()) {
-            boolean isDescending = call.function() == AggregateFunction.MAX;
-            keys.add(RowOrdering.Key.of(columns.indexOf(argument), argument.type(), isDescending, false));
-        }
-        return new Call(
-                call.function() == AggregateFunction.STRING_AGG,
-                call.arguments().stream().map(columns::indexOf).toList(),
-                new RowOrdering(keys, columns.stream().map(Expression::type).toList(), pool));
+        return keys;
+    }
+
+    private RowOrdering bindOrdering(List<SortKey> keys, List<Expression> columns) {
+        return new RowOrdering(
+                keys.stream()
+                        .map(key -> RowOrdering.Key.of(
+                                columns.indexOf(key.expression()),
+                                key.expression().type(),
+                                key.descending(),
+                                key.nullsFirst()))
+                        .toList(),
+                columns.stream().map(Expression::type).toList(),
+                pool);
     }
 
     @Override
@@ -97,14 +122,14 @@ public final class OrderedAggregateOperator extends DeferringPartitionOperator<O
 
     @Override
     long estimateSummaryBytes(long rowCount) {
-        return super.estimateSummaryBytes(rowCount < MIN_SORTED_ROWS ? 0 : rowCount * calls.size());
+        return super.estimateSummaryBytes(rowCount < minSortedRowCount ? 0 : rowCount * orderings.size());
     }
 
     @Override
     long estimateExtraBytes(Partition partition, Group group) {
         return group.sortedRows.isEmpty()
                 ? 0
-                : calls.size() * group.sortedRows.getFirst().estimateDuplicateBytes(partition);
+                : orderings.size() * group.sortedRows.getFirst().estimateDuplicateBytes(partition);
     }
 
     @Override
@@ -114,9 +139,8 @@ public final class OrderedAggregateOperator extends DeferringPartitionOperator<O
 
     @Override
     void prepareSummary(Partition partition, Group group) {
-        if (group.sortedRows.isEmpty() && partition.getSize() >= MIN_SORTED_ROWS) {
-            group.sortedRows =
-                    calls.stream().map(call -> sortRows(call, partition)).toList();
+        if (group.sortedRows.isEmpty() && partition.getSize() >= minSortedRowCount) {
+            group.sortedRows = sortRows(partition);
         }
         super.prepareSummary(partition, group);
         group.oldRow = getLimit(partition) == UNLIMITED ? computeRow(partition, group) : null;
@@ -156,8 +180,10 @@ public final class OrderedAggregateOperator extends DeferringPartitionOperator<O
         }
     }
 
-    private static SortedPartition sortRows(Call call, Partition partition) {
-        return new SortedPartition(call.ordering(), partition.listRows(call.ordering()));
+    private List<SortedPartition> sortRows(Partition partition) {
+        return orderings.stream()
+                .map(ordering -> new SortedPartition(ordering, partition.listRows(ordering)))
+                .toList();
     }
 
     private long @Nullable [] computeRow(Partition partition, Group group) {
@@ -165,19 +191,22 @@ public final class OrderedAggregateOperator extends DeferringPartitionOperator<O
             return null;
         }
         long[] words = Arrays.copyOf(partition.getKey().words(), keyCount + calls.size());
+        List<SortedPartition> sortedRows = group.sortedRows.isEmpty() ? sortRows(partition) : group.sortedRows;
         for (int index = 0; index < calls.size(); index++) {
             Call call = calls.get(index);
-            SortedPartition rows = group.sortedRows.isEmpty() ? sortRows(call, partition) : group.sortedRows.get(index);
-            words[keyCount + index] = call.isConcatenation()
-                    ? concatenate(call, rows)
-                    : rows.getRow(0)[call.arguments().getFirst()];
+            SortedPartition rows = sortedRows.get(call.orderingIndex());
+            words[keyCount + index] = switch (call.function()) {
+                case STRING_AGG -> concatenate(call, rows);
+                case MIN, MAX -> rows.getRow(0)[call.arguments().getFirst()];
+                default -> OrderStatistics.selectValue(call.function(), call.arguments(), rows);
+            };
         }
         return words;
     }
 
     private long concatenate(Call call, SortedPartition rows) {
         TextConcatenation text = new TextConcatenation(pool);
-        int[] sortColumns = call.ordering().getSortColumns();
+        int[] sortColumns = rows.getOrdering().getSortColumns();
         for (int index = 0; index < rows.getSize(); index++) {
             long[] row = rows.getRow(index);
             for (int column : sortColumns) {

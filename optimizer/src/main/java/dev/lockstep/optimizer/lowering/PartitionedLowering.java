@@ -11,7 +11,6 @@ import dev.lockstep.optimizer.relation.Relation;
 import dev.lockstep.optimizer.relation.RelationNode;
 import dev.lockstep.optimizer.relation.Scalars;
 import dev.lockstep.plan.logical.AggregateCall;
-import dev.lockstep.plan.logical.AggregateFunction;
 import dev.lockstep.plan.physical.Distribution;
 import dev.lockstep.plan.physical.Operator;
 import dev.lockstep.plan.physical.PhysicalNode;
@@ -92,7 +91,7 @@ final class PartitionedLowering {
         return keys.stream().allMatch(Cardinality::isPeriod)
                 && relation.getColumnCount() > keys.size()
                 && !input.isColocated(relation.getColumns().subList(0, keys.size()))
-                && aggregate.calls().stream().noneMatch(call -> call.function() == AggregateFunction.STRING_AGG);
+                && aggregate.calls().stream().allMatch(call -> call.function().isExtremum());
     }
 
     /** Computes the extrema of each of 256 hash buckets, and then the extrema of those. */

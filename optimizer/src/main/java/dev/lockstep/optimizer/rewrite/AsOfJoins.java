@@ -59,7 +59,7 @@ final class AsOfJoins {
     static LogicalPlan rewriteAggregateInput(
             LogicalPlan.Aggregate aggregate, List<AggregateCall> calls, Set<LogicalPlan> barriers) {
         AggregateCall call = calls.getFirst();
-        if (calls.size() > 1 || call.function() == AggregateFunction.STRING_AGG) {
+        if (calls.size() > 1 || !call.function().isExtremum()) {
             return aggregate.input();
         }
         SortKey key = new SortKey(call.arguments().getFirst(), call.function() == AggregateFunction.MAX, false);

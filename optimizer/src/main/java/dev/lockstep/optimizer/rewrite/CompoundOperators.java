@@ -33,8 +33,9 @@ final class CompoundOperators {
         static final CallClass ADDITIVE = new CallClass(true, List.of());
 
         static CallClass of(AggregateCall call) {
-            boolean isExtremum = call.function() == AggregateFunction.MIN || call.function() == AggregateFunction.MAX;
-            return new CallClass(isAdditive(call), call.distinct() && !isExtremum ? listOperands(call) : List.of());
+            return new CallClass(
+                    isAdditive(call),
+                    call.distinct() && !call.function().isExtremum() ? listOperands(call) : List.of());
         }
     }
 

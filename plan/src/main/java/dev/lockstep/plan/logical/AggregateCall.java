@@ -12,7 +12,7 @@ import java.util.function.UnaryOperator;
  * One aggregate of a {@link LogicalPlan.Aggregate}.
  *
  * @param distinct whether equal argument tuples count once
- * @param ordering the order of concatenation for STRING_AGG, with ties broken on the arguments; otherwise empty
+ * @param ordering the order of concatenation for STRING_AGG, with ties broken on the arguments, or of the values of a mode or percentile; otherwise empty
  */
 public record AggregateCall(
         AggregateFunction function,

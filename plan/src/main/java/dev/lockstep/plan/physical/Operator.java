@@ -73,7 +73,7 @@ public sealed interface Operator {
     record Aggregate() implements Operator {}
 
     /**
-     * MIN, MAX and STRING_AGG (never with {@code distinct}), grouped by the first {@code keyCount} columns. The state
+     * The aggregates other than COUNT and SUM (never with {@code distinct}), grouped by the first {@code keyCount} columns. The state
      * is the whole input, so that a retracted extremum has a successor. The output is the keys followed by the calls;
      * dOut = new row - old row for each changed group. An empty group has no row, even if {@code keyCount} is 0. An
      * error in a call's argument makes that call's result the error.

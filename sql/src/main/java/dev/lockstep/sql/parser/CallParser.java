@@ -1,5 +1,7 @@
 package dev.lockstep.sql.parser;
 
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
 import dev.lockstep.sql.parser.Token.Kind;
 import dev.lockstep.sql.syntax.ExpressionSyntax;
 import dev.lockstep.sql.syntax.ExpressionSyntax.AllColumns;
@@ -50,6 +52,9 @@ final class CallParser {
         }
         List<SortItem> ordering = expressions.parseOrdering();
         tokens.expect(")");
+        if (FunctionCall.ORDERED_SET_NAMES.contains(name)) {
+            ordering = parseWithinGroup(name, distinct || !ordering.isEmpty());
+        }
         tokens.refuse("WITHIN GROUP (" + name + ")", "within", "group");
         ExpressionSyntax filter = null;
         if (tokens.accept("filter", "(", "where")) {
@@ -58,6 +63,21 @@ final class CallParser {
         }
         WindowSyntax window = tokens.accept("over") ? windows.parseWindowReference() : null;
         return new FunctionCall(name, arguments, distinct, ordering, filter, window);
+    }
+
+    private List<SortItem> parseWithinGroup(String name, boolean hasDistinctOrOrdering) {
+        if (!tokens.accept("within", "group")) {
+            throw LockstepException.format(
+                    ErrorCode.WRONG_OBJECT_TYPE, "WITHIN GROUP is required for ordered-set aggregate %s", name);
+        }
+        List<SortItem> ordering = tokens.parseParenthesized(expressions::parseOrdering);
+        if (hasDistinctOrOrdering || ordering.isEmpty()) {
+            throw LockstepException.format(
+                    ErrorCode.SYNTAX_ERROR,
+                    "%s needs ORDER BY in WITHIN GROUP, and takes no other ORDER BY and no DISTINCT",
+                    name);
+        }
+        return ordering;
     }
 
     private FunctionCall parseExtract() {

@@ -9,7 +9,6 @@ import dev.lockstep.expression.Expression.ColumnReference;
 import dev.lockstep.expression.binding.Coercions;
 import dev.lockstep.expression.value.WordComparator;
 import dev.lockstep.plan.logical.AggregateCall;
-import dev.lockstep.plan.logical.AggregateFunction;
 import dev.lockstep.plan.logical.SortKey;
 import dev.lockstep.sql.SqlErrors;
 import dev.lockstep.sql.decorrelation.Plans;
@@ -67,16 +66,28 @@ final class AggregateBinder {
                 .stream()
                         .map(key -> key.mapExpression(value -> Aggregates.guardOperand(value, filter)))
                         .toList();
-        return new Aggregates(call, arguments, filter, (function, primitiveArguments, type) -> {
-                    boolean distinct =
-                            call.distinct() && function != AggregateFunction.MIN && function != AggregateFunction.MAX;
-                    List<SortKey> primitiveOrdering =
-                            function == AggregateFunction.STRING_AGG ? concatenationOrdering : List.of();
-                    return owner.getAggregates()
-                            .computeIfAbsent(
-                                    new AggregateCall(function, primitiveArguments, distinct, primitiveOrdering, type),
-                                    _ -> createResult(owner, type));
-                })
+        boolean isOrderedSet = FunctionCall.ORDERED_SET_NAMES.contains(call.name());
+        return new Aggregates(
+                        call,
+                        isOrderedSet ? Plans.concatenate(arguments, sortExpressions) : arguments,
+                        filter,
+                        (function, primitiveArguments, type) -> {
+                            boolean distinct = call.distinct() && !function.isExtremum();
+                            List<SortKey> primitiveOrdering = switch (function) {
+                                case COUNT, SUM, MIN, MAX -> List.of();
+                                case STRING_AGG -> concatenationOrdering;
+                                case MODE, PERCENTILE_DISCRETE, PERCENTILE_LOWER, PERCENTILE_UPPER ->
+                                    List.of(new SortKey(
+                                            primitiveArguments.getFirst(),
+                                            ordering.getFirst().descending(),
+                                            false));
+                            };
+                            return owner.getAggregates()
+                                    .computeIfAbsent(
+                                            new AggregateCall(
+                                                    function, primitiveArguments, distinct, primitiveOrdering, type),
+                                            _ -> createResult(owner, type));
+                        })
                 .expand();
     }
 

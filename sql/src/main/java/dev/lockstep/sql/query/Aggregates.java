@@ -15,6 +15,7 @@ import dev.lockstep.expression.binding.Coercions;
 import dev.lockstep.plan.logical.AggregateFunction;
 import dev.lockstep.sql.SqlErrors;
 import dev.lockstep.sql.decorrelation.Plans;
+import dev.lockstep.sql.decorrelation.Variables;
 import dev.lockstep.sql.syntax.ExpressionSyntax.AllColumns;
 import dev.lockstep.sql.syntax.ExpressionSyntax.FunctionCall;
 import java.util.ArrayList;
@@ -65,7 +66,9 @@ final class Aggregates {
     }
 
     static boolean isAggregate(String name) {
-        return NAMES.contains(name);
+        return NAMES.contains(name)
+                || BivariateAggregates.NAMES.contains(name)
+                || FunctionCall.ORDERED_SET_NAMES.contains(name);
     }
 
     /** Binds the arguments of a call; {@code count(*)} has none. */
@@ -77,7 +80,11 @@ final class Aggregates {
     }
 
     Expression expand() {
-        if (call.arguments().size() != (call.name().equals("string_agg") ? 2 : 1)) {
+        if (BivariateAggregates.NAMES.contains(call.name())) {
+            return expandBivariate();
+        } else if (FunctionCall.ORDERED_SET_NAMES.contains(call.name())) {
+            return expandOrderedSet();
+        } else if (call.arguments().size() != (call.name().equals("string_agg") ? 2 : 1)) {
             throw createUndefinedFunction();
         } else if (arguments.isEmpty()) {
             return filter == null ? primitives.create(AggregateFunction.COUNT, List.of(), DataType.BIGINT) : count(ONE);
@@ -115,7 +122,67 @@ final class Aggregates {
         };
     }
 
-    private Expression count(Expression value) {
+    private Expression expandBivariate() {
+        if (arguments.size() != 2) {
+            throw createUndefinedFunction();
+        } else if (call.distinct()) {
+            throw SqlErrors.createUnsupported(call.name() + "(DISTINCT ...)");
+        }
+        return new BivariateAggregates(this, coerceToNumber(0), coerceToNumber(1)).expand(call.name());
+    }
+
+    /** Integers and numerics stay as they are, because their sums are cheaper. */
+    private Expression coerceToNumber(int index) {
+        DataType type = arguments.get(index).type();
+        return type.isInteger() || type.kind() == TypeKind.NUMERIC
+                ? arguments.get(index)
+                : coerceArgument(index, DataType.DOUBLE);
+    }
+
+    /** The arguments are the fraction, if there is one, and the value of WITHIN GROUP. */
+    private Expression expandOrderedSet() {
+        boolean isMode = call.name().equals("mode");
+        if (call.ordering().size() != 1 || call.arguments().size() != (isMode ? 0 : 1)) {
+            throw createUndefinedFunction();
+        }
+        Expression value = arguments.getLast();
+        if (isMode) {
+            return primitives.create(AggregateFunction.MODE, List.of(applyFilter(value)), value.type());
+        } else if (arguments.getFirst().type().isArray()
+                || !Variables.collect(arguments.subList(0, 1)).isEmpty()) {
+            throw SqlErrors.createUnsupported("a fraction of " + call.name() + " that is an array or is not constant");
+        }
+        Expression fraction = coerceArgument(0, DataType.DOUBLE);
+        Expression isOutOfRange = Expressions.or(
+                Calls.bind(ScalarFunction.LESS, fraction, ZERO), Calls.bind(ScalarFunction.GREATER, fraction, ONE));
+        Expression result = call.name().equals("percentile_disc")
+                ? selectPercentile(AggregateFunction.PERCENTILE_DISCRETE, value, fraction)
+                : interpolatePercentile(
+                        value.type().kind() == TypeKind.INTERVAL ? value : coerceArgument(1, DataType.DOUBLE),
+                        fraction);
+        return Calls.bindCase(
+                List.of(new When(isOutOfRange, new Expression.Failure(ErrorCode.NUMERIC_OUT_OF_RANGE, result.type()))),
+                result);
+    }
+
+    private Expression selectPercentile(AggregateFunction function, Expression value, Expression fraction) {
+        return primitives.create(function, List.of(applyFilter(value), fraction), value.type());
+    }
+
+    private Expression interpolatePercentile(Expression value, Expression fraction) {
+        Expression lower = selectPercentile(AggregateFunction.PERCENTILE_LOWER, value, fraction);
+        Expression upper = selectPercentile(AggregateFunction.PERCENTILE_UPPER, value, fraction);
+        Expression index = multiply(fraction, Calls.bind(ScalarFunction.SUBTRACT, count(value), ONE));
+        Expression proportion = Calls.bind(ScalarFunction.SUBTRACT, index, Calls.bindFunction("floor", List.of(index)));
+        return Calls.bindCase(
+                List.of(new When(Calls.bind(ScalarFunction.EQUAL, proportion, ZERO), lower)),
+                Calls.bind(
+                        ScalarFunction.ADD,
+                        lower,
+                        multiply(Calls.bind(ScalarFunction.SUBTRACT, upper, lower), proportion)));
+    }
+
+    Expression count(Expression value) {
         return primitives.create(AggregateFunction.COUNT, List.of(applyFilter(value)), DataType.BIGINT);
     }
 
@@ -135,7 +202,7 @@ final class Aggregates {
                 : createSum(addend);
     }
 
-    private Expression createSum(Expression value) {
+    Expression createSum(Expression value) {
         if (!isNumber(value.type()) && value.type().kind() != TypeKind.INTERVAL) {
             throw createUndefinedFunction();
         }
@@ -173,8 +240,7 @@ final class Aggregates {
             throw SqlErrors.createUnsupported(call.name() + "(DISTINCT ...)");
         }
         boolean isFloatingPoint = argument.type().isFloatingPoint();
-        Expression value =
-                isFloatingPoint ? Calls.bind(ScalarFunction.SHORTEST_DECIMAL, argument) : castToNumeric(argument);
+        Expression value = toExactNumeric(argument);
         Expression count = castToNumeric(count(value));
         Expression sum = createSum(value);
         Expression numerator = Calls.bind(
@@ -185,13 +251,7 @@ final class Aggregates {
         List<When> exceptions = new ArrayList<>();
         exceptions.add(new When(Calls.bind(ScalarFunction.LESS, degreesOfFreedom, ONE), Constants.createUntyped(null)));
         if (isFloatingPoint) {
-            Expression isNonFinite = Calls.bind(
-                    ScalarFunction.GREATER,
-                    Calls.bind(ScalarFunction.ABS, argument),
-                    new Literal(Double.MAX_VALUE, DataType.DOUBLE));
-            exceptions.add(new When(
-                    Calls.bind(ScalarFunction.GREATER, count(Plans.restrict(isNonFinite, ONE)), ZERO),
-                    new Literal(Double.NaN, DataType.DOUBLE)));
+            exceptions.add(new When(testAnyNonFinite(argument), new Literal(Double.NaN, DataType.DOUBLE)));
             variance = Coercions.coerce(variance, DataType.DOUBLE, CoercionContext.EXPLICIT);
         }
         exceptions.add(new When(Calls.bind(ScalarFunction.EQUAL, numerator, ZERO), ZERO));
@@ -200,6 +260,25 @@ final class Aggregates {
                 call.name().startsWith("stddev")
                         ? Calls.bind(isFloatingPoint ? ScalarFunction.SQRT : ScalarFunction.SQRT_AT_SCALE, variance)
                         : variance);
+    }
+
+    /** An infinity or NaN becomes a finite number, so the result is valid only unless {@link #testAnyNonFinite} holds. */
+    static Expression toExactNumeric(Expression value) {
+        return value.type().isFloatingPoint()
+                ? Calls.bind(ScalarFunction.SHORTEST_DECIMAL, value)
+                : castToNumeric(value);
+    }
+
+    /** Returns whether {@code value} is infinite or NaN in any row. */
+    Expression testAnyNonFinite(Expression value) {
+        if (!value.type().isFloatingPoint()) {
+            return Expressions.FALSE;
+        }
+        Expression isNonFinite = Calls.bind(
+                ScalarFunction.GREATER,
+                Calls.bind(ScalarFunction.ABS, value),
+                new Literal(Double.MAX_VALUE, DataType.DOUBLE));
+        return Calls.bind(ScalarFunction.GREATER, count(Plans.restrict(isNonFinite, ONE)), ZERO);
     }
 
     /** Keeps a delimiter or sort key of {@code string_agg} from failing for a row that {@code filter} rejects. */
@@ -228,7 +307,7 @@ final class Aggregates {
                 ErrorCode.UNDEFINED_FUNCTION, "function %s(%s) does not exist", call.name(), types);
     }
 
-    private static Expression multiply(Expression left, Expression right) {
+    static Expression multiply(Expression left, Expression right) {
         return Calls.bind(ScalarFunction.MULTIPLY, left, right);
     }
 
@@ -238,7 +317,7 @@ final class Aggregates {
                 : value;
     }
 
-    private static Expression castToNumeric(Expression value) {
+    static Expression castToNumeric(Expression value) {
         return Coercions.coerce(value, DataType.NUMERIC, CoercionContext.EXPLICIT);
     }
 

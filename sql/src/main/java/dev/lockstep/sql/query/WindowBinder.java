@@ -83,7 +83,8 @@ final class WindowBinder {
 
     Expression bind() {
         if (call.distinct() || !call.ordering().isEmpty()) {
-            throw SqlErrors.createUnsupported("DISTINCT or ORDER BY in the arguments of a window function");
+            throw SqlErrors.createUnsupported(
+                    "DISTINCT, WITHIN GROUP or ORDER BY in the arguments of a window function");
         }
         if (Aggregates.isAggregate(call.name())) {
             Expression filter = call.filter() == null ? null : scope.bindCondition(call.filter());

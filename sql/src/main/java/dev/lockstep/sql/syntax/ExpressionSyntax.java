@@ -2,6 +2,7 @@ package dev.lockstep.sql.syntax;
 
 import dev.lockstep.plan.logical.WindowFrame;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A scalar expression as written, before name resolution and typing. */
@@ -108,6 +109,9 @@ public sealed interface ExpressionSyntax {
             @Nullable ExpressionSyntax filter,
             @Nullable WindowSyntax window)
             implements ExpressionSyntax {
+        /** The aggregates whose {@code ordering} is that of WITHIN GROUP. */
+        public static final Set<String> ORDERED_SET_NAMES = Set.of("mode", "percentile_cont", "percentile_disc");
+
         /** Returns a call without aggregate or window clauses. */
         public static FunctionCall of(String name, List<ExpressionSyntax> arguments) {
             return new FunctionCall(name, arguments, false, List.of(), null, null);

@@ -47,7 +47,7 @@ class SqlParserTest {
             LOCK t IN EXCLUSIVE MODE => LOCK
             SELECT * FROM t FOR UPDATE => FOR UPDATE
             SELECT ARRAY[[1]] => multidimensional array
-            SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY a) => WITHIN GROUP
+            SELECT rank(1) WITHIN GROUP (ORDER BY a) => WITHIN GROUP
             SELECT sum(a) OVER (ROWS 1 PRECEDING EXCLUDE TIES) => EXCLUDE
             CREATE UNIQUE INDEX i ON t (a) => CREATE UNIQUE INDEX
             CREATE TABLE t (a int REFERENCES u) => FOREIGN KEY
