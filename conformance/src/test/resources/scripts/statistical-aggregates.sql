@@ -9,6 +9,7 @@ SELECT book, percentile_disc(0) WITHIN GROUP (ORDER BY hedge NULLS FIRST), perce
 SELECT book, mode() WITHIN GROUP (ORDER BY lots), mode() WITHIN GROUP (ORDER BY lots DESC), mode() WITHIN GROUP (ORDER BY book), string_agg(book, '' ORDER BY id) FROM t GROUP BY book;
 SELECT percentile_cont(0.9) WITHIN GROUP (ORDER BY 10.0 / lots) FILTER (WHERE lots <> 0), mode() WITHIN GROUP (ORDER BY day) FILTER (WHERE id > 3) FROM t;
 SELECT percentile_disc(0.9) WITHIN GROUP (ORDER BY 10 / lots) FROM t;
+SELECT regr_sxx(nullif(lots, 0), 10 / lots) FROM t;
 SELECT book, mode() WITHIN GROUP (ORDER BY 10 / lots) FROM t GROUP BY book;
 SELECT book, percentile_disc(1.5) WITHIN GROUP (ORDER BY id) FROM t GROUP BY book;
 SELECT id, (SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY u.id) FROM t u WHERE u.id < t.id) FROM t WHERE id < 9;

@@ -43,8 +43,11 @@ final class RandomScenario {
         this.choices = new Choices(seed, seed);
         this.workload = switch (workloadName) {
             case "star" -> new StarWorkload(choices);
-            case "shortcuts" -> new ShortcutWorkload(choices, queryChoices -> new ShortcutViewGenerator(queryChoices).generateQuery());
-            case "statistics" -> new ShortcutWorkload(choices, queryChoices -> new StatisticsViewGenerator(queryChoices).generateQuery());
+            case "shortcuts" ->
+                new ShortcutWorkload(choices, queryChoices -> new ShortcutViewGenerator(queryChoices).generateQuery());
+            case "statistics" ->
+                new ShortcutWorkload(
+                        choices, queryChoices -> new StatisticsViewGenerator(queryChoices).generateQuery());
             case "range" -> new RangeWorkload(choices);
             case "recursive" -> new RecursiveWorkload(choices);
             default -> new GeneralWorkload(choices);

@@ -47,8 +47,11 @@ final class BivariateAggregates {
 
     BivariateAggregates(Aggregates aggregates, Expression dependent, Expression independent) {
         this.aggregates = aggregates;
-        y = Plans.restrict(Expressions.not(Expressions.isNull(independent)), dependent);
-        x = Plans.restrict(Expressions.not(Expressions.isNull(dependent)), independent);
+        // Unlike AND, an equality keeps the error of one argument if the other is NULL.
+        Expression isPaired =
+                Calls.bind(ScalarFunction.EQUAL, Expressions.isNull(dependent), Expressions.isNull(independent));
+        y = Plans.restrict(isPaired, dependent);
+        x = Plans.restrict(isPaired, independent);
     }
 
     Expression expand(String name) {
