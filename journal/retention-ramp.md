@@ -30,6 +30,11 @@ One worker of two shards on shared cores, treasury scale 0.02, 32M transactions 
 | Before ([immutable-runs.md](immutable-runs.md)) | about 10 s | 9.9 s | |
 | 250,000 rows a second and shard | 51.7 s | 0.52 s | 24 ms, against 14 ms when idle |
 
+## Transactions with other effects
+
+The first version gave every new retention a ramp. A transaction's other DDL and writes were then visible beside rows that its retention excludes, and a row that it inserted could appear
+although it was too old. Such a transaction now gets no ramp. A lone change has no other observable effect, not even a commit timestamp, so it counts as taking effect at the ramp's end.
+
 ## Limits
 
 - The rate is fixed. Views that cost five times the treasury's for each row overload the workers until the ramp ends.

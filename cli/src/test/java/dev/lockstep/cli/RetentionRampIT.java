@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Timeout;
@@ -53,6 +54,26 @@ final class RetentionRampIT {
         assertThat(fetchTimeMillis(database) - startMillis)
                 .as("the ramp's duration")
                 .isGreaterThan(2_000);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"written,INSERT INTO written VALUES (to_timestamp(999999))", "altered,ALTER TABLE altered ADD note text"})
+    void holdsAtTheCommitOfATransactionWithOtherEffects(String table, String statement) throws Exception {
+        Database database = cluster.getDatabase();
+        database.execute("CREATE TABLE %s (created_at timestamptz)".formatted(table));
+        for (int firstId = 0; firstId < ROW_COUNT; firstId += 100_000) {
+            database.execute("INSERT INTO %s SELECT to_timestamp(id) FROM generate_series(%d, %d) AS id"
+                    .formatted(table, firstId, firstId + 99_999));
+        }
+
+        CompletableFuture<Void> commit = CompletableFuture.runAsync(() -> database.tryExecute(
+                "BEGIN; ALTER TABLE %s SET (retention = '1 day', retention_column = created_at); %s; COMMIT"
+                        .formatted(table, statement)));
+
+        while (!commit.isDone()) {
+            assertThat(database.queryLong("SELECT count(*) FROM " + table)).isIn(0L, (long) ROW_COUNT);
+        }
+        assertThat(database.queryLong("SELECT count(*) FROM " + table)).isZero();
     }
 
     private static long fetchTimeMillis(Database database) throws SQLException {

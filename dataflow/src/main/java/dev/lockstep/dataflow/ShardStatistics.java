@@ -9,6 +9,7 @@ import dev.lockstep.dataflow.index.ShardIndexes;
 import dev.lockstep.dataflow.runtime.StreamOperator;
 import dev.lockstep.dataflow.sink.SinkOperator;
 import dev.lockstep.dataflow.table.BaseTables;
+import dev.lockstep.dataflow.table.KeylessTable;
 import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.state.StateStore;
 import java.util.ArrayList;
@@ -40,8 +41,10 @@ public record ShardStatistics(
      * @param changeTimestamp a timestamp after which the rows have not changed
      * @param lockTimestamp a timestamp after which no transaction has locked any
      * @param nullTimestamps by column, a timestamp after which no row with NULL in it has changed
+     * @param hasChunkRuns whether the rows are read from runs, which may be in cold storage
      */
-    public record TableStatistics(long rowCount, long changeTimestamp, long lockTimestamp, List<Long> nullTimestamps) {}
+    public record TableStatistics(
+            long rowCount, long changeTimestamp, long lockTimestamp, List<Long> nullTimestamps, boolean hasChunkRuns) {}
 
     /**
      * The state of one operator.
@@ -74,7 +77,9 @@ public record ShardStatistics(
                             tables.getTable(table.id()).getRowCount(),
                             control.getChangeTimestamp(table.id()),
                             control.getLockHistory().getLockTimestamp(table.id()),
-                            tables.getTable(table.id()).listNullTimestamps()));
+                            tables.getTable(table.id()).listNullTimestamps(),
+                            tables.getTable(table.id()) instanceof KeylessTable keyless
+                                    && keyless.getLog().isOffloaded()));
         }
         List<OperatorStatistics> operators = new ArrayList<>();
         for (Graph graph : plans.getGraphs()) {

@@ -432,6 +432,11 @@ public final class Gateway implements Backend {
     }
 
     @Override
+    public boolean hasColdStorageOutage() {
+        return ingest.getAdmission().hasColdStorageOutage();
+    }
+
+    @Override
     public long getTimeMillis(long strictTimestamp) {
         return Math.max(strictTimestamp, sequencer.getCatchUpMillis());
     }

@@ -25,6 +25,11 @@ public record BlobId(long stamp, long uniqueId) implements Comparable<BlobId> {
         return (int) (stamp >> UPTIME_BITS);
     }
 
+    /** Returns a 64-bit hash of the id, for compact sets. */
+    public long getFingerprint() {
+        return stamp * 0x9E3779B97F4A7C15L + uniqueId;
+    }
+
     public boolean hasWriter() {
         return getWriterNumber() != 0;
     }

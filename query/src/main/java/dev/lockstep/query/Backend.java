@@ -122,6 +122,11 @@ public interface Backend {
         return Long.MAX_VALUE;
     }
 
+    /** Returns whether the runs in cold storage were unreadable a moment ago. */
+    default boolean hasColdStorageOutage() {
+        return false;
+    }
+
     /** Chooses the timestamp of a read. */
     CompletableFuture<Snapshot> acquireSnapshot(ReadOptions options);
 

@@ -224,7 +224,7 @@ final class PendingCatalog {
 
     /** Commits DDL without writes, and waits until it is active. */
     void commit() {
-        Catalog committed = commitWithRetries(next -> {
+        Catalog committed = commitWithRetries(false, next -> {
             awaitLongBackfill(next);
             CompletableFuture<Void> activation =
                     commitDefinitions(next).thenCompose(_ -> PoolChanges.awaitViews(backend, base, next));
@@ -250,7 +250,7 @@ final class PendingCatalog {
         AtomicReference<Catalog> committed = new AtomicReference<>();
         long timestamp = writes.commitWithCatalog(
                 catalog,
-                prepared -> commitWithRetries(next -> {
+                prepared -> commitWithRetries(true, next -> {
                     committed.set(next);
                     tables.forEach(table -> checkWritable(table, next));
                     accessCheck.accept(base);
@@ -295,6 +295,7 @@ final class PendingCatalog {
                     .withPhysicalPlan(planned.getPhysicalPlan(), planned.getViewGroups());
             DefinitionLimits.checkShardHeap(base, next, backend.getShardHeapBytes());
             PoolChanges.checkPools(backend, waiter, base, next);
+            ColdScans.checkCatalogChange(backend, waiter, base, next);
             waiter.checkCanceled();
             if (preparation.tryComplete(base, next)) {
                 return preparation.adoptPlan(base, next);
@@ -322,20 +323,20 @@ final class PendingCatalog {
     }
 
     /** Plans the dataflow and passes the catalog to {@code committer}. After a concurrent change, it binds the statements again. */
-    private <T> T commitWithRetries(Function<Catalog, T> committer) {
+    private <T> T commitWithRetries(boolean hasWrites, Function<Catalog, T> committer) {
         try {
-            return attemptCommits(committer);
+            return attemptCommits(hasWrites, committer);
         } catch (RuntimeException failure) {
             preparation.discardPlan();
             throw failure;
         }
     }
 
-    private <T> T attemptCommits(Function<Catalog, T> committer) {
+    private <T> T attemptCommits(boolean hasWrites, Function<Catalog, T> committer) {
         int expiredPauseCount = 0;
         for (int attempt = 1; ; attempt++) {
             Catalog planned = planNextVersion();
-            Catalog next = RetentionChanges.addRamps(backend, waiter, base, planned);
+            Catalog next = !hasWrites && RetentionChanges.hasNoOtherEffect(base, planned, statements.size()) ? RetentionChanges.addRamps(backend, waiter, base, planned) : planned;
             try {
                 T result = committer.apply(next);
                 waiter.awaitCommit(backend.awaitWriteCatalogs());

@@ -20,6 +20,15 @@ final class RetentionChanges {
 
     private RetentionChanges() {}
 
+    /** Returns whether the statements only change retentions. Any other effect would be visible while a ramp has left expired rows. */
+    static boolean hasNoOtherEffect(Catalog base, Catalog next, int statementCount) {
+        List<CatalogTable> tables = listChangedTables(base, next);
+        return tables.size() == statementCount
+                && next.listChangedRelationIds(base).size() == statementCount
+                && tables.stream()
+                        .allMatch(table -> table.equals(base.getTable(table.id()).withRetention(table.retention())));
+    }
+
     /** Returns {@code next} with a ramp for each changed retention that deletes many rows. */
     static Catalog addRamps(Backend backend, Waiter waiter, Catalog base, Catalog next) {
         List<CatalogTable> rampedTables = new ArrayList<>();
@@ -67,7 +76,7 @@ final class RetentionChanges {
                 : 0;
     }
 
-    private static List<CatalogTable> listChangedTables(Catalog base, Catalog next) {
+    static List<CatalogTable> listChangedTables(Catalog base, Catalog next) {
         return next.listChangedTableIds(base).stream()
                 .filter(id -> base.findRelation(id) instanceof CatalogTable before
                         && next.findRelation(id) instanceof CatalogTable after

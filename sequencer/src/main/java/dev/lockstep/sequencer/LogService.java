@@ -8,6 +8,8 @@ import dev.lockstep.log.GarbageFence;
 import dev.lockstep.log.node.LogNode;
 import dev.lockstep.sequencer.protocol.SequencerProtocol.FenceResponse;
 import dev.lockstep.storage.LogObjectStore;
+import dev.lockstep.storage.cold.ColdStorage;
+import dev.lockstep.storage.cold.ColdStorageSettings;
 import dev.lockstep.storage.manifest.GarbageCollector;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.Disk;
@@ -20,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,6 +40,9 @@ public final class LogService {
     /** The heartbeat attribute that is {@code true} if the process has started on a directory of no cluster. */
     public static final String STARTED_EMPTY_ATTRIBUTE = "started_empty";
 
+    /** The heartbeat attribute that says why the node cannot read its cold storage. */
+    public static final String COLD_OUTAGE_ATTRIBUTE = "cold_storage_outage";
+
     private static final Logger LOGGER = LoggerFactory.getLogger(LogService.class);
     private static final Duration FENCE_INTERVAL = Duration.ofSeconds(2);
     private static final long FENCE_ENTRIES_PER_MILLI = 50;
@@ -46,14 +52,26 @@ public final class LogService {
     private final SequencerClient client;
     private final LogNode node;
     private final GarbageCollector collector;
+    private final @Nullable ColdStorageSettings coldSettings;
+    private @Nullable ColdStorage coldStorage;
 
     /** The first timestamp of the cluster to which the directory belongs, or 0. It is the name of an empty file. */
     private long storedFirstTimestamp;
 
     private boolean hasStartedEmpty;
 
-    /** Starts the node, which joins once it can report its stored state. Call it on the event loop. */
+    /** Starts a node without cold storage. */
     public LogService(Messenger messenger, List<Address> sequencers, NodeDescriptor descriptor) {
+        this(messenger, sequencers, descriptor, null);
+    }
+
+    /** Starts the node, which joins once it can report its stored state. Call it on the event loop. */
+    public LogService(
+            Messenger messenger,
+            List<Address> sequencers,
+            NodeDescriptor descriptor,
+            @Nullable ColdStorageSettings coldSettings) {
+        this.coldSettings = coldSettings;
         this.environment = messenger.getEnvironment();
         this.client = new SequencerClient(messenger, sequencers);
         this.node = new LogNode(messenger, client.getLogClient());
@@ -82,7 +100,7 @@ public final class LogService {
     }
 
     private Map<String, String> getAttributes() {
-        return new TreeMap<>(Map.of(
+        Map<String, String> attributes = new TreeMap<>(Map.of(
                 "blob_count",
                 String.valueOf(node.getBlobCount()),
                 STORED_BYTES_ATTRIBUTE,
@@ -95,6 +113,16 @@ public final class LogService {
                 String.valueOf(node.getUnverifiedCount()),
                 DRAINED_ATTRIBUTE,
                 String.valueOf(node.isDrained())));
+        if (coldStorage != null) {
+            attributes.put("cold_blob_count", String.valueOf(coldStorage.getBlobCount()));
+            if (coldStorage.getUnusedObjectCount() > 0) {
+                attributes.put("cold_unused_object_count", String.valueOf(coldStorage.getUnusedObjectCount()));
+                attributes.put("cold_purge_marker", coldStorage.formatPurgeMarker());
+            }
+            coldStorage.findOutage().ifPresent(outage -> attributes.put(COLD_OUTAGE_ATTRIBUTE, outage));
+            coldStorage.findError().ifPresent(error -> attributes.put("cold_storage_error", error));
+        }
+        return attributes;
     }
 
     private void fetchFence() {
@@ -108,6 +136,13 @@ public final class LogService {
 
     /** After a failure, the previous leases still apply, so input is collected regardless. */
     private CompletableFuture<Void> updateLeases(FenceResponse fence) {
+        if (coldSettings != null && fence.firstTimestamp() != 0) {
+            if (coldStorage == null) {
+                coldStorage = new ColdStorage(environment, coldSettings, node, collector, fence.firstTimestamp());
+                node.setColdTier(coldStorage);
+            }
+            coldStorage.setOwner(fence.coldOwnerId(), fence.uptimeMillis());
+        }
         return collector
                 .updateLeases(fence.leases(), fence.leasesUptimeMillis())
                 .exceptionally(failure -> {

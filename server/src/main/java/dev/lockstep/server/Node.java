@@ -60,7 +60,10 @@ public final class Node {
             case RoleSettings.Log role -> {
                 environment
                         .callOnEventLoop(() -> new LogService(
-                                NodeMetrics.createMessenger(environment, metrics), sequencers, descriptor))
+                                NodeMetrics.createMessenger(environment, metrics),
+                                sequencers,
+                                descriptor,
+                                role.coldStorage()))
                         .join();
                 startArchiveAgent(options, sequencers, role);
             }

@@ -3,6 +3,7 @@ package dev.lockstep.server;
 import dev.lockstep.backup.ArchiveSettings;
 import dev.lockstep.sequencer.SequencerConfiguration;
 import dev.lockstep.sequencer.Standby;
+import dev.lockstep.storage.cold.ColdStorageSettings;
 import dev.lockstep.worker.WorkerConfiguration;
 import dev.lockstep.worker.coordinator.CoordinatorConfiguration;
 import java.util.List;
@@ -19,7 +20,7 @@ public sealed interface RoleSettings {
             boolean hasSynchronousArchive)
             implements RoleSettings {}
 
-    record Log(@Nullable ArchiveSettings archive) implements RoleSettings {}
+    record Log(@Nullable ArchiveSettings archive, @Nullable ColdStorageSettings coldStorage) implements RoleSettings {}
 
     record Worker(WorkerConfiguration worker) implements RoleSettings {}
 

@@ -2,9 +2,11 @@ package dev.lockstep.simulation;
 
 import dev.lockstep.sequencer.NodeRole;
 import dev.lockstep.simulation.cluster.EnvironmentDecorator;
+import dev.lockstep.simulation.cluster.SimulatedArchiveStore;
 import dev.lockstep.simulation.cluster.SimulatedCluster;
 import dev.lockstep.simulation.engine.EngineShape;
 import dev.lockstep.simulation.engine.EngineWorkload;
+import dev.lockstep.simulation.fault.ArchiveFaults;
 import dev.lockstep.transport.simulation.SimulatedDisk;
 import dev.lockstep.transport.simulation.SimulatedNode;
 import dev.lockstep.transport.simulation.Simulation;
@@ -43,6 +45,16 @@ class OffloadingSimulationTest {
                             EngineShape.Resizing.SWITCHING_LAYOUTS_AT_FIRST_FAULTS));
             scheduleCacheFault(simulation, workload.getCluster(), new ArrayList<>());
             return workload;
+        });
+    }
+
+    @Test
+    void keepsInvariantsWhileRunsAndHistoryMoveToUnreliableColdStorage() {
+        Seeds.assertSeedsPass(3, simulation -> {
+            Workload workload = createWorkload(simulation, EngineShape.createRandom(simulation.getRandom()));
+            SimulatedArchiveStore store = new SimulatedArchiveStore(simulation);
+            workload.getCluster().enableColdStorage(store, Duration.ofSeconds(1));
+            return new ColdStorageWorkload(workload, store, new ArchiveFaults(simulation, store, List.of()));
         });
     }
 

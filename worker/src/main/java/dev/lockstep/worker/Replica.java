@@ -155,7 +155,7 @@ final class Replica implements ReplicaSupervisor.Listener {
                 blobs,
                 parts,
                 context.coordinator(),
-                new Checkpointer.Source(layout.generation(), groupIndex, threads, history, this::close),
+                new Checkpointer.Source(layout.generation(), groupIndex, threads, history, () -> catalog, this::close),
                 this::getUploadSchedule);
         openStreams(start);
         LOGGER.info("Restoring group={} of generation={} at timestamp={}", groupIndex, layout.generation(), start);

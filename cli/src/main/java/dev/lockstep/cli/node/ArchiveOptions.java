@@ -6,6 +6,7 @@ import dev.lockstep.backup.ArchiveSettings;
 import dev.lockstep.sequencer.Standby;
 import dev.lockstep.server.RoleSettings;
 import dev.lockstep.storage.archive.ArchiveLocation;
+import dev.lockstep.storage.cold.ColdStorageSettings;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -35,6 +36,23 @@ final class ArchiveOptions {
             showDefaultValue = Visibility.NEVER,
             description = "Log: the time between archived checkpoints, which a restore replays at most. Default: 5m.")
     private Duration baseInterval = Duration.ofMinutes(5);
+
+    /**
+     * Off by default, because the location then has the only copy of old rows, and statements that scan them depend on it. Turn it on if the
+     * history outgrows the log nodes' disks; see journal/cold-storage.md.
+     */
+    @Option(
+            names = "--cold-storage",
+            paramLabel = "LOCATION",
+            description = "Log: move old runs and feed history to a durable directory or s3://BUCKET/PREFIX.")
+    private @Nullable String coldLocation;
+
+    @Option(
+            names = "--cold-storage-age",
+            paramLabel = "DURATION",
+            showDefaultValue = Visibility.NEVER,
+            description = "Log: how long data stays on the log nodes before that. Default: 15m.")
+    private Duration coldAge = Duration.ofMinutes(15);
 
     @Option(
             names = "--await-restore",
@@ -87,7 +105,10 @@ final class ArchiveOptions {
                 locations);
 
         return new RoleSettings.Log(
-                locations.isEmpty() ? null : new ArchiveSettings(locations.getFirst(), retention, baseInterval));
+                locations.isEmpty() ? null : new ArchiveSettings(locations.getFirst(), retention, baseInterval),
+                coldLocation == null
+                        ? null
+                        : new ColdStorageSettings(ArchiveLocation.parseLocation(coldLocation), coldAge));
     }
 
     @Nullable

@@ -27,6 +27,7 @@ public final class WriteAdmission {
 
     private final Environment environment;
     private volatile WriteCapacity capacity = WriteCapacity.UNKNOWN;
+    private volatile boolean hasColdStorageOutage;
     private long bytesSinceLastPoll;
     private long bytesBeforeLastPoll;
 
@@ -44,6 +45,7 @@ public final class WriteAdmission {
         environment.whenComplete(
                 source.apply(admittedBytes),
                 reported -> {
+                    hasColdStorageOutage = reported.hasColdStorageOutage();
                     outageShareBytes = reported.outageShareBytes();
                     if (reported.worker() != null && (outageShareBytes == null || capacity.worker() == null)) {
                         capacity = reported;
@@ -58,6 +60,11 @@ public final class WriteAdmission {
     /** See {@link WriteCapacity#shardHeapBytes}. Thread-safe. */
     public long getShardHeapBytes() {
         return capacity.shardHeapBytes();
+    }
+
+    /** See {@link WriteCapacity#hasColdStorageOutage}. Thread-safe. */
+    public boolean hasColdStorageOutage() {
+        return hasColdStorageOutage;
     }
 
     /** Returns the bytes of values that a SQL transaction may compute. Thread-safe. */

@@ -277,6 +277,10 @@ final class BlobStore {
                 < environment.getDisk().getFreeBytes() - SMALL_BULK_RESERVED_BYTES - getPendingBytes();
     }
 
+    boolean hasSpareSpace() {
+        return environment.getDisk().getFreeBytes() / 2 > getReservedBytes(BlobKind.INPUT, 0);
+    }
+
     /** Allows for the size of a large input blob, which the reserve refuses earlier than a small one. */
     private boolean isRefusingInput() {
         return environment.getDisk().getFreeBytes() - LogClient.MAX_BLOB_BYTES < getReservedBytes(BlobKind.INPUT, 0);

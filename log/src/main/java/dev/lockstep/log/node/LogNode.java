@@ -25,6 +25,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -57,6 +58,7 @@ public final class LogNode {
     private List<BlobId> newBlobs = new ArrayList<>();
     private List<BlobId> settlingBlobs = List.of();
     private @Nullable Repairer repairer;
+    private ColdTier coldTier = ColdTier.NONE;
     private long newestBlobUptimeMillis;
 
     /** Starts the node. {@code client} supplies the membership view. */
@@ -78,6 +80,39 @@ public final class LogNode {
         serve(LogProtocol.INVENTORY, (_, request) -> completedFuture(takeInventory(request)));
         environment.getMetrics().gauge("lockstep.log.blobs", store, BlobStore::getBlobCount);
         environment.whenComplete(loaded, _ -> startMaintenance(), environment::halt);
+    }
+
+    public void setColdTier(ColdTier tier) {
+        coldTier = tier;
+    }
+
+    /** Returns the blobs of which this node has a copy. */
+    public List<BlobId> listBlobs() {
+        return store.getBlobs();
+    }
+
+    /** Returns the verified bytes of this node's own copy. */
+    public CompletableFuture<Optional<ByteBuffer>> readCopy(BlobId blob) {
+        return store.readBlob(blob);
+    }
+
+    /** Deletes this node's copy of a blob that the cold tier holds. */
+    public void evictCopy(BlobId blob) {
+        store.removeBlob(blob);
+    }
+
+    public CompletableFuture<?> writeCopy(BlobId blob, ByteBuffer data) {
+        return writeBlob(new WriteRequest(blob, BlobKind.COPY, data));
+    }
+
+    /** Returns whether this node should hold {@code blob} under its current view. */
+    public boolean ownsBlob(BlobId blob) {
+        return client.getPlacement().getOwners(blob).contains(messenger.getLocalAddress());
+    }
+
+    /** Returns whether the disk has twice the free space at which the node refuses input. */
+    public boolean hasSpareSpace() {
+        return store.hasSpareSpace();
     }
 
     /** Deletes the blobs that {@code fence} declares garbage. */
@@ -161,16 +196,22 @@ public final class LogNode {
         ByteBuffer cached = recentBlobs.readSlice(slice);
         return cached != null
                 ? completedFuture(new ReadResponse(cached))
-                : store.readSlice(slice, lane).thenApply(data -> new ReadResponse(data.orElse(null)));
+                : store.readSlice(slice, lane)
+                        .thenCompose(data -> data.isPresent() ? completedFuture(data) : coldTier.readSlice(slice))
+                        .thenApply(data -> new ReadResponse(data.orElse(null)));
     }
 
     private InventoryResponse takeInventory(InventoryRequest request) {
         return new InventoryResponse(
                 client.getPlacement().getView().version(),
-                request.blobs().stream().filter(store::isMissing).collect(Collectors.toCollection(LinkedHashSet::new)),
+                request.blobs().stream().filter(this::isMissing).collect(Collectors.toCollection(LinkedHashSet::new)),
                 request.blobs().stream()
                         .filter(store::isUnchecked)
                         .collect(Collectors.toCollection(LinkedHashSet::new)));
+    }
+
+    private boolean isMissing(BlobId blob) {
+        return store.isMissing(blob) && !coldTier.isOffloaded(blob);
     }
 
     private void recordBlobUptime(BlobId blob) {
@@ -216,12 +257,12 @@ public final class LogNode {
     }
 
     private CompletableFuture<Void> restoreBlob(BlobId blob) {
-        if (!(store.isMissing(blob) || store.isUnchecked(blob)) || isDraining()) {
+        if (!(isMissing(blob) || store.isUnchecked(blob)) || isDraining()) {
             damagedBlobs.remove(blob);
             return completedFuture(null);
         }
         return client.read(blob, Lane.BULK)
-                .thenCompose(data -> writeBlob(new WriteRequest(blob, BlobKind.COPY, ByteBuffer.wrap(data))))
+                .thenCompose(data -> writeCopy(blob, ByteBuffer.wrap(data)))
                 .thenAccept(_ -> damagedBlobs.remove(blob))
                 .exceptionallyCompose(_ -> abandonIfAbsent(blob));
     }

@@ -21,12 +21,14 @@ import dev.lockstep.expression.ExpressionCosts;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.query.Backend;
+import dev.lockstep.query.ColdScans;
 import dev.lockstep.query.Snapshot;
 import dev.lockstep.query.Waiter;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +39,7 @@ import org.jspecify.annotations.Nullable;
 /** The outcomes of one transaction's write statements: those that its client has received, and those that are open. */
 final class StatementOutcomes implements AutoCloseable {
     private final Backend backend;
+    private final Waiter waiter;
     private final Supplier<WriteContext> context;
     private final ValuePool openPool;
     private final Supplier<List<StatementChanges>> openChanges;
@@ -51,6 +54,7 @@ final class StatementOutcomes implements AutoCloseable {
 
     private final BitSet costlyAssignments = new BitSet();
     private final BitSet costlyPredicates = new BitSet();
+    private final Set<Integer> scannedTableIds = new HashSet<>(0);
     private int reportedCount;
     private boolean isCheckedForCommit;
     private boolean isResolvable = true;
@@ -67,6 +71,7 @@ final class StatementOutcomes implements AutoCloseable {
             ValuePool openPool,
             Supplier<List<StatementChanges>> openChanges) {
         this.backend = backend;
+        this.waiter = waiter;
         this.context = context;
         this.openPool = openPool;
         this.openChanges = openChanges;
@@ -77,6 +82,9 @@ final class StatementOutcomes implements AutoCloseable {
     void registerChange(PendingStatement statement, ChangeKind kind) {
         predictor.registerChange(statement.table, kind);
         statement.kind = kind;
+        if (kind.isBroadcast()) {
+            scannedTableIds.add(statement.table.id());
+        }
         if (statement.isConditional()) {
             conditionalTables.add(predictor.getDefinition(statement.table.id()));
         }
@@ -212,6 +220,7 @@ final class StatementOutcomes implements AutoCloseable {
     /** Checks the {@link WorkLimit} and the growth of costly statements, leaves the open statements to the workers, and returns the conditions under which they may commit. The workers accept twice the metered input, plus {@code slackUnits}. */
     CommitConditions beginCommit(long slackUnits) {
         isResolvable = false;
+        ColdScans.checkTables(backend, waiter, scannedTableIds);
         predictor.stopComparingReads();
         Locks locks = rowChecks.findLocks(context.get().findReadSnapshot());
         if (isCheckedForCommit) {

@@ -23,6 +23,7 @@ import dev.lockstep.transport.Lane;
 import dev.lockstep.transport.rpc.MessageType;
 import dev.lockstep.transport.rpc.RpcType;
 import dev.lockstep.transport.rpc.RpcType.Empty;
+import dev.lockstep.transport.rpc.Tag;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -136,7 +137,8 @@ public final class SequencerProtocol {
             long uptimeMillis,
             List<Lease> leases,
             long leasesUptimeMillis,
-            long replayFloorUptimeMillis) {}
+            long replayFloorUptimeMillis,
+            @Tag(440) long coldOwnerId) {}
 
     /**
      * The newest timestamp that the sender has completed, and the newest whose successor it is ready for.

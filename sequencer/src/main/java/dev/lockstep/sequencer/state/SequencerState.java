@@ -3,6 +3,7 @@ package dev.lockstep.sequencer.state;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Maps;
 import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.Hashing;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.Pools;
 import dev.lockstep.log.BlobId;
@@ -185,7 +186,9 @@ public final class SequencerState implements ReplicatedStateMachine {
                 // Imported blobs precede their leases.
                 isAwaitingImport() ? 0 : getUptimeMillis(),
                 records.getUptimeMillisAfter(getWorkerState().replayFloorTimestamp())
-                        .orElse(getUptimeMillis()));
+                        .orElse(getUptimeMillis()),
+                // A standby has the epochs of its primary.
+                Hashing.combine(history.incarnationId(), history.getEpochId()));
     }
 
     /** Returns up to {@code maxCount} records after {@code afterTimestamp}, and fewer if they are large. */

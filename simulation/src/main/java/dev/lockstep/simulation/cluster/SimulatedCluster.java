@@ -10,7 +10,9 @@ import dev.lockstep.sequencer.NodeRole;
 import dev.lockstep.sequencer.SequencerConfiguration;
 import dev.lockstep.sequencer.SequencerNode;
 import dev.lockstep.sequencer.Standby;
+import dev.lockstep.storage.cold.ColdStorageSettings;
 import dev.lockstep.transport.Address;
+import dev.lockstep.transport.Environment;
 import dev.lockstep.transport.rpc.Messenger;
 import dev.lockstep.transport.simulation.SimulatedEnvironment;
 import dev.lockstep.transport.simulation.SimulatedNode;
@@ -26,6 +28,7 @@ import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -68,6 +71,7 @@ public final class SimulatedCluster implements AutoCloseable {
     private final Map<NodeRole, Integer> createdCounts = new EnumMap<>(NodeRole.class);
     private final Map<Address, String> poolsByAddress = new HashMap<>();
     private List<Address> sequencerAddresses;
+    private Function<Environment, @Nullable ColdStorageSettings> coldSettingsFactory = _ -> null;
 
     /** {@code sequencerListener} adds a scenario's own components to each sequencer process. */
     public SimulatedCluster(
@@ -98,6 +102,13 @@ public final class SimulatedCluster implements AutoCloseable {
 
     public Simulation getSimulation() {
         return simulation;
+    }
+
+    /** Restarts the log nodes with cold storage. */
+    public void enableColdStorage(SimulatedArchiveStore store, Duration minAge) {
+        coldSettingsFactory = machine -> new ColdStorageSettings(store.getLocation(machine), minAge);
+        getNodes(NodeRole.LOG).forEach(SimulatedNode::kill);
+        getNodes(NodeRole.LOG).forEach(SimulatedNode::start);
     }
 
     public List<Address> getSequencerAddresses() {
@@ -219,7 +230,11 @@ public final class SimulatedCluster implements AutoCloseable {
     }
 
     private void startLogNode(NodeProcess process) {
-        LogService service = new LogService(process.messenger(), process.sequencers(), process.descriptor());
+        LogService service = new LogService(
+                process.messenger(),
+                process.sequencers(),
+                process.descriptor(),
+                coldSettingsFactory.apply(process.messenger().getEnvironment()));
         logNodes.put(process.messenger().getLocalAddress(), service.getNode());
     }
 

@@ -9,10 +9,10 @@ import dev.lockstep.storage.BlobRanges;
 import dev.lockstep.storage.Lease;
 import dev.lockstep.storage.ObjectStore;
 import dev.lockstep.storage.manifest.Manifest.Kind;
-import dev.lockstep.storage.manifest.Manifest.Reference;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -20,9 +20,15 @@ import java.util.concurrent.CompletableFuture;
  * list of objects. It has no durable state, and reads only the manifests that are new since its last update.
  */
 public final class GarbageCollector {
+    /** A manifest's references. Those to other blobs are fingerprints, whose collision would only retain a blob for longer. */
+    private record TracedManifest(List<BlobId> children, long[] hotBlobs, long[] coldBlobs, long[] weakBlobs) {}
+
     private final ObjectStore store;
-    private final Map<BlobId, Manifest> reachableManifests = new HashMap<>();
-    private final Multiset<BlobId> referenceCounts = HashMultiset.create();
+    private final Map<BlobId, TracedManifest> reachableManifests = new HashMap<>();
+    private final Multiset<BlobId> manifestCounts = HashMultiset.create();
+    private final BlobCounts hotCounts = new BlobCounts();
+    private final BlobCounts coldCounts = new BlobCounts();
+    private final BlobCounts weakCounts = new BlobCounts();
 
     /** The manifests that a failed update has read, so that a retry makes progress. */
     private Map<BlobId, Manifest> fetchedManifests = Map.of();
@@ -37,9 +43,24 @@ public final class GarbageCollector {
 
     /** Returns false only if no lease will ever reach {@code blob} again. A blob that is newer than the leases may have a later one. */
     public boolean isLeased(BlobId blob) {
-        return blob.getCreatedUptimeMillis() >= leasesUptimeMillis
-                || referenceCounts.contains(blob)
+        return blob.getCreatedUptimeMillis() >= leasesUptimeMillis || isReferenced(blob);
+    }
+
+    public long getLeasesUptimeMillis() {
+        return leasesUptimeMillis;
+    }
+
+    /** Returns whether one of the adopted leases reaches {@code blob}. */
+    public boolean isReferenced(BlobId blob) {
+        return coldCounts.containsBlob(blob)
+                || hotCounts.containsBlob(blob)
+                || manifestCounts.contains(blob)
                 || leasedBlobs.contains(blob);
+    }
+
+    /** Returns whether a manifest names {@code blob}, and none needs it on the log nodes. */
+    public boolean isCold(BlobId blob) {
+        return (coldCounts.containsBlob(blob) || weakCounts.containsBlob(blob)) && !hotCounts.containsBlob(blob);
     }
 
     /**
@@ -52,8 +73,8 @@ public final class GarbageCollector {
         ManifestTraversal traversal = new ManifestTraversal(store, fetchedManifests, reachableManifests::containsKey);
         fetchedManifests = traversal.getManifests();
         return traversal.visitManifests(newRoots).thenRun(() -> {
-            newRoots.forEach(root -> addReference(new Reference(Kind.MANIFEST, root)));
-            roots.forEach(root -> removeReference(new Reference(Kind.MANIFEST, root)));
+            newRoots.forEach(this::addReference);
+            roots.forEach(this::removeReference);
             roots = newRoots;
             leasedBlobs = BlobRanges.mergeSets(leases.stream().map(Lease::blobs));
             leasesUptimeMillis = uptimeMillis;
@@ -61,21 +82,38 @@ public final class GarbageCollector {
         });
     }
 
-    private void addReference(Reference reference) {
-        BlobId blob = reference.blob();
-        if (reference.kind() != Kind.WEAK && referenceCounts.add(blob, 1) == 0 && reference.kind() == Kind.MANIFEST) {
+    private void addReference(BlobId blob) {
+        if (manifestCounts.add(blob, 1) == 0) {
             Manifest manifest = requireNonNull(fetchedManifests.get(blob));
-            reachableManifests.put(blob, manifest);
-            manifest.references().forEach(this::addReference);
+            TracedManifest traced = new TracedManifest(
+                    manifest.listBlobs(Kind.MANIFEST),
+                    listFingerprints(manifest, Set.of(Kind.PAYLOAD, Kind.OBJECT)),
+                    listFingerprints(manifest, Set.of(Kind.COLD)),
+                    listFingerprints(manifest, Set.of(Kind.WEAK)));
+            reachableManifests.put(blob, traced);
+            addCounts(traced, 1);
+            traced.children.forEach(this::addReference);
         }
     }
 
-    private void removeReference(Reference reference) {
-        BlobId blob = reference.blob();
-        if (reference.kind() != Kind.WEAK
-                && referenceCounts.remove(blob, 1) == 1
-                && reference.kind() == Kind.MANIFEST) {
-            requireNonNull(reachableManifests.remove(blob)).references().forEach(this::removeReference);
+    private void removeReference(BlobId blob) {
+        if (manifestCounts.remove(blob, 1) == 1) {
+            TracedManifest traced = requireNonNull(reachableManifests.remove(blob));
+            addCounts(traced, -1);
+            traced.children.forEach(this::removeReference);
         }
+    }
+
+    private void addCounts(TracedManifest traced, int increment) {
+        hotCounts.addCounts(traced.hotBlobs, increment);
+        coldCounts.addCounts(traced.coldBlobs, increment);
+        weakCounts.addCounts(traced.weakBlobs, increment);
+    }
+
+    private static long[] listFingerprints(Manifest manifest, Set<Kind> kinds) {
+        return manifest.references().stream()
+                .filter(reference -> kinds.contains(reference.kind()))
+                .mapToLong(reference -> reference.blob().getFingerprint())
+                .toArray();
     }
 }

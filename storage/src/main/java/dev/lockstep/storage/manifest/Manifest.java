@@ -18,7 +18,9 @@ record Manifest(int formatVersion, List<Reference> references) {
         PAYLOAD,
         OBJECT,
         /** A blob that the payload names, but that only a lease's own ranges retain. */
-        WEAK
+        WEAK,
+        /** An object that no step is expected to read, so that cold storage may hold it. */
+        COLD
     }
 
     record Reference(Kind kind, BlobId blob) {}

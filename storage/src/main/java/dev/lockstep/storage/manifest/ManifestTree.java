@@ -31,8 +31,13 @@ public final class ManifestTree {
      * What a tree stores. The lists should keep their order from one version to the next.
      *
      * @param weakBlobs blobs that the tree names without retaining them
+     * @param coldBlobs further retained blobs, which may leave the log nodes for cold storage, as the weak ones may
      */
-    public record Content(byte[] payload, List<BlobId> retainedBlobs, List<BlobId> weakBlobs) {}
+    public record Content(byte[] payload, List<BlobId> retainedBlobs, List<BlobId> weakBlobs, List<BlobId> coldBlobs) {
+        public Content(byte[] payload, List<BlobId> retainedBlobs, List<BlobId> weakBlobs) {
+            this(payload, retainedBlobs, weakBlobs, List.of());
+        }
+    }
 
     private final BlobId root;
     private final Map<BlobId, Manifest> manifests;
@@ -93,6 +98,7 @@ public final class ManifestTree {
                 .writePages(PageSplitter.splitPayload(content.payload), newPayloadPages, payloadBlobs -> {
                     List<Reference> references = new ArrayList<>(createReferences(Kind.PAYLOAD, payloadBlobs));
                     references.addAll(createReferences(Kind.OBJECT, content.retainedBlobs));
+                    references.addAll(createReferences(Kind.COLD, content.coldBlobs));
                     references.addAll(createReferences(Kind.WEAK, content.weakBlobs));
                     writeLevel(
                             new PageUpload<>(client, manifests, Manifest.CODEC::encode),

@@ -2,6 +2,7 @@ package dev.lockstep.worker.checkpoint;
 
 import dev.lockstep.dataflow.Shard;
 import dev.lockstep.dataflow.output.OutputChecksum;
+import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.state.checkpoint.CheckpointManifest;
 import dev.lockstep.state.chunk.ChunkLog;
 import dev.lockstep.storage.BlobRanges;
@@ -46,9 +47,14 @@ public final class Checkpointer implements AutoCloseable {
     /** Bounds the growth of the chains while a replica stays away or restores repeatedly. */
     private static final long MAX_REWRITE_DEFERRAL_MILLIS = 60_000;
 
-    /** What a checkpointer works with: the replica's generation and group, its shards, its history and the action that stops it. */
+    /** What a checkpointer works with: the replica's generation and group, its shards, its history, its catalog and the action that stops it. */
     public record Source(
-            long generation, int groupIndex, List<ShardThread> threads, FeedHistory history, Runnable stopper) {}
+            long generation,
+            int groupIndex,
+            List<ShardThread> threads,
+            FeedHistory history,
+            Supplier<Catalog> catalog,
+            Runnable stopper) {}
 
     private final Environment environment;
     private final ObjectClient blobs;
@@ -135,8 +141,9 @@ public final class Checkpointer implements AutoCloseable {
             }
             List<CheckpointManifest> manifests = List.copyOf(shardManifests.values());
             HistoryManifest savedHistory = history;
+            ColdRuns coldRuns = new ColdRuns(source.catalog.get(), partAccess.getMinOffloadBytes());
             environment.whenComplete(
-                    partAccess.getManifestThread().runTask(() -> GroupManifest.createContent(manifests, savedHistory)),
+                    partAccess.getManifestThread().runTask(() -> GroupManifest.createContent(manifests, savedHistory, coldRuns)),
                     this::writeManifest,
                     environment::halt);
         }

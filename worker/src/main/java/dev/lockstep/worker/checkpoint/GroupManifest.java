@@ -12,7 +12,9 @@ import dev.lockstep.transport.rpc.StoredCodec;
 import dev.lockstep.transport.rpc.Tag;
 import dev.lockstep.worker.history.HistoryManifest;
 import dev.lockstep.worker.topology.Checkpoint;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * One group's share of a checkpoint, stored as the payload of a {@link ManifestTree}. Format version 1 was a plain blob.
@@ -52,13 +55,18 @@ public record GroupManifest(
     }
 
     /** Returns what the tree of a manifest stores. The checkpoint's lease retains the history, so that it can expire earlier. */
-    static ManifestTree.Content createContent(Collection<CheckpointManifest> shardManifests, HistoryManifest history) {
+    static ManifestTree.Content createContent(
+            Collection<CheckpointManifest> shardManifests, HistoryManifest history, ColdRuns coldRuns) {
+        List<BlobId> coldBlobs = listBlobs(coldRuns.listParts(shardManifests).stream());
+        List<BlobId> hotBlobs = new ArrayList<>(listPartBlobs(shardManifests));
+        hotBlobs.removeAll(new HashSet<>(coldBlobs));
         List<byte[]> encoded =
                 shardManifests.stream().map(CheckpointManifest::encode).toList();
         return new ManifestTree.Content(
                 CODEC.encode(new GroupManifest(FORMAT_VERSION, encoded, history, 0, List.of())),
-                listPartBlobs(shardManifests),
-                history.getBlobs());
+                hotBlobs,
+                history.getBlobs(),
+                coldBlobs);
     }
 
     /** Makes one attempt to read a manifest, without the pages that {@code base} has. */
@@ -119,9 +127,11 @@ public record GroupManifest(
     }
 
     private static List<BlobId> listPartBlobs(Collection<CheckpointManifest> shardManifests) {
-        return shardManifests.stream()
-                .flatMap(manifest -> manifest.getParts().stream())
-                .flatMap(part -> ObjectLocator.decode(part.locator()).blobs().stream())
+        return listBlobs(shardManifests.stream().flatMap(manifest -> manifest.getParts().stream()));
+    }
+
+    private static List<BlobId> listBlobs(Stream<CheckpointManifest.Part> parts) {
+        return parts.flatMap(part -> ObjectLocator.decode(part.locator()).blobs().stream())
                 .toList();
     }
 

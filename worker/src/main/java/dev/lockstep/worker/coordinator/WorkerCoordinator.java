@@ -4,6 +4,7 @@ import com.google.common.collect.Maps;
 import dev.lockstep.core.Pools;
 import dev.lockstep.dataflow.control.ControlRecord;
 import dev.lockstep.dataflow.control.SemanticsVersion;
+import dev.lockstep.sequencer.LogService;
 import dev.lockstep.sequencer.SequencerNode;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.Scheduler;
@@ -138,7 +139,10 @@ public final class WorkerCoordinator {
                 request -> openPool(request.pool()).getTopologyUpdate(request));
         registerQuery(
                 CoordinatorClient.GET_WRITE_CAPACITY,
-                admittedBytes -> getDefaultPool().getWriteCapacity(admittedBytes));
+                admittedBytes -> getDefaultPool()
+                        .getWriteCapacity(admittedBytes)
+                        .withColdStorageOutage(sequencer.getNodes().stream()
+                                .anyMatch(node -> node.attributes().containsKey(LogService.COLD_OUTAGE_ATTRIBUTE))));
         registerQuery(CoordinatorClient.GET_STATUS, name -> openPool(name).getStatus());
         registerQuery(CoordinatorClient.GET_POOL_STATUSES, _ -> describePools());
         registerQuery(
