@@ -41,9 +41,12 @@ One run on loaded cores: 205 MB in one table, three log nodes, a directory, and 
 
 The simulation passed 40 seeds with a failing store. A wrong guess in the first test was that an evicted blob is gone: until its file is compacted, a restart finds it again, and the next sweep evicts it once more.
 
+On processes, with MinIO, workers without a cache and PostgreSQL as the oracle, ten minutes of kills, rescalings and outages of the store gave no wrong answer. That run showed that the first
+claims were all 0: they had the uptime of the input's fence, and not the cluster's.
+
 ## Not done
 
-- Neither the peak load nor S3 was tried; the store's code is the archive's.
+- The peak load was not tried.
 - A step that is scanning moved runs when the store fails waits for it. A backfill should log a step only once a replica has its parts on disk.
 - A standby begins no epoch, so a block-level clone of one has the same owner id.
 - A restore writes all blobs to the log nodes before any moves.

@@ -8,7 +8,10 @@ import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -23,6 +26,8 @@ final class ColdStorageIT {
             "TRUNCATE documents",
             "CREATE MATERIALIZED VIEW longest AS SELECT max(length(body)) FROM documents",
             "CREATE INDEX ON documents (body)");
+    private static final Pattern CLAIM_NAME = Pattern.compile(".*/claims/\\w{16}-(\\w{16})");
+    private static final Pattern OBJECT_NAME = Pattern.compile(".*/\\w{6}(\\w{10})-\\w{16}-\\w{16}");
     private static final int ROW_COUNT = 20_000;
     private static final long MIN_MOVED_BYTES = 10 << 20;
 
@@ -52,12 +57,16 @@ final class ColdStorageIT {
         assertThat(database.queryLong(QUERY)).isEqualTo(ROW_COUNT);
 
         cluster.stopNodes();
+        long movedUptimeMillis = findMaxUptimeMillis(store, OBJECT_NAME);
         Path unmounted = Files.move(store, directory.resolve("unmounted"));
         cluster.startNodes();
         database.execute("INSERT INTO documents VALUES ('new')");
         assertThat(database.queryLong("SELECT * FROM total")).isEqualTo(ROW_COUNT + 1);
+        Database.waitUntil(() -> assertThat(
+                        cluster.fetchStatus().findPath("cold_storage_outage").asText())
+                .contains("lacks this cluster's objects"));
+        // The query fails after seconds, in which the gateway learns of the outage.
         assertThatThrownBy(() -> database.queryLong(QUERY)).isInstanceOf(SQLException.class);
-        Database.waitUntil(() -> assertThat(cluster.fetchStatus().findPath("cold_storage_outage").asText()).contains("lacks this cluster's objects"));
         for (String scan : SCANS) {
             assertThatThrownBy(() -> database.execute(scan)).hasMessageContaining("cold storage is unreachable");
         }
@@ -66,13 +75,18 @@ final class ColdStorageIT {
         database.waitForRows(QUERY, List.of(String.valueOf(ROW_COUNT + 1)));
         Database.waitUntil(() -> database.execute(SCANS.getFirst()));
 
-        // A restart cannot be told from that of a block-level clone.
-        Database.waitUntil(() -> assertThat(listFiles(store).stream()
-                        .filter(file -> file.resolveSibling("").endsWith("claims"))
-                        .map(file -> String.valueOf(file.getFileName()).substring(0, 16))
-                        .distinct())
-                .as("the owners")
-                .hasSizeGreaterThan(1));
+        // A restart cannot be told from that of a block-level clone, so its claim must cover all earlier objects.
+        Database.waitUntil(
+                () -> assertThat(findMaxUptimeMillis(store, CLAIM_NAME)).isGreaterThanOrEqualTo(movedUptimeMillis));
+    }
+
+    private static long findMaxUptimeMillis(Path store, Pattern namePattern) {
+        return listFiles(store).stream()
+                .map(file -> namePattern.matcher(file.toString()))
+                .filter(Matcher::matches)
+                .mapToLong(name -> HexFormat.fromHexDigitsToLong(name.group(1)))
+                .max()
+                .orElseThrow();
     }
 
     private RunningCluster startCluster(Path store) throws Exception {

@@ -57,7 +57,8 @@ final class RetentionRampIT {
     }
 
     @ParameterizedTest
-    @CsvSource({"written,INSERT INTO written VALUES (to_timestamp(999999))", "altered,ALTER TABLE altered ADD note text"})
+    @CsvSource({"written,INSERT INTO written VALUES (to_timestamp(999999))", "altered,ALTER TABLE altered ADD note text"
+    })
     void holdsAtTheCommitOfATransactionWithOtherEffects(String table, String statement) throws Exception {
         Database database = cluster.getDatabase();
         database.execute("CREATE TABLE %s (created_at timestamptz)".formatted(table));

@@ -336,7 +336,9 @@ final class PendingCatalog {
         int expiredPauseCount = 0;
         for (int attempt = 1; ; attempt++) {
             Catalog planned = planNextVersion();
-            Catalog next = !hasWrites && RetentionChanges.hasNoOtherEffect(base, planned, statements.size()) ? RetentionChanges.addRamps(backend, waiter, base, planned) : planned;
+            Catalog next = !hasWrites && RetentionChanges.hasNoOtherEffect(base, planned, statements.size())
+                    ? RetentionChanges.addRamps(backend, waiter, base, planned)
+                    : planned;
             try {
                 T result = committer.apply(next);
                 waiter.awaitCommit(backend.awaitWriteCatalogs());

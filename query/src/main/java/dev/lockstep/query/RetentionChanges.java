@@ -26,7 +26,8 @@ final class RetentionChanges {
         return tables.size() == statementCount
                 && next.listChangedRelationIds(base).size() == statementCount
                 && tables.stream()
-                        .allMatch(table -> table.equals(base.getTable(table.id()).withRetention(table.retention())));
+                        .allMatch(
+                                table -> table.equals(base.getTable(table.id()).withRetention(table.retention())));
     }
 
     /** Returns {@code next} with a ramp for each changed retention that deletes many rows. */

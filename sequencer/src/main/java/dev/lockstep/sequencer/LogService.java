@@ -141,7 +141,7 @@ public final class LogService {
                 coldStorage = new ColdStorage(environment, coldSettings, node, collector, fence.firstTimestamp());
                 node.setColdTier(coldStorage);
             }
-            coldStorage.setOwner(fence.coldOwnerId(), fence.uptimeMillis());
+            coldStorage.setOwner(fence.coldOwnerId(), fence.leasesUptimeMillis());
         }
         return collector
                 .updateLeases(fence.leases(), fence.leasesUptimeMillis())

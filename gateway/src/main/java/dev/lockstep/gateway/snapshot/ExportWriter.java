@@ -170,7 +170,7 @@ final class ExportWriter implements AutoCloseable {
                             .toList();
                     byte[] payload = ExportManifest.CODEC.encode(new ExportManifest(objects, content));
                     return this.<ManifestTree>startWrite(receiver -> ManifestTree.EMPTY.writeVersion(
-                            client, new ManifestTree.Content(payload, blobs, List.of()), receiver));
+                            client, new ManifestTree.Content(payload, List.of(), List.of(), blobs), receiver));
                 })
                 .thenCompose(tree -> {
                     Lease added = new Lease(List.of(tree.getRoot()), BlobRanges.EMPTY, null, expiryTimestamp);
