@@ -42,7 +42,8 @@ One run on loaded cores: 205 MB in one table, three log nodes, a directory, and 
 The simulation passed 40 seeds with a failing store. A wrong guess in the first test was that an evicted blob is gone: until its file is compacted, a restart finds it again, and the next sweep evicts it once more.
 
 On processes, with MinIO, workers without a cache and PostgreSQL as the oracle, ten minutes of kills, rescalings and outages of the store gave no wrong answer. That run showed that the first
-claims were all 0: they had the uptime of the input's fence, and not the cluster's.
+claims were all 0: they had the uptime of the input's fence, and not the cluster's. Another run renamed the directory during a sweep, and a node wrote an object below the empty path and evicted its copy. It now
+reads its first claim between the two.
 
 ## Not done
 

@@ -84,16 +84,17 @@ final class ColdRegistration {
     private void probeLocation() {
         probeDeadlineMillis = environment.getClock().getMonotonicMillis() + PROBE_TIMEOUT_MILLIS;
         environment.whenComplete(
-                loadFirstClaim().thenCompose(_ -> readFirstClaim()),
+                loadFirstClaim().thenCompose(_ -> checkLocation(requests)),
                 _ -> finishProbe(null),
                 failure -> finishProbe(LockstepException.from(failure).getMessage()));
     }
 
-    private CompletableFuture<?> readFirstClaim() {
+    /** Fails unless a request on {@code threads} finds the first claim. */
+    CompletableFuture<?> checkLocation(ColdRequests threads) {
         String claim = firstClaim;
         return claim == null
-                ? requests.submitQuery(ColdObjects::listClaims)
-                : requests.submitQuery(objects -> objects.hasClaim(claim)).thenAccept(this::checkPresence);
+                ? threads.submitQuery(ColdObjects::listClaims)
+                : threads.submitQuery(objects -> objects.hasClaim(claim)).thenAccept(this::checkPresence);
     }
 
     private void finishProbe(@Nullable String error) {

@@ -302,6 +302,8 @@ public final class ColdStorage implements ColdTier {
                 .thenCompose(data -> data.isEmpty()
                         ? CompletableFuture.allOf()
                         : sweeps.submitUpdate(objects -> objects.writeBlob(key, data.get()))
+                                // The location may have been unmounted during the sweep.
+                                .thenCompose(_ -> registration.checkLocation(sweeps))
                                 .thenRun(() -> {
                                     recordObject(key);
                                     node.evictCopy(key.blob());

@@ -143,7 +143,9 @@ public final class Checkpointer implements AutoCloseable {
             HistoryManifest savedHistory = history;
             ColdRuns coldRuns = new ColdRuns(source.catalog.get(), partAccess.getMinOffloadBytes());
             environment.whenComplete(
-                    partAccess.getManifestThread().runTask(() -> GroupManifest.createContent(manifests, savedHistory, coldRuns)),
+                    partAccess
+                            .getManifestThread()
+                            .runTask(() -> GroupManifest.createContent(manifests, savedHistory, coldRuns)),
                     this::writeManifest,
                     environment::halt);
         }
