@@ -48,6 +48,27 @@ cutoff moves in both directions. Moving it scans the rows; an index by iteration
 usual accident is a cycle in a hierarchy, and all views wait while the recursion runs to its limit. The limits are fields of the plan, so a later release can change them
 without changing a replay.
 
+## Measurements
+
+Through psql on a local cluster with two workers of three threads, in two runs on eight cores that other work shared (load average over 100 on 32 cores), so all are upper bounds.
+The hierarchy has 1,000,000 entities in 6 levels, and its view sums by root. The graph has 200,000 nodes and about 1,000,000 edges, and its view counts what one node reaches. A write that no view reads took 27 to 61 ms.
+
+| Operation | Run 1 | Run 2 |
+|---|---|---|
+| Create the hierarchy's view, the graph's view | 4.5 s, 20 s | 4.0 s, 9.3 s |
+| Re-parent 1, 111, 11,111 and 111,111 entities | 44, 41, 96, 669 ms | 30, 28, 73, 398 ms |
+| Delete one node's edges, which changes no result | 337 ms | 106 ms |
+| Disconnect the whole graph, connect it again | 2.2 s, 0.9 s | 1.1 s, 0.5 s |
+| Ad hoc: the graph, the hierarchy, the 6 ancestors of one entity | 1.9, 3.5, 1.0 s | 1.7, 2.2, 0.6 s |
+| Ad hoc: a series of 10, of 100,000, and without end | 27, 482, 323 ms | 21, 363, 244 ms |
+| A cycle above 1,000 chains of ancestors: to the error, a change during it, recovery | 2.4, 0.2, 2.4 s | 1.9, 0.15, 1.9 s |
+| A depth column over the graph's cycles: ad hoc to the error; as a view to the error, and recovery | 30 s | 26 s; 24 s, 33 s |
+
+The last row is the weak spot: the size limit admits 11,000,000 rows, each with five derivations, and the pool's other views wait. A lower limit would refuse a hierarchy of
+8,000,000 customers. The fix is to spread a large fixpoint over several timestamps while its view reports an error, or to count derivations.
+
+4,000 random recursive queries agreed with PostgreSQL after every transaction, and 600 seeds of random plans with tiny limits agreed with evaluation from scratch, partial rows included.
+
 ## Wrong guesses and finds
 
 - A correlated recursion under an unreached `CASE` branch reported its limit, because guards were built only for expressions that can fail. Any correlated recursion now counts as fallible.
