@@ -19,4 +19,4 @@ members of the family keep their feeds. DDL without writes waits up to 30 s for 
 **Cost.** One more exchange in each activating timestamp. A view that is in error when DDL moves it is `unavailable` for its rebuild, and its subscribers take a new snapshot.
 History that an earlier release has already written stays wrong until its retention ends.
 
-**Tests.** `PlanChangeTest.expiresFeedOfViewThatIsReplannedInError` and `keepsFeedOfViewThatIsReplannedBesideOneInError`.
+**Tests.** `PlanChangeTest`. The corrective delta has since replaced the rebuild for all but large views; see [R310](R310-move-rebuilds-view-in-error.md).

@@ -279,10 +279,7 @@ public final class Shard implements AutoCloseable {
         }
         List<ViewDelta> deltas = new ArrayList<>();
         plans.getActiveGraph().takeFlushedSinks().forEach(sink -> sink.takeDeltas(deltas));
-        Replacement replacement = plans.findReplacement();
-        if (replacement != null) {
-            replacement.replaceDeltas(deltas);
-        }
+        control.getActivationCheck().replaceDeltas(deltas);
         Set<Integer> failedViewIds = control.getFailures().listFailedViews().keySet();
         deltas.removeIf(delta -> failedViewIds.contains(delta.viewId()));
         if (vote != null && configuration.shardIndex() == COORDINATOR_INDEX) {
@@ -499,7 +496,7 @@ public final class Shard implements AutoCloseable {
             case Section.SWITCH_PLAN -> control.getBackfills().receiveActivation(section.body());
             case Section.REPLANNED_VIEW_ERRORS -> control.getActivationCheck().receiveErrors(section.body());
             case Section.VIEW_DIFFERENCE ->
-                requireNonNull(plans.findReplacement()).receiveRows(section.body());
+                control.getActivationCheck().receiveRows(section.body());
             case Section.OPERATOR_FAILED -> control.getFailures().addFailure(ViewFailure.readFrom(section.body()));
             default -> throw new IllegalArgumentException("a section has the unknown channel=" + section.channel());
         }

@@ -82,7 +82,7 @@ public final class ShardControl {
         this.failures = new FailureTracker(shard, plans, state.loggedFailureId());
         this.backfills = new BackfillScheduler(shard.shardIndex(), backfillRowsPerStep, plans);
         this.proposer = new FailureProposer(shard, plans, failures, backfills::isBeforeActivation);
-        this.activationCheck = new ActivationCheck(shard, plans, proposer);
+        this.activationCheck = new ActivationCheck(shard, plans, proposer, backfillRowsPerStep);
         this.semantics = state.semantics();
         this.startTimestamp = shard.store().getTimestamp();
         this.lockHistory = state.lockHistory().copy();
@@ -167,7 +167,7 @@ public final class ShardControl {
     boolean checkActivation(Outbox outbox) {
         return backfills.isActivating()
                 && (supervisor == null || semantics.hasRevision(3))
-                && activationCheck.finishStage(outbox);
+                && activationCheck.finishStage(outbox, supervisor == null || semantics.hasRevision(4));
     }
 
     /** Returns a timestamp after which this shard's rows of a table have not changed. */

@@ -129,6 +129,13 @@ final class ReplicatedEngine implements AutoCloseable {
             }
             outboxes = sent;
         }
+        if (supervisor != null) {
+            // A failure that one replica commits in the last stage must reach the shards that have run that stage before it.
+            replicas.stream()
+                    .flatMap(List::stream)
+                    .forEach(shard -> assertThat(shard.getControl().completeStage(new byte[0][], true))
+                            .isTrue());
+        }
     }
 
     private List<byte[]> collectInbox(List<List<byte[] @Nullable []>> outboxes, int destination) {

@@ -7,7 +7,10 @@ import dev.lockstep.client.ChangeEvent;
 import dev.lockstep.client.LockstepClient;
 import dev.lockstep.client.Subscription;
 import dev.lockstep.client.SubscriptionRequest;
-import dev.lockstep.testing.KnownBug;
+import dev.lockstep.dataflow.control.SemanticsVersion;
+import dev.lockstep.dataflow.runtime.ResourceLimits;
+import dev.lockstep.worker.DataflowOptions;
+import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,13 +22,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** DDL moves existing views to other operators. */
 class PlanChangeTest {
-    private final LockstepClient client = TestCluster.getShared().administrator;
+    private LockstepClient client = TestCluster.getShared().administrator;
     private final String table = TestCluster.createName("loans");
 
     /** Alone, the view lacks only the row that is in error. In a family it lacks that row's whole group. */
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void expiresFeedOfViewThatIsReplannedInError(boolean isDrop) {
+    void continuesFeedOfViewThatIsReplannedInError(boolean isDrop) {
         createLoans();
         createTotals("eur");
         if (isDrop) {
@@ -33,44 +36,41 @@ class PlanChangeTest {
         }
         List<ChangeEvent> events = new CopyOnWriteArrayList<>();
         try (Subscription feed = subscribe("eur", events)) {
-            client.execute("INSERT INTO %s VALUES (3, 'eur', 0, 7)".formatted(table));
+            client.execute("INSERT INTO %s VALUES (3, 'eur', 0, 7), (25, 'eur', 1, 9)".formatted(table));
             if (isDrop) {
                 client.execute("DROP MATERIALIZED VIEW %s_usd".formatted(table));
             } else {
                 createTotals("usd");
             }
-            Gateway gateway = TestCluster.getShared().gateways.getFirst();
-            assertThat(gateway.getFailedViews())
-                    .doesNotContainKey(gateway.getCachedCatalog()
-                            .getRelation(table + "_eur")
-                            .id());
             correctRow(feed, events);
 
-            assertThat(feed.getCompletion()).isCompletedExceptionally();
-            assertThatThrownBy(feed.getCompletion()::join).hasMessageContaining("was rebuilt");
-            assertThat(client.query("SELECT total FROM %s_eur".formatted(table)).getValue(0, 0))
-                    .isEqualTo(107L);
+            assertThat(feed.getCompletion()).isNotDone();
+            assertThat(sumChanges(events, "eur")).isEqualTo(Map.of(List.of(0L, 107L), 1L, List.of(2L, 9L), 1L));
+        }
+        List<ChangeEvent> resumedEvents = new CopyOnWriteArrayList<>(List.of(events.getFirst()));
+        try (Subscription feed = client.subscribe(
+                SubscriptionRequest.of(table + "_eur").withCursor(events.getFirst().getCursor()), resumedEvents::add)) {
+            waitForTimestamp(feed, resumedEvents, events.getLast().getTimestamp());
+            assertThat(sumChanges(resumedEvents, "eur")).isEqualTo(sumChanges(events, "eur"));
         }
     }
 
     @Test
-    @KnownBug(id = "R16", failure = "the failure of the feed.*was rebuilt")
-    void continuesFeedOfViewThatIsReplannedInError() {
+    void rebuildsViewInErrorWhoseDifferenceExceedsTheRowLimit() throws IOException {
+        client = new TestCluster(new DataflowOptions(ResourceLimits.SUPERVISED, 8, SemanticsVersion.CURRENT))
+                .administrator;
         createLoans();
+        client.execute("INSERT INTO %s SELECT id * 10, 'eur', 1, 5 FROM generate_series(1, 400) id".formatted(table));
         createTotals("eur");
-        List<ChangeEvent> events = new CopyOnWriteArrayList<>();
-        try (Subscription feed = subscribe("eur", events)) {
+        try (Subscription feed = subscribe("eur", new CopyOnWriteArrayList<>())) {
             client.execute("INSERT INTO %s VALUES (3, 'eur', 0, 7)".formatted(table));
             createTotals("usd");
-            correctRow(feed, events);
+            client.execute("UPDATE %s SET term = 1 WHERE id = 3".formatted(table));
 
-            CompletableFuture<?> completion = feed.getCompletion();
-            assertThat(
-                            completion.isCompletedExceptionally()
-                                    ? completion.exceptionNow().getMessage()
-                                    : null)
-                    .as("the failure of the feed")
-                    .isNull();
+            assertThatThrownBy(feed.getCompletion()::join).hasMessageContaining("was rebuilt");
+            assertThat(client.query("SELECT sum(total)::bigint FROM %s_eur".formatted(table))
+                            .getValue(0, 0))
+                    .isEqualTo(2107L);
         }
     }
 
@@ -87,9 +87,7 @@ class PlanChangeTest {
             correctRow(feed, events);
 
             assertThat(feed.getCompletion()).isNotDone();
-            Map<List<Object>, Long> rows = new HashMap<>();
-            events.forEach(event -> event.getChanges(table + "_usd").applyTo(rows));
-            assertThat(rows).isEqualTo(Map.of(List.of(0L, 23L), 1L));
+            assertThat(sumChanges(events, "usd")).isEqualTo(Map.of(List.of(0L, 23L), 1L));
         }
     }
 
@@ -141,7 +139,16 @@ class PlanChangeTest {
     private void correctRow(Subscription feed, List<ChangeEvent> events) {
         client.execute("UPDATE %s SET term = 1 WHERE id = 3".formatted(table));
         client.query("SELECT * FROM %s_eur".formatted(table));
-        long timestamp = TestCluster.getShared().gateways.getFirst().getSeenTimestamp();
+        waitForTimestamp(feed, events, TestCluster.getShared().gateways.getFirst().getSeenTimestamp());
+    }
+
+    private Map<List<Object>, Long> sumChanges(List<ChangeEvent> events, String currency) {
+        Map<List<Object>, Long> rows = new HashMap<>();
+        events.forEach(event -> event.getChanges(table + "_" + currency).applyTo(rows));
+        return rows;
+    }
+
+    private static void waitForTimestamp(Subscription feed, List<ChangeEvent> events, long timestamp) {
         TestCluster.waitUntil(
                 () -> feed.getCompletion().isDone() || events.getLast().getTimestamp() >= timestamp);
     }

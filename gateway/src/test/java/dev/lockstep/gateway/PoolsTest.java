@@ -167,6 +167,33 @@ class PoolsTest {
         }
     }
 
+    /** The move takes one view out of a family, so the other gets new operators. */
+    @Test
+    void keepsCursorOfViewInErrorWhenAnotherViewLeavesItsPool() {
+        execute("UPDATE %1$s SET note = (id %% 2)::text WHERE id < 10");
+        for (int parity = 0; parity < 2; parity++) {
+            execute("CREATE MATERIALIZED VIEW %2$s_" + parity
+                    + " WITH (pool = 'risk') AS SELECT id / 10 AS decade, sum(balance)::bigint AS total FROM %1$s"
+                    + " WHERE note = '" + parity + "' AND 100 / balance > 1 GROUP BY 1");
+        }
+        List<ChangeEvent> events = new CopyOnWriteArrayList<>();
+        SubscriptionRequest request = SubscriptionRequest.of(view + "_0");
+        try (var _ = client.subscribe(request, events::add)) {
+            TestCluster.waitUntil(() -> !events.isEmpty());
+        }
+        execute("UPDATE %1$s SET balance = 0 WHERE id = 2");
+        execute("ALTER MATERIALIZED VIEW %2$s_1 SET (pool = 'default')");
+        execute("UPDATE %1$s SET balance = 15 WHERE id = 2");
+
+        try (Subscription feed = client.subscribe(request.withCursor(events.getLast().getCursor()), events::add)) {
+            TestCluster.waitUntil(() -> feed.getCompletion().isDone() || countChanges(events, view + "_0") > 1);
+            assertThat(feed.getCompletion()).isNotDone();
+        }
+        Map<List<Object>, Long> rows = new HashMap<>();
+        events.forEach(event -> event.getChanges(view + "_0").applyTo(rows));
+        assertThat(rows).isEqualTo(Map.of(List.of(0L, 45L), 1L));
+    }
+
     @Test
     void leavesViewInItsPoolIfTheTargetCannotBuildIt() {
 

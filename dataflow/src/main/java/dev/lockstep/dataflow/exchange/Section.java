@@ -36,7 +36,7 @@ public record Section(int channel, ByteReader body) {
     /** At an activation, a shard's error counts of the views that move to other operators. */
     public static final int REPLANNED_VIEW_ERRORS = 8;
 
-    /** At an activation, rows of the delta of a replaced view, on their way to the shard that owns their hash. */
+    /** At an activation, rows of the delta of a replaced view or of one in error, on their way to the shard that owns their hash. */
     public static final int VIEW_DIFFERENCE = 9;
 
     /** Tags from this on belong to the runs of exchanges. */

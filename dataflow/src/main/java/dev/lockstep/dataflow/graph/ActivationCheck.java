@@ -1,51 +1,100 @@
 package dev.lockstep.dataflow.graph;
 
 import dev.lockstep.core.ByteReader;
+import dev.lockstep.core.ColumnCodec;
 import dev.lockstep.dataflow.exchange.Outbox;
 import dev.lockstep.dataflow.exchange.Section;
+import dev.lockstep.dataflow.output.ViewDelta;
 import dev.lockstep.dataflow.output.ViewError;
 import dev.lockstep.dataflow.runtime.ShardContext;
 import dev.lockstep.dataflow.sink.SinkOperator;
+import dev.lockstep.dataflow.sink.ViewDifference;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
- * Rebuilds the views that are in error when an activation moves them to other operators. No delta marks that move, which is right
- * only if both plans hold the same rows; the partial rows of a view in error depend on its plan.
+ * Corrects the views that are in error when an activation moves them to other operators. A healthy view has the same rows in both plans,
+ * but the partial rows of a view in error depend on its plan, so its delta at that timestamp is a {@link ViewDifference}.
  *
- * <p>Only the sum of all shards' counts tells whether a view is in error, so an activation has one more stage, in which shard 0
- * receives them. That stage also exchanges the rows of a {@link Replacement}.
+ * <p>Only the sum of all shards' counts tells whether a view is in error, so an activation has two more stages: one exchanges the counts and
+ * the rows of a {@link Replacement}, and one the rows of the differences. Shards can disagree only on a view that fails at this timestamp,
+ * whose delta is discarded.
  */
 public final class ActivationCheck {
-    private static final int COORDINATOR_INDEX = 0;
+    /** A view whose difference would read more stored rows on a shard than this many backfill steps is rebuilt instead, at a backfill's pace. */
+    private static final int MAX_SCAN_STEP_COUNT = 16;
+
+    private enum Phase {
+        SEND_ERRORS,
+        SEND_DIFFERENCES,
+        RECEIVE_DIFFERENCES
+    }
 
     private final ShardContext shard;
     private final PlanManager plans;
     private final FailureProposer proposer;
+    private final long maxScannedRowCount;
     private final List<ViewError> errors = new ArrayList<>();
-    private boolean isStarted;
+    private final Map<Integer, ViewDifference> differences = new TreeMap<>();
+    private Phase phase = Phase.SEND_ERRORS;
 
-    public ActivationCheck(ShardContext shard, PlanManager plans, FailureProposer proposer) {
+    public ActivationCheck(ShardContext shard, PlanManager plans, FailureProposer proposer, int backfillRowsPerStep) {
         this.shard = shard;
         this.plans = plans;
         this.proposer = proposer;
+        this.maxScannedRowCount = (long) backfillRowsPerStep * MAX_SCAN_STEP_COUNT;
     }
 
-    /** Follows the last stage of an activating timestamp, and returns whether it needs one more. */
-    public boolean finishStage(Outbox outbox) {
-        isStarted = !isStarted;
-        if (isStarted) {
-            sendErrors(outbox);
-        } else {
-            rebuildViewsInError();
-        }
-        return isStarted;
+    /**
+     * Follows the last stage of an activating timestamp, and returns whether it needs one more.
+     *
+     * @param publishesDifferences false for a log whose release rebuilt all of these views
+     */
+    public boolean finishStage(Outbox outbox, boolean publishesDifferences) {
+        phase = switch (phase) {
+            case SEND_ERRORS -> {
+                sendErrors(outbox);
+                yield Phase.SEND_DIFFERENCES;
+            }
+            case SEND_DIFFERENCES -> {
+                sendDifferences(outbox, publishesDifferences ? maxScannedRowCount : -1);
+                yield Phase.RECEIVE_DIFFERENCES;
+            }
+            case RECEIVE_DIFFERENCES -> Phase.SEND_ERRORS;
+        };
+        return phase != Phase.SEND_ERRORS;
     }
 
     public void receiveErrors(ByteReader body) {
         errors.addAll(body.readList(ViewError::readFrom));
+    }
+
+    public void receiveRows(ByteReader body) {
+        Replacement replacement = plans.findReplacement();
+        if (replacement != null && phase == Phase.SEND_DIFFERENCES) {
+            replacement.receiveRows(body);
+        } else if (differences.get(body.readVarintAsInt()) instanceof ViewDifference difference) {
+            difference.receiveRows(body, new ColumnCodec());
+        }
+    }
+
+    /** Replaces the deltas of the old sinks, if the current timestamp activates a plan. */
+    public void replaceDeltas(List<ViewDelta> deltas) {
+        Replacement replacement = plans.findReplacement();
+        if (replacement != null) {
+            replacement.replaceDeltas(deltas);
+        }
+        for (ViewDifference difference : differences.values()) {
+            if (!difference.hasFailed()) {
+                difference.replaceDelta(deltas);
+            }
+            difference.close();
+        }
+        differences.clear();
     }
 
     private void sendErrors(Outbox outbox) {
@@ -62,21 +111,35 @@ public final class ActivationCheck {
         List<ViewError> ownErrors = ViewErrors.listErrors(plans.listOperators(), shard.errors(), _ -> true).stream()
                 .filter(error -> replannedViewIds.contains(error.viewId()))
                 .toList();
-        if (shard.shardIndex() == COORDINATOR_INDEX) {
-            errors.addAll(ownErrors);
-        } else if (!ownErrors.isEmpty()) {
-            outbox.addSection(
-                    COORDINATOR_INDEX,
+        errors.addAll(ownErrors);
+        if (!ownErrors.isEmpty()) {
+            outbox.broadcastSection(
+                    shard.shardIndex(),
                     Section.REPLANNED_VIEW_ERRORS,
                     body -> body.writeList(ownErrors, ViewError::writeTo));
         }
     }
 
-    private void rebuildViewsInError() {
+    private void sendDifferences(Outbox outbox, long rowBudget) {
         Set<Integer> viewIds = new TreeSet<>();
         ViewError.combine(errors).forEach(error -> viewIds.add(error.viewId()));
         errors.clear();
         viewIds.removeAll(plans.getFailedViews().keySet());
+        long remainingRowCount = rowBudget;
+        for (int viewId : viewIds) {
+            ViewDifference difference = plans.createDifference(viewId);
+            if (difference == null) {
+                continue;
+            }
+            if (difference.hasFailed() || difference.countStoredRows() > remainingRowCount) {
+                difference.close();
+            } else {
+                remainingRowCount -= difference.countStoredRows();
+                differences.put(viewId, difference);
+                difference.sendRows(outbox);
+            }
+        }
+        viewIds.removeAll(differences.keySet());
         if (!viewIds.isEmpty()) {
             proposer.requireRebuild(viewIds, "its plan changed while it was in error");
         }

@@ -19,6 +19,7 @@ import dev.lockstep.dataflow.runtime.OperatorContext;
 import dev.lockstep.dataflow.runtime.ShardContext;
 import dev.lockstep.dataflow.runtime.StreamOperator;
 import dev.lockstep.dataflow.sink.SinkOperator;
+import dev.lockstep.dataflow.sink.ViewDifference;
 import dev.lockstep.dataflow.table.BaseTables;
 import dev.lockstep.dataflow.table.TableDelta;
 import dev.lockstep.plan.catalog.Catalog;
@@ -146,6 +147,13 @@ public final class PlanManager {
     @Nullable
     Backfill findBackfill() {
         return pending == null ? null : pending.backfill();
+    }
+
+    /** Returns the difference between a view's active sink and its pending one, or null if it lacks either. */
+    @Nullable
+    ViewDifference createDifference(int viewId) {
+        Pending next = requireNonNull(pending);
+        return Replacement.createDifference(viewId, next.change(), active, next.backfill().getGraph(), shard);
     }
 
     public @Nullable Replacement findReplacement() {

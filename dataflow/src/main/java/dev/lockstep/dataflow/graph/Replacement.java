@@ -40,12 +40,18 @@ public final class Replacement {
     Replacement(PreparedPlan prepared, PlanChange change, Graph active, Graph backfill, ShardContext shard) {
         this.prepared = prepared;
         for (int viewId : prepared.replacedViewIds()) {
-            ViewDifference.Side oldSide = findSide(viewId, active, change);
-            ViewDifference.Side newSide = findSide(viewId, backfill, change);
-            if (oldSide != null && newSide != null && listWordTypes(oldSide).equals(listWordTypes(newSide))) {
-                differences.put(viewId, new ViewDifference(shard, viewId, oldSide, newSide));
-            }
+            differences.computeIfAbsent(viewId, _ -> createDifference(viewId, change, active, backfill, shard));
         }
+    }
+
+    /** Returns null unless both graphs have a sink of the view, with the same words. */
+    static @Nullable ViewDifference createDifference(
+            int viewId, PlanChange change, Graph active, Graph backfill, ShardContext shard) {
+        ViewDifference.Side oldSide = findSide(viewId, active, change);
+        ViewDifference.Side newSide = findSide(viewId, backfill, change);
+        return oldSide != null && newSide != null && listWordTypes(oldSide).equals(listWordTypes(newSide))
+                ? new ViewDifference(shard, viewId, oldSide, newSide)
+                : null;
     }
 
     private static ViewDifference.@Nullable Side findSide(int viewId, Graph graph, PlanChange change) {
@@ -102,12 +108,12 @@ public final class Replacement {
         listPublishedDifferences().forEach(difference -> difference.sendRows(outbox));
     }
 
-    public void receiveRows(ByteReader body) {
+    void receiveRows(ByteReader body) {
         requireNonNull(differences.get(body.readVarintAsInt())).receiveRows(body, codec);
     }
 
     /** Replaces the deltas of the old sinks, if the current timestamp activates the plan. */
-    public void replaceDeltas(List<ViewDelta> deltas) {
+    void replaceDeltas(List<ViewDelta> deltas) {
         Set<Integer> viewIds = recreatedViewIds;
         if (viewIds != null) {
             listPublishedDifferences().forEach(difference -> difference.replaceDelta(deltas));

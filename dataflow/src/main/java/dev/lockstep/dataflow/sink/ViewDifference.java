@@ -73,6 +73,11 @@ public final class ViewDifference {
         return oldSide.sink.hasFailed() || newSide.sink.hasFailed();
     }
 
+    /** Returns the number of stored rows that a complete scan reads. */
+    public long countStoredRows() {
+        return (long) createSource(oldSide).table().getRowCount() + createSource(newSide).table().getRowCount();
+    }
+
     public boolean isScanned() {
         return isStarted && scans.isEmpty();
     }
@@ -148,6 +153,10 @@ public final class ViewDifference {
         side.sink.setObserver(side.sink.getViewIds().indexOf(viewId), observer);
     }
 
+    private ViewSource createSource(Side side) {
+        return side.sink.createSource(side.sink.getViewIds().indexOf(viewId), side.input);
+    }
+
     private void startScans(long oldTimestamp) {
         isStarted = true;
         addScan(oldSide, oldTimestamp, -1);
@@ -155,7 +164,7 @@ public final class ViewDifference {
     }
 
     private void addScan(Side side, long timestamp, int sign) {
-        ViewSource source = side.sink.createSource(side.sink.getViewIds().indexOf(viewId), side.input);
+        ViewSource source = createSource(side);
         scans.add(new Scan(
                 source,
                 new RowSnapshot(shard.store(), source.table(), timestamp),
