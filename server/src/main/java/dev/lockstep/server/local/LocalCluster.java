@@ -98,13 +98,6 @@ public final class LocalCluster {
             for (LocalNode node : stopped) {
                 started.put(node, getProcess(node).start(launcher, settings));
             }
-            for (LocalNode node : started.keySet()) {
-                // The launcher script replaces itself by the JVM, which a concurrent start must be able to find.
-                while (getProcess(node).findProcess().isEmpty()) {
-                    checkAlive(started);
-                    Thread.sleep(POLL_INTERVAL);
-                }
-            }
         }
         if (!awaitsRestore) {
             waitUntilServing(started);
@@ -151,9 +144,10 @@ public final class LocalCluster {
                     stop();
                     throw LockstepException.format(
                             ErrorCode.UNAVAILABLE,
-                            "%s exited; see %s, and repeat the restore",
+                            "%s exited, so repeat the restore; see %s, which ends with: %s",
                             node.id(),
-                            directory.getLogFile(node));
+                            directory.getLogFile(node),
+                            readLastMessage(directory.getLogFile(node)));
                 }
             }
         }

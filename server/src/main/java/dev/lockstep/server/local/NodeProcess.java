@@ -145,7 +145,22 @@ public record NodeProcess(ClusterDirectory directory, LocalNode node) {
         }
     }
 
+    /** The command line is empty during each {@code exec} of the launch, whereas the output stays the log file until that is rotated. */
     private boolean isThisNode(ProcessHandle process) {
+        return writesLogFile(process) || hasConfigurationArgument(process);
+    }
+
+    private boolean writesLogFile(ProcessHandle process) {
+        try {
+            Path logFile = directory.getLogFile(node);
+            return Files.isRegularFile(logFile)
+                    && Files.isSameFile(Path.of("/proc", Long.toString(process.pid()), "fd", "1"), logFile);
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
+    private boolean hasConfigurationArgument(ProcessHandle process) {
         try {
             // ProcessHandle.Info omits the arguments of a long command line.
             String commandLine = Files.readString(Path.of("/proc", Long.toString(process.pid()), "cmdline"));

@@ -1,5 +1,6 @@
 package dev.lockstep.server.local;
 
+import com.google.common.collect.Maps;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -51,6 +52,26 @@ class LocalClusterTest {
         }
 
         assertThat(nodes).noneMatch(node -> Files.exists(copy.getDirectory().getPidFile(node)));
+    }
+
+    /** The launcher replaces itself all the time. */
+    @Test
+    void findsEachNodeDuringTheExecsOfItsLaunch() throws Exception {
+        Path launcher = Files.writeString(directory.resolve("launcher"), "#!/bin/sh\nexec \"$0\" \"$@\"\n");
+        Files.setPosixFilePermissions(launcher, PosixFilePermissions.fromString("rwx------"));
+        LocalCluster cluster = new LocalCluster(directory.resolve("cluster"));
+        Map<NodeRole, Integer> nodeCounts = Maps.toMap(List.of(NodeRole.values()), _ -> 1);
+        cluster.start(launcher, nodeCounts, Map.of(), Map.of(LocalCluster.RESTORE_OPTION, "true"));
+        List<NodeProcess> processes =
+                cluster.getNodes().stream().map(cluster::getProcess).toList();
+        try {
+            for (int index = 0; index < 500; index++) {
+                assertThat(processes).allMatch(process -> process.findProcess().isPresent());
+            }
+        } finally {
+            cluster.stop();
+        }
+        assertThat(processes).noneMatch(process -> process.findProcess().isPresent());
     }
 
     @Test
