@@ -16,6 +16,12 @@ with the highest applied LSN, which the short transactions had raised above all 
 | Apply what has arrived after a quiet interval | A late partition defeats that, as in W205. |
 | **After a repeated empty END record, apply all changes of the next transaction in partition order** | Chosen. It ends once the counted changes have arrived with record timestamps since the restart, and every partition is read to its end offset. |
 
-**What remains.** The rule relies on the record timestamps of Connect's workers. R290 lists the cases in which the source stops instead. The check for gaps is still blind to a change below the highest applied LSN.
+**What remains.** The rule relies on the record timestamps of Connect's workers. R290 lists the cases in which the source stops instead.
+
+**Review.** A second reader found two more faults.
+
+- The check for gaps passed an uncounted change of a long transaction, whose LSNs lie below those of the short ones before it. `AppliedChanges` now orders by the preceding commit first. It keeps that for each partition, because a later
+  transaction in another partition would hide the change too.
+- After a second restart, the resumed transaction could end in the middle of a repetition. A row that it updates twice then kept its first value. It now also waits until each partition has reached its highest LSN again.
 
 **Tests.** `KafkaFormatsIT` has both sequences. Its test with the real connector never restarts PostgreSQL, which is why it missed them.

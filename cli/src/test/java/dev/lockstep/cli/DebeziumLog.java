@@ -1,5 +1,6 @@
 package dev.lockstep.cli;
 
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -68,6 +69,7 @@ final class DebeziumLog {
         return addRecord(
                 "transaction",
                 0,
+                null,
                 "{'status':'END','id':'%1$d:%2$d','ts_ms':%1$d,'event_count':%3$d,'data_collections':[%4$s]}"
                         .formatted(transactionId++, lsn, eventCount, collections));
     }
@@ -79,6 +81,7 @@ final class DebeziumLog {
         return addRecord(
                 "transaction",
                 0,
+                null,
                 "{'status':'END','id':'%1$d:%2$d','ts_ms':%1$d,'event_count':0}"
                         .formatted(transactionId - 1, commitLsn));
     }
@@ -95,13 +98,14 @@ final class DebeziumLog {
         return addRecord(
                 "public." + table,
                 id % PARTITION_COUNT,
+                "{\"id\":%d}".formatted(id),
                 "{%s,'after':{'id':%d,'amount':%s},'source':{'connector':'postgresql','schema':'public','table':'%s','lsn':%d,%s}}"
                         .formatted(fields, id, amount, table, lsn, sourceFields));
     }
 
-    private DebeziumLog addRecord(String topicSuffix, int partition, String value) {
+    private DebeziumLog addRecord(String topicSuffix, int partition, @Nullable String key, String value) {
         records.add(new ProducerRecord<>(
-                prefix + "." + topicSuffix, partition, recordMillis, null, value.replace('\'', '"')));
+                prefix + "." + topicSuffix, partition, recordMillis, key, value.replace('\'', '"')));
         return this;
     }
 }

@@ -47,6 +47,7 @@ final class DebeziumWorker {
                     database.dbname=postgres
                     provide.transaction.metadata=true
                     skipped.operations=none
+                    interval.handling.mode=string
                     %3$s
                     """.formatted(
                                     prefix, postgres.getPort(), settingsByPrefix.get(prefix)))

@@ -180,6 +180,65 @@ final class KafkaFormatsIT extends KafkaFixture {
         assertFirstImbalance("resumed", 7777);
     }
 
+    /** A second restart repeats the transaction's first change while it waits for another partition. */
+    @Test
+    void endsARenumberedTransactionOnlyAfterItsRepetition() throws Exception {
+        DebeziumLog log = createSource("repeated");
+        log.addChange("a", 0, 0).addCommit().addRestart().addChange("b", 1, 5);
+        var delayedRecord = log.records.removeLast();
+        var firstChange = log.addChange("a", 1, 1).records.getLast();
+        var secondChange = log.addChange("a", 1, 2).records.getLast();
+        log.addCommit().sendRecords(broker);
+        waitForError("repeated", "transaction 2 is incomplete");
+
+        for (var record : List.of(firstChange, delayedRecord, secondChange)) {
+            log.records.add(record);
+            log.sendRecords(broker);
+        }
+        log.addChange("a", 2, 3).addCommit().sendRecords(broker);
+
+        lockstep.waitForRows("TABLE repeated_a", List.of("0|0", "1|2", "2|3"));
+    }
+
+    /** The second transaction has the lowest LSNs, and its change arrives after one of the third in another partition. */
+    @Test
+    void reportsALongTransactionWithoutACommit() throws Exception {
+        DebeziumLog log = createSource("overlapped");
+        log.setLsn(2000).addChange("a", 0, 1).addCommit();
+        var lateChange = log.setLsn(1000).addChange("a", 3, 2).records.removeLast();
+        log.setLsn(3000).addCommit().records.removeLast();
+        log.addChange("a", 1, 3).addCommit().sendRecords(broker);
+        lockstep.waitForRows("TABLE overlapped_a", List.of("0|1", "1|3"));
+
+        log.records.add(lateChange);
+        log.sendRecords(broker);
+
+        acceptGap("overlapped", "is a change of transaction 2 that no record");
+        lockstep.waitForRows("TABLE overlapped_a", List.of("0|1", "1|3"));
+    }
+
+    @Test
+    void refusesValuesThatTheConverterMayHaveChanged() throws Exception {
+        createRowSource("defaulted", "unknown_fields = ignore");
+        String template = """
+                {"schema":{"type":"struct","fields":[{"field":"note",%s},{"field":"channel","type":"string","optional":true,"default":"web"}]},\
+                "payload":{"id":%d,"note":%s,"channel":"web"}}""";
+        String noteSchema = "\"type\":\"string\",\"optional\":true,\"default\":\"new\"";
+        sendRecord("defaulted", null, template.formatted(noteSchema, 1, "\"old\""));
+        sendRecord("defaulted", null, template.formatted(noteSchema, 2, "\"new\""));
+        waitForError("defaulted", "replace.null.with.default=false");
+        lockstep.waitForRows("SELECT note FROM defaulted", List.of("old"));
+
+        lockstep.execute("ALTER SOURCE defaulted SET (nulls_preserved = true)");
+        lockstep.waitForRows("SELECT note FROM defaulted", List.of("new", "old"));
+
+        sendRecord(
+                "defaulted",
+                null,
+                template.formatted("\"type\":\"int64\",\"name\":\"io.debezium.time.MicroDuration\"", 3, 2_802_600_000_000L));
+        waitForError("defaulted", "interval.handling.mode=string");
+    }
+
     @Test
     void keepsQueuedCommitsThatDebeziumRepeatsWithoutChanges() throws Exception {
         DebeziumLog log = createSource("emptied");
@@ -339,10 +398,10 @@ final class KafkaFormatsIT extends KafkaFixture {
                 CREATE TABLE typed (%s, cutoff time, digest bytea, created timestamp(3));
                 INSERT INTO typed VALUES
                     (1, -123456789012345678.90, 0.0000001234, 0.1, '2024-02-29', '2024-02-29 23:59:59.123456', '2024-06-01 12:00+02',
-                        gen_random_uuid(), true, '03:04:05.5', (SELECT string_agg(md5(id::text), 'é') FROM generate_series(1, 500) AS id),
+                        gen_random_uuid(), true, '1 month -2 days 03:04:05.5', (SELECT string_agg(md5(id::text), 'é') FROM generate_series(1, 500) AS id),
                         '17:30:00.25', '\\x00ff', '1969-12-31 23:59:59.999'),
                     (2, 0, 1e30, 'NaN', '1500-01-01', '1900-01-01', '1960-01-01 00:00:00.5Z', NULL, false, '-1 second', '', '00:00', '', NULL);
-                INSERT INTO typed (id) VALUES (3), (4)""".formatted(TYPED_COLUMNS));
+                INSERT INTO typed (id, ratio) VALUES (3, NULL), (4, '-0')""".formatted(TYPED_COLUMNS));
     }
 
     private static void waitForConfirmationRequest(String sourceName) throws InterruptedException {

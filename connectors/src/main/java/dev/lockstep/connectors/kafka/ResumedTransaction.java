@@ -1,5 +1,7 @@
 package dev.lockstep.connectors.kafka;
 
+import java.util.Set;
+import java.util.HashSet;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
@@ -20,6 +22,9 @@ final class ResumedTransaction {
     private final long restartMillis;
     private final Map<TopicPartition, Long> endOffsets;
     private final Map<String, RangeSet<Long>> ordersByTopic = new HashMap<>();
+    private final Map<PartitionQueue, Long> maxLsnsByQueue = new HashMap<>();
+    /** The partitions in which a repetition has set rows to earlier values, and has yet to reach the later ones again. */
+    private final Set<PartitionQueue> replayingQueues = new HashSet<>();
 
     /** endOffsets must have been fetched after commit was read. */
     ResumedTransaction(Commit commit, long restartMillis, Map<TopicPartition, Long> endOffsets) {
@@ -28,14 +33,19 @@ final class ResumedTransaction {
         this.endOffsets = endOffsets;
     }
 
-    void addChange(String topic, Change change) {
+    void addChange(PartitionQueue queue, Change change) {
+        if (change.lsn() < maxLsnsByQueue.merge(queue, change.lsn(), Math::max)) {
+            replayingQueues.add(queue);
+        } else {
+            replayingQueues.remove(queue);
+        }
         if (change.recordMillis() >= restartMillis) {
-            getOrders(topic).add(Range.openClosed(change.order() - 1, change.order()));
+            getOrders(queue.getTopic()).add(Range.openClosed(change.order() - 1, change.order()));
         }
     }
 
     boolean isComplete(Collection<PartitionQueue> queues) {
-        return queues.stream()
+        return replayingQueues.isEmpty() && queues.stream()
                 .allMatch(queue -> queue.hasChangeOrReached(endOffsets) && hasAllOrders(queue.getTopic()));
     }
 

@@ -47,8 +47,6 @@ final class TransactionAssembler implements RecordHandler {
     private static final String COMMIT_LSN_NAME = "commit lsn";
     /** The highest commit time of the applied transactions. */
     private static final String COMMIT_TIME_NAME = "commit time";
-    /** Precedes a topic's name in the position that is the highest LSN of its applied changes. */
-    private static final String MAX_LSN_PREFIX = "highest lsn in ";
     /** The record timestamp of the last END record if that was repeated without its changes, or else 0. */
     private static final String RESTART_TIME_NAME = "restart time";
 
@@ -56,6 +54,7 @@ final class TransactionAssembler implements RecordHandler {
     private final SourceWriter writer;
     private final SourceState state;
     private final OpenPositions positions;
+    private final AppliedChanges appliedChanges;
     private final SnapshotTracker snapshot;
     private final String transactionTopic;
     private final String topicPrefix;
@@ -88,6 +87,7 @@ final class TransactionAssembler implements RecordHandler {
                     decodersByTopic.put(topic, format.createDecoder());
                 });
         positions = new OpenPositions(writer);
+        appliedChanges = new AppliedChanges(positions);
         snapshot = new SnapshotTracker(
                 state, tablesByTopic, positions, Boolean.parseBoolean(context.getOption("snapshot_delivered")));
     }
@@ -270,8 +270,8 @@ final class TransactionAssembler implements RecordHandler {
                                     .formatted(commit.transactionId()));
                 }
                 applyEvent(queue, next.change());
-                positions.raisePosition(MAX_LSN_PREFIX + queue.getTopic(), next.lsn());
-                transaction.addChange(queue.getTopic(), next);
+                appliedChanges.addChange(queue, next);
+                transaction.addChange(queue, next);
             }
         }
         return transaction.isComplete(tableQueues.values());
@@ -285,7 +285,7 @@ final class TransactionAssembler implements RecordHandler {
             Change next = findNextChange(queue);
             if (next != null && next.transactionId() == commit.transactionId() && next.order() == count + 1) {
                 applyEvent(queue, next.change());
-                positions.raisePosition(MAX_LSN_PREFIX + topic, next.lsn());
+                appliedChanges.addChange(queue, next);
                 appliedCounts.put(topic, ++count);
                 missCount = 0;
             } else {
@@ -317,12 +317,12 @@ final class TransactionAssembler implements RecordHandler {
         boolean isRepeated = (openCommit != null && change.transactionId() == openCommit.transactionId())
                 ? resumedTransaction == null && change.order() <= appliedCounts.getOrDefault(queue.getTopic(), 0L)
                 : change.previousCommitLsn() < commitLsn && change.lsn() < commitLsn;
-        if (isRepeated && change.lsn() > positions.getPosition(MAX_LSN_PREFIX + queue.getTopic())) {
+        if (isRepeated && !appliedChanges.includesChange(queue, change)) {
             throw saveGap(
                     queue,
                     "is a change of transaction %d that no record of topic \"%s\" has counted"
                             .formatted(change.transactionId(), transactionTopic),
-                    () -> positions.raisePosition(MAX_LSN_PREFIX + queue.getTopic(), commitLsn));
+                    () -> appliedChanges.skipChanges(tableQueues.get(queue.getTopic()), commitLsn));
         }
         return isRepeated;
     }

@@ -10,7 +10,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 final class DebeziumEventTest {
-    private final JsonDecoder decoder = new JsonDecoder();
+    private final JsonDecoder decoder = new JsonDecoder(false);
 
     @Test
     void parsesOrRefusesMutatedCommits() {

@@ -172,6 +172,7 @@ final class ConnectorOptions {
         takeChoice("envelope", "none", "debezium");
         takeChoice("atomicity", "transaction", "record");
         takeChoice("snapshot_delivered", "false", "true");
+        takeChoice("nulls_preserved", "false", "true");
         takeChoice("unknown_fields", "error", "ignore");
         takeMatching(
                 "schema_registry_url",

@@ -1,5 +1,9 @@
 package dev.lockstep.connectors.kafka.format;
 
+import java.io.ByteArrayOutputStream;
+import org.apache.avro.generic.GenericData;
+import org.apache.avro.generic.GenericDatumWriter;
+import org.apache.avro.io.EncoderFactory;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
@@ -36,10 +40,17 @@ public final class AvroDecoder implements RecordDecoder {
     private final Map<Schema, UnaryOperator<JsonNode>> conversions =
             new MapMaker().weakKeys().concurrencyLevel(1).makeMap();
 
+    /** By record schema, the decoded value that each field may have instead of NULL, or a missing node. */
+    private final Map<Schema, List<JsonNode>> nullSubstitutes =
+            new MapMaker().weakKeys().concurrencyLevel(1).makeMap();
+
+    private final boolean areNullsPreserved;
     private BinaryDecoder input = DecoderFactory.get().binaryDecoder(new byte[0], null);
     private int valueCount;
 
-    public AvroDecoder(IntFunction<Schema> schemaFinder) {
+    /** Unless areNullsPreserved, the default of an optional field of Kafka Connect is an {@link AmbiguousValue}. */
+    public AvroDecoder(IntFunction<Schema> schemaFinder, boolean areNullsPreserved) {
+        this.areNullsPreserved = areNullsPreserved;
         this.schemaFinder = schemaFinder;
     }
 
@@ -114,10 +125,42 @@ public final class AvroDecoder implements RecordDecoder {
 
     private JsonNode readRecord(Schema schema, int depth) throws IOException {
         ObjectNode fields = NODES.objectNode();
+        List<JsonNode> substitutes = nullSubstitutes.computeIfAbsent(schema, this::listNullSubstitutes);
         for (Schema.Field field : schema.getFields()) {
-            fields.set(field.name(), readValue(field.schema(), depth));
+            JsonNode value = readValue(field.schema(), depth);
+            fields.set(
+                    field.name(), value.equals(substitutes.get(field.pos())) ? AmbiguousValue.markDefault(value) : value);
         }
         return fields;
+    }
+
+    private List<JsonNode> listNullSubstitutes(Schema record) {
+        boolean mayReplaceNulls = !areNullsPreserved && record.getProp("connect.name") != null;
+        return record.getFields().stream()
+                .map(field -> mayReplaceNulls && field.schema().isNullable() && field.hasDefaultValue()
+                        ? decodeDefault(field)
+                        : NODES.missingNode())
+                .toList();
+    }
+
+    /** Returns a missing node if the default is NULL. */
+    private static JsonNode decodeDefault(Schema.Field field) {
+        if (field.schema().isUnion() && field.schema().getTypes().getFirst().getType() == Schema.Type.NULL) {
+            return NODES.missingNode();
+        }
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        bytes.writeBytes(new byte[HEADER_BYTES]);
+        try {
+            GenericData data = new GenericData();
+            new GenericDatumWriter<>(field.schema(), data)
+                    .write(data.getDefaultValue(field), EncoderFactory.get().directBinaryEncoder(bytes, null));
+        } catch (IOException | RuntimeException failure) {
+            throw RecordDecoder.createError(
+                    "the schema has an invalid default for field \"%s\" (%s); if the converter writes no default for NULL, set nulls_preserved = true",
+                    field.name(), failure.getMessage());
+        }
+        JsonNode value = new AvroDecoder(_ -> field.schema(), true).decodeBytes(bytes.toByteArray());
+        return value.isNull() ? NODES.missingNode() : value;
     }
 
     private JsonNode readArray(Schema elementSchema, int depth) throws IOException {

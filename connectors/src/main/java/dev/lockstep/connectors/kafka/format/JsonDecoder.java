@@ -1,5 +1,6 @@
 package dev.lockstep.connectors.kafka.format;
 
+import com.fasterxml.jackson.core.JsonParser;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
@@ -28,6 +29,13 @@ public final class JsonDecoder implements RecordDecoder {
 
     private @Nullable UnaryOperator<JsonNode> schemaConversion;
 
+    private final boolean areNullsPreserved;
+
+    /** Unless areNullsPreserved, the default of an optional field is an {@link AmbiguousValue}. */
+    public JsonDecoder(boolean areNullsPreserved) {
+        this.areNullsPreserved = areNullsPreserved;
+    }
+
     @Override
     public JsonNode decodeBytes(byte[] bytes) {
         int prefixLength = schemaPrefix.length;
@@ -48,8 +56,8 @@ public final class JsonDecoder implements RecordDecoder {
     }
 
     static JsonNode parseJson(byte[] bytes, int offset, int length) {
-        try {
-            return requireNonNullElse(MAPPER.readValue(bytes, offset, length, JsonNode.class), NullNode.getInstance());
+        try (JsonParser parser = new SignedZeroParser(MAPPER.createParser(bytes, offset, length))) {
+            return requireNonNullElse(MAPPER.readValue(parser, JsonNode.class), NullNode.getInstance());
         } catch (JsonProcessingException failure) {
             throw JsonInput.toLockstepException(failure);
         } catch (IOException | NumberFormatException failure) {
@@ -73,7 +81,16 @@ public final class JsonDecoder implements RecordDecoder {
     }
 
     /** Returns null if the values of schema need no conversion. Containers are converted in place. */
-    private static @Nullable UnaryOperator<JsonNode> compileSchema(JsonNode schema) {
+    private @Nullable UnaryOperator<JsonNode> compileSchema(JsonNode schema) {
+        UnaryOperator<JsonNode> conversion = compileType(schema);
+        if (areNullsPreserved || !schema.path("optional").asBoolean() || !schema.hasNonNull("default")) {
+            return conversion;
+        }
+        JsonNode defaultValue = schema.get("default");
+        return value -> value.equals(defaultValue) ? AmbiguousValue.markDefault(value) : convertValue(conversion, value);
+    }
+
+    private @Nullable UnaryOperator<JsonNode> compileType(JsonNode schema) {
         UnaryOperator<JsonNode> logical = LogicalValues.findConversion(
                 schema.path("name").asText(),
                 schema.path("parameters").path("scale").asInt(),
@@ -85,7 +102,7 @@ public final class JsonDecoder implements RecordDecoder {
         return elementSchema == null ? compileFields(schema.path("fields")) : compileElements(elementSchema);
     }
 
-    private static @Nullable UnaryOperator<JsonNode> compileFields(JsonNode fields) {
+    private @Nullable UnaryOperator<JsonNode> compileFields(JsonNode fields) {
         Map<String, UnaryOperator<JsonNode>> conversions = new HashMap<>();
         for (JsonNode field : fields) {
             UnaryOperator<JsonNode> conversion = compileSchema(field);
@@ -103,7 +120,7 @@ public final class JsonDecoder implements RecordDecoder {
                 };
     }
 
-    private static @Nullable UnaryOperator<JsonNode> compileElements(JsonNode elementSchema) {
+    private @Nullable UnaryOperator<JsonNode> compileElements(JsonNode elementSchema) {
         UnaryOperator<JsonNode> conversion = compileSchema(elementSchema);
         return conversion == null
                 ? null

@@ -33,6 +33,9 @@ final class LogicalValues {
 
     /** Returns the conversion of non-null values, or null if they need none. Only a decimal uses scale. */
     static @Nullable UnaryOperator<JsonNode> findConversion(String typeName, int scale, boolean isBinary) {
+        if (typeName.matches("io\\.debezium\\.time\\.(Micro|Nano)Duration")) {
+            return AmbiguousValue::markDuration;
+        }
         Function<JsonNode, String> formatter = switch (typeName.replaceFirst(
                 "^(io\\.debezium\\.(time|data)|org\\.apache\\.kafka\\.connect\\.data)", "")) {
             case "decimal", ".Decimal" -> value -> formatDecimal(value, scale);
@@ -49,7 +52,6 @@ final class LogicalValues {
             case "time-millis", ".Time" -> value -> formatTime(value, ChronoUnit.MILLIS);
             case "time-micros", ".MicroTime" -> value -> formatTime(value, ChronoUnit.MICROS);
             case ".NanoTime" -> value -> formatTime(value, ChronoUnit.NANOS);
-            case ".MicroDuration" -> value -> getInteger(value) + " microseconds";
             case "uuid" -> isBinary ? LogicalValues::formatUuid : null;
             default -> isBinary ? value -> "\\x" + HexFormat.of().formatHex(getBytes(value)) : null;
         };

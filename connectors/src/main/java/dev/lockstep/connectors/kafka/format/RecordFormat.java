@@ -22,7 +22,10 @@ public final class RecordFormat implements AutoCloseable {
     }
 
     public RecordDecoder createDecoder() {
-        return registry == null ? new JsonDecoder() : new AvroDecoder(registry::fetchSchema);
+        boolean areNullsPreserved = Boolean.parseBoolean(context.getOption("nulls_preserved", "false"));
+        return registry == null
+                ? new JsonDecoder(areNullsPreserved)
+                : new AvroDecoder(registry::fetchSchema, areNullsPreserved);
     }
 
     public RowWriter createRowWriter(CatalogTable table, SourceWriter writer) {

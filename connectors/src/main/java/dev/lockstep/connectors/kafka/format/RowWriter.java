@@ -141,6 +141,7 @@ public final class RowWriter {
                 hasColumn = true;
                 ChangeDraft.Role role = roleFinder.apply(column, field.getValue());
                 if (role != null) {
+                    AmbiguousValue.checkValue(field.getKey(), field.getValue());
                     putValue(role, column, field.getValue());
                     valueCount++;
                 }

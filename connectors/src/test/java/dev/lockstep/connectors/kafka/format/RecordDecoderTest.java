@@ -51,13 +51,33 @@ final class RecordDecoderTest {
 
     @Test
     void convertsEachConnectRecordWithItsOwnSchema() {
-        JsonDecoder decoder = new JsonDecoder();
+        JsonDecoder decoder = new JsonDecoder(false);
         for (int scale : new int[] {2, 2, 1, 1, 2}) {
             assertJson(
                     decoder.decodeBytes(encodeJson(CONNECT_RECORD.replace("'2'", "'" + scale + "'"))),
                     "{'amount':'%s','rate':'0.001','days':['1970-01-02',null]}"
                             .formatted(BigDecimal.valueOf(500, scale)));
         }
+    }
+
+    @Test
+    void keepsTheSignOfZero() {
+        String text = "[-0.0,-0.00,-0,0.0,0,-0.5]";
+        JsonNode numbers = new JsonDecoder(false).decodeBytes(encodeJson(text));
+        assertJson(numbers, text);
+        assertThat(numbers).extracting(JsonNode::asText).containsExactly("-0.0", "-0.00", "-0", "0.0", "0", "-0.5");
+    }
+
+    /** The default is the decimal 0.05. */
+    @ParameterizedTest
+    @CsvSource({"000205, false, true", "000205, true, false", "000206, false, false", "02, false, false"})
+    void marksTheDefaultOfAnOptionalAvroField(String hex, boolean areNullsPreserved, boolean isAmbiguous) {
+        Schema schema = parseSchema("""
+                {'type':'record','name':'R','connect.name':'R','fields':[
+                    {'name':'fee','type':[{'type':'bytes','logicalType':'decimal','precision':9,'scale':2},'null'],'default':'\\u0005'}]}""");
+        JsonNode row = new AvroDecoder(_ -> schema, areNullsPreserved)
+                .decodeBytes(HexFormat.of().parseHex("0000000001" + hex));
+        assertThat(row.get("fee").isPojo()).isEqualTo(isAmbiguous);
     }
 
     /** A datum has the hexadecimal bytes, repeated. */
@@ -94,15 +114,15 @@ final class RecordDecoderTest {
                         " ",
                         "No content")
                 .forEach((text, expectedError) -> assertThatThrownBy(
-                                () -> new JsonDecoder().decodeBytes(encodeJson(text)))
+                                () -> new JsonDecoder(false).decodeBytes(encodeJson(text)))
                         .isInstanceOf(LockstepException.class)
                         .hasMessageContaining(expectedError));
     }
 
     @Test
     void decodesOrRefusesMutatedRecords() throws IOException {
-        RecordFuzzer.mutateRecord(encodePayment(), new AvroDecoder(_ -> PAYMENT)::decodeBytes);
-        RecordFuzzer.mutateRecord(encodeJson(CONNECT_RECORD), new JsonDecoder()::decodeBytes);
+        RecordFuzzer.mutateRecord(encodePayment(), new AvroDecoder(_ -> PAYMENT, false)::decodeBytes);
+        RecordFuzzer.mutateRecord(encodeJson(CONNECT_RECORD), new JsonDecoder(false)::decodeBytes);
     }
 
     private static byte[] encodePayment() throws IOException {
@@ -115,7 +135,7 @@ final class RecordDecoderTest {
     }
 
     private static JsonNode decodeAvro(Schema schema, byte[] bytes) {
-        return new AvroDecoder(_ -> schema).decodeBytes(bytes);
+        return new AvroDecoder(_ -> schema, false).decodeBytes(bytes);
     }
 
     private static Schema parseSchema(String text) {
