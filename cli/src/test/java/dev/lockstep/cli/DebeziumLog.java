@@ -1,6 +1,5 @@
 package dev.lockstep.cli;
 
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -8,6 +7,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.jspecify.annotations.Nullable;
 
 /** Builds the records of Debezium for the tables {@code a} and {@code b}, so that a test can lose, repeat and delay them. */
 final class DebeziumLog {

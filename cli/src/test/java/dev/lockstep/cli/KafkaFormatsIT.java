@@ -235,7 +235,8 @@ final class KafkaFormatsIT extends KafkaFixture {
         sendRecord(
                 "defaulted",
                 null,
-                template.formatted("\"type\":\"int64\",\"name\":\"io.debezium.time.MicroDuration\"", 3, 2_802_600_000_000L));
+                template.formatted(
+                        "\"type\":\"int64\",\"name\":\"io.debezium.time.MicroDuration\"", 3, 2_802_600_000_000L));
         waitForError("defaulted", "interval.handling.mode=string");
     }
 

@@ -2,7 +2,6 @@ package dev.lockstep.dataflow;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
-import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.change.StatementHeader;
 import dev.lockstep.dataflow.control.ViewFailure;
@@ -17,7 +16,6 @@ import dev.lockstep.dataflow.graph.DeferredInput;
 import dev.lockstep.dataflow.graph.Graph;
 import dev.lockstep.dataflow.graph.PlanManager;
 import dev.lockstep.dataflow.graph.PlanState;
-import dev.lockstep.dataflow.graph.Replacement;
 import dev.lockstep.dataflow.graph.ViewErrors;
 import dev.lockstep.dataflow.index.ShardIndexes;
 import dev.lockstep.dataflow.output.MovingViews;
@@ -495,8 +493,7 @@ public final class Shard implements AutoCloseable {
             case Section.BACKFILL_DONE -> control.getBackfills().receiveReport(section.body());
             case Section.SWITCH_PLAN -> control.getBackfills().receiveActivation(section.body());
             case Section.REPLANNED_VIEW_ERRORS -> control.getActivationCheck().receiveErrors(section.body());
-            case Section.VIEW_DIFFERENCE ->
-                control.getActivationCheck().receiveRows(section.body());
+            case Section.VIEW_DIFFERENCE -> control.getActivationCheck().receiveRows(section.body());
             case Section.OPERATOR_FAILED -> control.getFailures().addFailure(ViewFailure.readFrom(section.body()));
             default -> throw new IllegalArgumentException("a section has the unknown channel=" + section.channel());
         }

@@ -130,7 +130,8 @@ final class ReplicatedEngine implements AutoCloseable {
             outboxes = sent;
         }
         if (supervisor != null) {
-            // A failure that one replica commits in the last stage must reach the shards that have run that stage before it.
+            // A failure that one replica commits in the last stage must reach the shards that have run that stage
+            // before it.
             replicas.stream()
                     .flatMap(List::stream)
                     .forEach(shard -> assertThat(shard.getControl().completeStage(new byte[0][], true))

@@ -49,7 +49,9 @@ class PlanChangeTest {
         }
         List<ChangeEvent> resumedEvents = new CopyOnWriteArrayList<>(List.of(events.getFirst()));
         try (Subscription feed = client.subscribe(
-                SubscriptionRequest.of(table + "_eur").withCursor(events.getFirst().getCursor()), resumedEvents::add)) {
+                SubscriptionRequest.of(table + "_eur")
+                        .withCursor(events.getFirst().getCursor()),
+                resumedEvents::add)) {
             waitForTimestamp(feed, resumedEvents, events.getLast().getTimestamp());
             assertThat(sumChanges(resumedEvents, "eur")).isEqualTo(sumChanges(events, "eur"));
         }
@@ -139,7 +141,8 @@ class PlanChangeTest {
     private void correctRow(Subscription feed, List<ChangeEvent> events) {
         client.execute("UPDATE %s SET term = 1 WHERE id = 3".formatted(table));
         client.query("SELECT * FROM %s_eur".formatted(table));
-        waitForTimestamp(feed, events, TestCluster.getShared().gateways.getFirst().getSeenTimestamp());
+        waitForTimestamp(
+                feed, events, TestCluster.getShared().gateways.getFirst().getSeenTimestamp());
     }
 
     private Map<List<Object>, Long> sumChanges(List<ChangeEvent> events, String currency) {

@@ -185,7 +185,8 @@ class PoolsTest {
         execute("ALTER MATERIALIZED VIEW %2$s_1 SET (pool = 'default')");
         execute("UPDATE %1$s SET balance = 15 WHERE id = 2");
 
-        try (Subscription feed = client.subscribe(request.withCursor(events.getLast().getCursor()), events::add)) {
+        try (Subscription feed =
+                client.subscribe(request.withCursor(events.getLast().getCursor()), events::add)) {
             TestCluster.waitUntil(() -> feed.getCompletion().isDone() || countChanges(events, view + "_0") > 1);
             assertThat(feed.getCompletion()).isNotDone();
         }

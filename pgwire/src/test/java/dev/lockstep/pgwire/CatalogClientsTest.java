@@ -205,6 +205,18 @@ final class CatalogClientsTest {
     }
 
     @Test
+    void dumpOmitsADroppedColumn() throws Exception {
+        server.executeScript("CREATE TABLE deals (code text, id int PRIMARY KEY, book text DEFAULT 'banking')");
+        server.executeScript("INSERT INTO deals VALUES ('x', 1, 'trading')");
+        server.executeScript("ALTER TABLE deals DROP COLUMN code");
+        Map<String, String> postgres = createPostgresDatabase();
+        assertThat(runPsql(postgres, server.runClient("", PostgresServer.getProgram("pg_dump"), "--no-owner")))
+                .isBlank();
+        assertThat(runPsql(postgres, "INSERT INTO deals VALUES (1); INSERT INTO deals VALUES (2); TABLE deals"))
+                .isEqualTo("ERROR:  23505\n1|trading\n2|banking\n");
+    }
+
+    @Test
     void pythonClientsReadWhatTheyReadFromPostgres() throws Exception {
         compareWithPostgres(getInstalledProgram("PYTHON_CLIENTS_BIN", "python"), "src/test/python/database_clients.py");
     }

@@ -34,28 +34,39 @@ final class GroupOffsets {
     /** The offsets that this instance has committed since the last renewal. */
     private final Map<TopicPartition, Long> acknowledgedOffsets = new HashMap<>();
 
-    private @Nullable Map<TopicPartition, OffsetAndMetadata> initialOffsets;
+    private final Map<Long, Map<TopicPartition, OffsetAndMetadata>> initialOffsetsByIncarnation = new HashMap<>();
     private @Nullable Commit pendingCommit;
     private IntervalTimer retryTimer = new IntervalTimer(Duration.ZERO);
 
     GroupOffsets(ConnectorContext context, TopicMetadata metadata) {
         this.context = context;
         this.metadata = metadata;
-        // A copy of the cluster must not vouch for the original's records.
-        groupId = "lockstep_%s_%x"
-                .formatted(
-                        context.getOption(CatalogConnector.INSTANCE_ID),
-                        context.getDefinition().getIncarnationId());
+        groupId = formatGroupId(getIncarnationId());
     }
 
-    /** Returns the partition's offset as of the first call, or -1 if it had none. */
-    long fetchInitialOffset(TopicPartition partition) {
-        if (initialOffsets == null) {
-            initialOffsets = KafkaFutures.awaitResult(
-                    metadata.admin().listConsumerGroupOffsets(groupId).partitionsToOffsetAndMetadata());
-        }
-        OffsetAndMetadata offset = initialOffsets.get(partition);
-        return offset == null ? -1 : offset.offset();
+    /** Each incarnation commits to a group of its own, so that a copy of the cluster does not overwrite the original's offsets. */
+    long getIncarnationId() {
+        return context.getDefinition().getIncarnationId();
+    }
+
+    /**
+     * Returns whether the group of incarnationId had the commit of offset at the first call. Another incarnation may have accepted a gap
+     * since, so a higher offset of its group proves nothing.
+     */
+    boolean hasInitialOffset(long incarnationId, TopicPartition partition, long offset) {
+        OffsetAndMetadata initial = initialOffsetsByIncarnation
+                .computeIfAbsent(
+                        incarnationId,
+                        _ -> KafkaFutures.awaitResult(metadata.admin()
+                                .listConsumerGroupOffsets(formatGroupId(incarnationId))
+                                .partitionsToOffsetAndMetadata()))
+                .get(partition);
+        return initial != null
+                && (incarnationId == getIncarnationId() ? initial.offset() >= offset : initial.offset() == offset);
+    }
+
+    private String formatGroupId(long incarnationId) {
+        return "lockstep_%s_%x".formatted(context.getOption(CatalogConnector.INSTANCE_ID), incarnationId);
     }
 
     boolean isAcknowledged(TopicPartition partition, long offset) {

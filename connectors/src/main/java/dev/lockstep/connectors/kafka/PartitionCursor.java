@@ -40,6 +40,8 @@ final class PartitionCursor {
 
     /** The offset that the brokers have acknowledged for {@link GroupOffsets}. Earlier releases recorded deletions without one. */
     private final String groupOffsetName;
+    /** The incarnation whose group has that offset. */
+    private final String groupIncarnationName;
 
     /** The offset of the last malformed record at which the source has stopped. */
     private final String malformedOffsetName;
@@ -78,6 +80,7 @@ final class PartitionCursor {
         acceptedOffsetName = "accepted offset of " + offsetName;
         deletedOffsetName = "deleted offset of " + offsetName;
         groupOffsetName = "group offset of " + offsetName;
+        groupIncarnationName = "group incarnation of " + offsetName;
         malformedOffsetName = "malformed offset of " + offsetName;
     }
 
@@ -143,7 +146,9 @@ final class PartitionCursor {
             return;
         }
         fetchedFirstOffset = firstOffset;
-        if (groupOffsets.isAcknowledged(partition, getDeletedEndOffset()) && !isGroupOffsetRecorded()) {
+        if (groupOffsets.isAcknowledged(partition, getDeletedEndOffset())
+                && !(isGroupOffsetRecorded() && getGroupIncarnationId() == groupOffsets.getIncarnationId())) {
+            positions.putPosition(groupIncarnationName, groupOffsets.getIncarnationId());
             positions.putPosition(deletedOffsetName, getLastRecordOffset());
             positions.commitTransaction(groupOffsetName, getDeletedEndOffset());
         }
@@ -307,7 +312,11 @@ final class PartitionCursor {
         long expectedOffset = getLastRecordOffset() + 1;
         return isGroupOffsetRecorded()
                 && !groupOffsets.isAcknowledged(partition, expectedOffset)
-                && groupOffsets.fetchInitialOffset(partition) < expectedOffset;
+                && !groupOffsets.hasInitialOffset(getGroupIncarnationId(), partition, expectedOffset);
+    }
+
+    private long getGroupIncarnationId() {
+        return requireNonNullElse(positions.getPosition(groupIncarnationName), groupOffsets.getIncarnationId());
     }
 
     private Optional<Integer> getLastEpoch() {

@@ -1,7 +1,5 @@
 package dev.lockstep.connectors.kafka;
 
-import java.util.Set;
-import java.util.HashSet;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
@@ -9,7 +7,9 @@ import dev.lockstep.connectors.kafka.DebeziumEvent.Change;
 import dev.lockstep.connectors.kafka.DebeziumEvent.Commit;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import org.apache.kafka.common.TopicPartition;
 
 /**
@@ -45,8 +45,9 @@ final class ResumedTransaction {
     }
 
     boolean isComplete(Collection<PartitionQueue> queues) {
-        return replayingQueues.isEmpty() && queues.stream()
-                .allMatch(queue -> queue.hasChangeOrReached(endOffsets) && hasAllOrders(queue.getTopic()));
+        return replayingQueues.isEmpty()
+                && queues.stream()
+                        .allMatch(queue -> queue.hasChangeOrReached(endOffsets) && hasAllOrders(queue.getTopic()));
     }
 
     private boolean hasAllOrders(String topic) {

@@ -89,7 +89,7 @@ final class FakeBroker implements AutoCloseable {
     private final ServerSocket listener = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
     private final AtomicInteger connectionCount = new AtomicInteger();
-    private final Map<Integer, Long> groupOffsets = new ConcurrentHashMap<>();
+    private final Map<String, Map<Integer, Long>> groupOffsets = new ConcurrentHashMap<>();
     private volatile Duration responseDelay = Duration.ZERO;
     private volatile State state = new State(List.of(this), 0, List.of());
     private volatile Duration fetchDelay = Duration.ZERO;
@@ -204,20 +204,25 @@ final class FakeBroker implements AutoCloseable {
 
     private ApiMessage commitOffsets(OffsetCommitRequest request) {
         for (var partition : request.data().topics().getFirst().partitions()) {
-            groupOffsets.put(partition.partitionIndex(), partition.committedOffset());
+            groupOffsets
+                    .computeIfAbsent(request.data().groupId(), _ -> new ConcurrentHashMap<>())
+                    .put(partition.partitionIndex(), partition.committedOffset());
         }
         return OffsetCommitRequest.getErrorResponse(request.data(), Errors.NONE);
     }
 
     private ApiMessage fetchOffsets(OffsetFetchRequest request) {
         var topic = new OffsetFetchResponseData.OffsetFetchResponseTopics().setName(TOPIC);
-        groupOffsets.forEach((index, offset) -> topic.partitions()
-                .add(new OffsetFetchResponseData.OffsetFetchResponsePartitions()
-                        .setPartitionIndex(index)
-                        .setCommittedOffset(offset)));
+        String groupId = request.data().groups().getFirst().groupId();
+        groupOffsets
+                .getOrDefault(groupId, Map.of())
+                .forEach((index, offset) -> topic.partitions()
+                        .add(new OffsetFetchResponseData.OffsetFetchResponsePartitions()
+                                .setPartitionIndex(index)
+                                .setCommittedOffset(offset)));
         return new OffsetFetchResponseData()
                 .setGroups(List.of(new OffsetFetchResponseData.OffsetFetchResponseGroup()
-                        .setGroupId(request.data().groups().getFirst().groupId())
+                        .setGroupId(groupId)
                         .setTopics(List.of(topic))));
     }
 

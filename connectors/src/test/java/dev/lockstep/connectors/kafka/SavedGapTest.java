@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lockstep.connectors.runtime.ConnectorContext;
+import dev.lockstep.connectors.runtime.ConnectorTask;
 import dev.lockstep.connectors.source.SourceState;
 import dev.lockstep.connectors.source.SourceWriter;
+import dev.lockstep.plan.catalog.CatalogConnector;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -76,6 +78,27 @@ final class SavedGapTest extends KafkaFixture {
         leader.setState(new FakeBroker.State(List.of(leader, follower), 0, listRecords(3), 2));
         execute("ALTER SOURCE $t RESET (security_protocol, sslrootcert)");
         waitForRowCount(3);
+    }
+
+    @Test
+    void continuesInAnotherIncarnationAfterARecordedDeletion() {
+        leader.setState(new FakeBroker.State(List.of(leader, follower), 0, listRecords(2), 2));
+        waitForPosition("deleted offset of 0");
+        CatalogConnector resumed =
+                CLUSTER.getCatalog().findConnector(name).withOption(CatalogConnector.INCARNATION_ID, "7");
+        stopSource();
+        leader.setState(new FakeBroker.State(List.of(leader, follower), 0, listRecords(3), 2));
+        ConnectorContext context = new ConnectorContext(
+                CLUSTER.getAccess(),
+                resumed,
+                new ConnectorContext.Status(ConnectorContext.State.STARTING, null, null, 0));
+
+        ConnectorTask task = ConnectorTask.start(context, new KafkaSource(context), () -> {});
+        try {
+            waitForRowCount(3);
+        } finally {
+            task.stop();
+        }
     }
 
     @Test

@@ -77,7 +77,10 @@ public final class ActivationCheck {
         Replacement replacement = plans.findReplacement();
         if (replacement != null && phase == Phase.SEND_DIFFERENCES) {
             replacement.receiveRows(body);
-        } else if (differences.get(body.readVarintAsInt()) instanceof ViewDifference difference) {
+            return;
+        }
+        ViewDifference difference = differences.get(body.readVarintAsInt());
+        if (difference != null) {
             difference.receiveRows(body, new ColumnCodec());
         }
     }

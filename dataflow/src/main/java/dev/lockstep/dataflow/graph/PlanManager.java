@@ -153,7 +153,8 @@ public final class PlanManager {
     @Nullable
     ViewDifference createDifference(int viewId) {
         Pending next = requireNonNull(pending);
-        return Replacement.createDifference(viewId, next.change(), active, next.backfill().getGraph(), shard);
+        return Replacement.createDifference(
+                viewId, next.change(), active, next.backfill().getGraph(), shard);
     }
 
     public @Nullable Replacement findReplacement() {

@@ -75,7 +75,8 @@ public final class ViewDifference {
 
     /** Returns the number of stored rows that a complete scan reads. */
     public long countStoredRows() {
-        return (long) createSource(oldSide).table().getRowCount() + createSource(newSide).table().getRowCount();
+        return (long) createSource(oldSide).table().getRowCount()
+                + createSource(newSide).table().getRowCount();
     }
 
     public boolean isScanned() {

@@ -40,6 +40,9 @@ final class ProducerTable {
     /** The same limit for one user, which is the part of an id up to its first slash. */
     static final int MAX_USER_ID_COUNT = MAX_ID_COUNT / 2;
 
+    /** A user with fewer ids can open an epoch for a new one even in a full cluster, so that no users can exclude the others. */
+    static final int RESERVED_USER_ID_COUNT = 1_000;
+
     /** Only requests that overtake each other split an epoch's unmatched range. */
     static final int MAX_UNMATCHED_RANGE_COUNT = 8;
 
@@ -90,7 +93,7 @@ final class ProducerTable {
     EntryOutcome findRefusal(String name, InputEntry entry, long catalogVersion) {
         ProducerState producer = producersByName.get(name);
         // Entries without a stream were logged by release 0.1.0, which had no limit.
-        LockstepException refusal = producer == null && entry.streamId() != 0 ? findCreationError(name) : null;
+        LockstepException refusal = producer == null && entry.streamId() != 0 ? findCreationError(name, 0) : null;
         if (refusal == null
                 && (fencedStreamIds.contains(entry.streamId())
                         || (producer != null && producer.isFenced(entry.streamId())))) {
@@ -132,7 +135,7 @@ final class ProducerTable {
         long firstSequence = command.firstSequence() == null ? lastSequence + 1 : command.firstSequence();
         if (command.expectedEpochId() != (producer == null ? ProducerEpoch.NO_ID : producer.getEpochId())
                 || firstSequence > lastSequence + 1
-                || (producer == null && findCreationError(name) != null)) {
+                || (producer == null && findCreationError(name, RESERVED_USER_ID_COUNT) != null)) {
             return false;
         }
         getOrCreateProducer(name).setEpoch(ProducerEpoch.create(command.epochId(), firstSequence, lastSequence));
@@ -176,7 +179,8 @@ final class ProducerTable {
 
     /** Throws if the producer does not exist and cannot be created. */
     void checkCreatable(String name) {
-        LockstepException refusal = producersByName.containsKey(name) ? null : findCreationError(name);
+        LockstepException refusal =
+                producersByName.containsKey(name) ? null : findCreationError(name, RESERVED_USER_ID_COUNT);
         if (refusal != null) {
             throw refusal;
         }
@@ -333,10 +337,12 @@ final class ProducerTable {
         idCountsByUser.add(getUser(prefix));
     }
 
-    private @Nullable LockstepException findCreationError(String name) {
+    private @Nullable LockstepException findCreationError(String name, int reservedIdCount) {
         LockstepException retirement = findRetirement(name);
         int userIdCount = idCountsByUser.count(getUser(name));
-        if (retirement != null || (userIdCount < MAX_USER_ID_COUNT && idCountsByUser.size() < MAX_ID_COUNT)) {
+        if (retirement != null
+                || userIdCount < reservedIdCount
+                || (userIdCount < MAX_USER_ID_COUNT && idCountsByUser.size() < MAX_ID_COUNT)) {
             return retirement;
         }
         return LockstepException.format(

@@ -316,4 +316,20 @@ class ProducerTableTest {
         assertThat(submitEntry("user/job-2", 2, 7, false)).isEqualTo("Mismatch");
         assertThat(submitEntry("other/job-1", 2, 7, false)).isEqualTo("Accepted");
     }
+
+    @Test
+    void reservesIdsForEachUserOfAFullCluster() {
+        for (int index = 0; index < ProducerTable.MAX_ID_COUNT; index++) {
+            assertThat(openFirstEpoch("user" + index % 2 + "/job-" + index)).isTrue();
+        }
+        for (int index = 0; index < ProducerTable.RESERVED_USER_ID_COUNT; index++) {
+            assertThat(openFirstEpoch("other/job-" + index)).isTrue();
+        }
+        assertThat(submitEntry("other/job-0", 1, 7, false)).isNotEqualTo("limit_exceeded");
+        assertThat(openFirstEpoch("other/new")).isFalse();
+    }
+
+    private boolean openFirstEpoch(String producerName) {
+        return table.openEpoch(new Command.OpenProducerEpoch(producerName, 7, ProducerEpoch.NO_ID, 1L));
+    }
 }

@@ -1,9 +1,9 @@
 package dev.lockstep.server.local;
 
-import com.google.common.collect.Maps;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Maps;
 import com.sun.net.httpserver.HttpServer;
 import dev.lockstep.sequencer.NodeRole;
 import java.io.IOException;

@@ -113,6 +113,10 @@ final class SystemTables {
                     attribute -> getPrimaryKey(attribute.relation()).indexOf(attribute.index()) + 1),
             new Field<>("relation_kind", DataType.TEXT, attribute -> getKind(attribute.relation())));
 
+    private static final List<Field<Attribute>> DROPPED_COLUMN_FIELDS = List.of(
+            new Field<>("relation_oid", DataType.INTEGER, attribute -> getOid(attribute.relation())),
+            new Field<>("ordinal", DataType.INTEGER, attribute -> attribute.index() + 1));
+
     private static final List<Field<CatalogIndex>> INDEX_FIELDS = List.of(
             new Field<>("oid", DataType.INTEGER, index -> FIRST_OID + index.id()),
             new Field<>("table_oid", DataType.INTEGER, index -> FIRST_OID + index.relationId()),
@@ -217,14 +221,8 @@ final class SystemTables {
     private static @Nullable BoundQuery buildTable(String name, Catalog catalog) {
         return switch (name) {
             case "lockstep.relations" -> createTable(listRelationFields(catalog), catalog.getRelations().stream());
-            case "lockstep.columns" ->
-                createTable(
-                        COLUMN_FIELDS,
-                        catalog.getRelations().stream()
-                                .flatMap(relation -> IntStream.range(
-                                                0, relation.columns().size())
-                                        .mapToObj(index -> new Attribute(relation, index)))
-                                .filter(attribute -> !attribute.getColumn().isDropped()));
+            case "lockstep.columns" -> createTable(COLUMN_FIELDS, listAttributes(catalog, false));
+            case "lockstep.dropped_columns" -> createTable(DROPPED_COLUMN_FIELDS, listAttributes(catalog, true));
             case "lockstep.view_definitions" -> createTable(listDefinitionFields(catalog), catalog.getViews().stream());
             case "lockstep.dependencies" ->
                 createTable(
@@ -242,6 +240,13 @@ final class SystemTables {
             case "lockstep.types" -> createTable(TYPE_FIELDS, Arrays.stream(PostgresType.values()));
             default -> null;
         };
+    }
+
+    private static Stream<Attribute> listAttributes(Catalog catalog, boolean isDropped) {
+        return catalog.getRelations().stream()
+                .flatMap(relation ->
+                        IntStream.range(0, relation.columns().size()).mapToObj(index -> new Attribute(relation, index)))
+                .filter(attribute -> attribute.getColumn().isDropped() == isDropped);
     }
 
     /** Lists the grants under PostgreSQL's names. Those on ALL TABLES have the object id 0. */

@@ -109,17 +109,18 @@ SELECT 950::oid AS oid, 'C' AS collname, 11::oid AS collnamespace, 10::oid AS co
     3456::oid AS tableoid;
 
 CREATE VIEW pg_catalog.pg_attribute AS
-SELECT attrelid::oid, c.name AS attname, type_oid::oid AS atttypid, t.size_bytes::int2 AS attlen, attnum::int2,
+SELECT attrelid::oid, c.name AS attname, type_oid::oid AS atttypid, coalesce(t.size_bytes, -1)::int2 AS attlen, attnum::int2,
     0 AS attndims, type_modifier AS atttypmod, attnotnull, atthasdef, '' AS attidentity, '' AS attgenerated,
-    false AS attisdropped, true AS attislocal, 0::oid AS attcollation, 'p' AS attstorage, '' AS attcompression,
+    type_oid = 0 AS attisdropped, true AS attislocal, 0::oid AS attcollation, 'p' AS attstorage, '' AS attcompression,
     -1 AS attstattarget, NULL::text[] AS attacl, NULL::text[] AS attoptions, NULL::text[] AS attfdwoptions,
     'i' AS attalign, false AS atthasmissing, NULL::text[] AS attmissingval, 0 AS attinhcount
 FROM (
     SELECT relation_oid AS attrelid, name, type_oid, type_modifier, ordinal AS attnum, NOT nullable AND relation_kind = 'r' AS attnotnull,
         default_value IS NOT NULL AS atthasdef
     FROM lockstep.columns
+    UNION ALL SELECT relation_oid, '........pg.dropped.' || ordinal || '........', 0, -1, ordinal, false, false FROM lockstep.dropped_columns
     UNION ALL SELECT index_oid, name, type_oid, type_modifier, key_ordinal, false, false FROM lockstep.index_columns) AS c
-JOIN lockstep.types t ON t.oid = type_oid;
+LEFT JOIN lockstep.types t ON t.oid = type_oid;
 
 CREATE VIEW pg_catalog.pg_attrdef AS
 SELECT relation_oid::oid AS adrelid, ordinal::int2 AS adnum, default_value AS adbin,

@@ -1,9 +1,5 @@
 package dev.lockstep.connectors.kafka.format;
 
-import java.io.ByteArrayOutputStream;
-import org.apache.avro.generic.GenericData;
-import org.apache.avro.generic.GenericDatumWriter;
-import org.apache.avro.io.EncoderFactory;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
@@ -14,6 +10,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Utf8;
 import com.google.common.collect.MapMaker;
 import com.google.common.primitives.Ints;
+import java.io.ByteArrayOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -24,8 +21,11 @@ import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 import org.apache.avro.AvroRuntimeException;
 import org.apache.avro.Schema;
+import org.apache.avro.generic.GenericData;
+import org.apache.avro.generic.GenericDatumWriter;
 import org.apache.avro.io.BinaryDecoder;
 import org.apache.avro.io.DecoderFactory;
+import org.apache.avro.io.EncoderFactory;
 
 /**
  * Decodes the wire format of schema registries: a zero byte, the writer's schema id in 4 bytes, and one Avro datum. It walks the schema
@@ -129,7 +129,8 @@ public final class AvroDecoder implements RecordDecoder {
         for (Schema.Field field : schema.getFields()) {
             JsonNode value = readValue(field.schema(), depth);
             fields.set(
-                    field.name(), value.equals(substitutes.get(field.pos())) ? AmbiguousValue.markDefault(value) : value);
+                    field.name(),
+                    value.equals(substitutes.get(field.pos())) ? AmbiguousValue.markDefault(value) : value);
         }
         return fields;
     }

@@ -1,10 +1,10 @@
 package dev.lockstep.connectors.kafka.format;
 
-import com.fasterxml.jackson.core.JsonParser;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -87,7 +87,8 @@ public final class JsonDecoder implements RecordDecoder {
             return conversion;
         }
         JsonNode defaultValue = schema.get("default");
-        return value -> value.equals(defaultValue) ? AmbiguousValue.markDefault(value) : convertValue(conversion, value);
+        return value ->
+                value.equals(defaultValue) ? AmbiguousValue.markDefault(value) : convertValue(conversion, value);
     }
 
     private @Nullable UnaryOperator<JsonNode> compileType(JsonNode schema) {

@@ -131,10 +131,17 @@ final class CursorTable {
 
     /** Locks the sink's rows, and inserts the missing ones. */
     private List<SinkClaim> upsertClaims() throws SQLException {
+        executeUpdate(connection, "SET LOCAL lock_timeout = " + LOCK_TIMEOUT.toMillis());
+        // Concurrent creations violate a unique index of the catalog, despite IF NOT EXISTS.
+        queryRows(
+                connection,
+                "SELECT pg_advisory_xact_lock(hashtext(?)) WHERE to_regclass(?) IS NULL",
+                _ -> true,
+                name,
+                name);
         executeUpdate(connection, """
-                SET LOCAL lock_timeout = %d;
                 CREATE TABLE IF NOT EXISTS %s (table_name text PRIMARY KEY, sink_name text NOT NULL,
-                    instance_id text NOT NULL, cursor_timestamp bigint NOT NULL)""".formatted(LOCK_TIMEOUT.toMillis(), name));
+                    instance_id text NOT NULL, cursor_timestamp bigint NOT NULL)""".formatted(name));
         return queryRows(
                 connection,
                 """

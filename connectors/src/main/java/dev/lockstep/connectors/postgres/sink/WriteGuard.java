@@ -34,16 +34,26 @@ final class WriteGuard {
     WriteGuard(PostgresDatabase database, Connection connection) throws SQLException {
         this.connection = connection;
         functionName = database.qualifyName("lockstep_refuse_write") + "()";
-        boolean hasFunction = queryRows(connection, """
-                SELECT EXISTS (SELECT FROM pg_proc WHERE oid = to_regprocedure(?) AND prosrc = ?),
-                    set_config('lockstep.is_sink', 'on', false)""", row -> row.getBoolean(1), functionName, FUNCTION_BODY)
-                .getFirst();
-        if (!hasFunction) {
+        executeUpdate(connection, "SET lockstep.is_sink = on");
+        if (hasFunction()) {
+            return;
+        }
+        // A concurrent creation by another sink would fail, and a second one would change that sink's signature.
+        queryRows(connection, "SELECT pg_advisory_xact_lock(hashtext(?))", _ -> true, functionName);
+        if (!hasFunction()) {
             executeUpdate(
                     connection,
                     "CREATE OR REPLACE FUNCTION %s RETURNS trigger LANGUAGE plpgsql AS %s"
                             .formatted(functionName, SqlText.quoteLiteral(FUNCTION_BODY)));
         }
+    }
+
+    /** Reads the catalog itself, because the session's cache is not invalidated by a wait for an advisory lock. */
+    private boolean hasFunction() throws SQLException {
+        return !queryRows(connection, """
+                SELECT FROM pg_proc JOIN pg_namespace n ON n.oid = pronamespace
+                WHERE proname = 'lockstep_refuse_write' AND nspname = (parse_ident(?, false))[1]::name AND pronargs = 0 AND prosrc = ?""", _ -> true, functionName, FUNCTION_BODY)
+                .isEmpty();
     }
 
     /** Creates and enables the table's triggers. That waits for its open writers, and blocks no reader. */

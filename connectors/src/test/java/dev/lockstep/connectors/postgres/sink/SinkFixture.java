@@ -27,7 +27,7 @@ abstract class SinkFixture {
     /** Lets a session write the tables like a sink. */
     static final String BYPASS_GUARD = "SET lockstep.is_sink = on;";
 
-    private String databaseName;
+    String databaseName;
     Connection target;
 
     @BeforeEach

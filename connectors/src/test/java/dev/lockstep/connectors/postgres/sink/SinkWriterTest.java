@@ -73,6 +73,31 @@ final class SinkWriterTest extends SinkFixture {
         assertThat(queryTarget("SELECT xmin FROM $v WHERE value = 1")).isEqualTo(versions);
     }
 
+    /** The event trigger delays the commit of each shared object, so that both sinks find it missing. */
+    @Test
+    void startsTwoSinksTogetherInANewSchema() throws SQLException {
+        executeInTarget("""
+                CREATE FUNCTION delay_creation() RETURNS event_trigger LANGUAGE plpgsql AS $body$ BEGIN
+                    PERFORM pg_sleep(0.5) FROM pg_event_trigger_ddl_commands() WHERE object_identity LIKE '%lockstep\\_%s' OR object_type = 'function';
+                END $body$;
+                CREATE EVENT TRIGGER delay_creation ON ddl_command_end EXECUTE FUNCTION delay_creation()""");
+        String sinkTemplate =
+                "CREATE MATERIALIZED VIEW %1$s AS SELECT 1 AS value; CREATE SINK %1$s FROM %1$s INTO postgres WITH (host = '127.0.0.1', port = %2$d, database = %3$s, user = postgres);";
+        CLUSTER.execute(expandName(sinkTemplate.formatted("$v", SERVER.getPort(), databaseName)
+                + sinkTemplate.formatted("$v_other", SERVER.getPort(), databaseName)));
+        try {
+            waitUntil(() -> assertThat(queryTarget("SELECT a.value + b.value FROM $v a, $v_other b"))
+                    .containsExactly("2"));
+            assertThat(
+                            CLUSTER.queryRows(
+                                    expandName(
+                                            "SELECT name FROM lockstep.connectors WHERE name LIKE '$v%' AND last_error LIKE '%duplicate key%'")))
+                    .isEmpty();
+        } finally {
+            CLUSTER.execute(expandName("DROP SINK $v_other"));
+        }
+    }
+
     @Test
     void opensNoTransactionWhileAViewIsInError() throws SQLException {
         createLargeView();
