@@ -17,3 +17,45 @@ Afterwards, `count(*)` and `sum(amount)` over all postings had not answered afte
 
 **The second question.** Where does an aged worker spend its steps, and why was even the young cluster slower than that of [three zones](three-zones.md)? One machine cannot hold this age at scale 1.
 The reference cluster is profiled young, and again after 48 minutes of generated history.
+
+## What age does not explain
+
+| Guess | Test | Result |
+|---|---|---|
+| The operators slow down with their rows, steps or checkpoints | One shard with a 21st of the load, in one process on busy cores: 58 minutes of logical time, 87,000 steps, 580 checkpoints | The median step stayed at 3 to 6 ms, and memory grew from 903 to 923 MB after minute 10. Lookups read 220 blocks a second at minute 10, and at most 383. |
+| The same on the cluster | `--history 48m`, 890M transactions | The median compute time was as young. The p99 of each 30 s was 138 to 332 ms, against 163 to 349 when young. |
+| A heap leak stalls ZGC, since the cores rose too | Histograms | The heap after a collection stayed near 2 GB of 8. |
+| One slow machine holds back the rest | 40 busy loops on a writer for 90 s | The lag peaked at 370 ms. |
+| The gateways' window takes a stall for overload | A model; the gauge | It does in the model, but the window was 2 to 24 MB in these runs, and did not bind. [Fixed anyway](fair-admission.md#short-stalls). |
+
+One coincidence remains. Seven merges of 49 checkpoints each complete the third tier, so the whole join state of the postings is merged between minutes 41 and 52, and a lookup then reads up to 40 runs
+instead of 10 to 25. The cache's slower growth from minute 45 shows that merge in the day's run. These machines evict idle pages although memory is free: a worker had 0.8 GB of page cache and 18 GB free.
+So old runs are read from the disk, which the merge did in pieces of 5 KB, partly on the shards' threads. In 90 s an aged writer's shards waited for 587 reads of over 1 ms.
+
+## Why the p99 was high at any age
+
+In the samples of both runs, the slow half-minutes were those in which one replica, on a host that needed 1.7 times the CPU time, was behind.
+
+| Aged run; means of 30 s | That replica keeps up | It is behind |
+|---|---|---|
+| Its input queue, ms | 1 to 4 | 290 to 930 |
+| Steps a second | 40 to 49 | 26 to 41 |
+| The others' compute and exchange, ms | 15 to 20 | 18 to 26 |
+
+The interval followed the compute time alone, 7 ms, so it stayed at 20 ms although a step with its exchanges took 17. Steps ran almost back to back, and a slower replica had nothing to catch up with.
+While it is behind, nothing masks its peer's pauses, and those came with every checkpoint.
+
+| Cause | Size in the aged profile | Change |
+|---|---|---|
+| No idle time between steps | Busy for 78% of the time | The interval follows the step with its exchanges, which gives 30 ms here. |
+| The writer checked each of 250 views for each chunk of the feed history | 70 ms on the event loop for each checkpoint | It stops once all sections are needed, and checks only views with a longer retention or a hold for older chunks. |
+| Both replicas decoded the manifest and sorted its parts, at the same time | 45 to 60 ms on the event loop, linear in age; the writer's encoding added 27 | A thread of its own. The work is still linear: a shard's manifest grows from 58 to 119 KB over the day. |
+| An upload sent three copies at 176 MB/s each | More than the links carry, for about 0.4 s | A quarter of the rate for the first 3 s |
+| Merges read 5 KB at a time | 7,000 to 31,000 reads a minute on each shard | They read 128 KB, on other threads: 205 reads instead of 7,414 in minute 5, and 414 instead of 18,136 in minute 8. |
+
+The sizes are from samples every 20 ms over 16 checkpoints. Only the last change was measured by itself.
+
+## Disk bytes for each input byte
+
+The goal of 8 is out of this design's reach. The input is 14 MB/s. From the one-shard run, checkpoints write about 30 MB/s: 11 for runs and their merges, 14 for keyed state and 5 for the postings themselves.
+Three copies of the input and the checkpoints, and the two replicas' caches, already make 13.5, before the feed history. Two copies and one cache would make 9.4.

@@ -41,3 +41,9 @@ Other jobs took a varying part of those cores, so the rates say little.
 
 Wrong guess: that two probe rounds suffice, as they do in the model. After a step of a second the sequencers issue timestamps ahead of the workers. The probes probably measured that queue as a fixed cost, and
 the larger window then kept it. Shorter steps may cost throughput, but these runs vary too much to show how much.
+
+## Short stalls
+
+The window began at 512 KB, a tenth of a second of one gateway's input at the peak, and grew only while it was full. A stall of 200 ms therefore filled it, and three rounds later the probes cut it to an eighth
+while a backlog waited. It now holds a second of input while rounds are short. The opposite case had a gap too: a client that waits for its acknowledgments fills the window only for a part of each round, so no
+round counted, and its steps stayed long. Each second of such rounds now halves the window. Both cases are tested in the model only.
