@@ -59,3 +59,6 @@ Combinations ran while the machine was overloaded, and ranged from 77 to 261. Th
 2. Compile the kernels during the restore; the first step does that now.
 3. Preload the cached tables during the election. That needs the manifest on the worker's disk, and would gain about 2 s.
 4. Overlap the exchanges of consecutive steps in a replay of all groups. Merging timestamps, as pools do, would lose the feed history after the checkpoint.
+
+In a later trace on overloaded cores (two groups of one shard, scale 0.05, 15,000 transactions/s, fresh after 41 s), the 10 s of log since the checkpoint took 18 s to replay as 480 steps, while the 27 s that were
+buffered meanwhile took 10 s as 140 steps. So the number of steps since the checkpoint matters more than their input, and items 1 and 4 come first.
