@@ -224,6 +224,29 @@ final class DeltaTableTest {
     }
 
     @Test
+    void readsTheInputsOfAMergeInFewLargePieces() {
+        minOffloadBytes = 16_000;
+        Random random = new Random(1);
+        try (Replica replica = new Replica()) {
+            CheckpointManifest manifest = null;
+            for (int round = 0; round < 8; round++) {
+                Map<Key, Long> delta = new HashMap<>();
+                while (delta.size() < 50_000) {
+                    delta.put(new Key(random.nextInt(GROUP_COUNT), 10 * random.nextLong(1L << 40) + 1), 1L);
+                }
+                replica.applyStep(delta);
+                manifest = writeCheckpoint(replica, new ShardRange(0, 1), manifest);
+                replica.store.confirmCheckpoint(manifest);
+            }
+            RunSet.Merge merge = manifest.tables().getFirst().runs().merges().getFirst();
+
+            assertThat(merge.output().getRowCount()).isGreaterThan(90_000);
+            assertThat(parts.getReadCount())
+                    .isLessThanOrEqualTo(3 * merge.inputs().size());
+        }
+    }
+
+    @Test
     void releasesAllPartsOnceAllRowsAreRetracted() {
         Map<Key, Long> expected = new HashMap<>();
         try (Replica replica = new Replica()) {
