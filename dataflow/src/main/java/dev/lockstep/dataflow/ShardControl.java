@@ -225,7 +225,7 @@ public final class ShardControl {
             supervisor.getCommittedFailures().forEach(failures::addFailure);
         }
         checkSemantics();
-        failures.logFailures(control.failures());
+        failures.logFailures(control.failures(), semantics);
         semantics = Objects.requireNonNullElse(control.semantics(), semantics);
         if (input.catalog() != null) {
             plans.beginChange(input.catalog());

@@ -1,5 +1,10 @@
 package dev.lockstep.dataflow;
 
+import dev.lockstep.dataflow.control.ViewFailure;
+import dev.lockstep.dataflow.control.FailureCause;
+import dev.lockstep.dataflow.control.FailureProposal;
+import dev.lockstep.plan.logical.LogicalPlan;
+import dev.lockstep.plan.catalog.CatalogView;
 import static dev.lockstep.dataflow.PlanFixtures.call;
 import static dev.lockstep.dataflow.PlanFixtures.createSink;
 import static dev.lockstep.dataflow.PlanFixtures.literal;
@@ -159,6 +164,44 @@ final class ShardTest {
                 assertThat(failedViewIds).containsExactly(SUM_VIEW, newViewId);
             }
         }
+    }
+
+    /** A standby's own failure is in no control record, and the primary then refreshes the view and fails it in the backfill. */
+    @Test
+    void endsARebuildAtItsLoggedFailureDespiteAnEarlierUnloggedOne() {
+        TestSupervisor supervisor = new TestSupervisor();
+        PhysicalPlan plan = createPlan(ShardTest::addSum);
+        catalog = catalog.buildNextVersion()
+                .putRelation(new CatalogView(
+                        SUM_VIEW,
+                        "sums",
+                        List.of(),
+                        true,
+                        new LogicalPlan.ConstantRows(List.of(), List.of()),
+                        List.of(),
+                        "",
+                        List.of(),
+                        CatalogView.DEFAULT_HISTORY_RETENTION))
+                .build();
+        try (ReplicatedEngine engine = new ReplicatedEngine(ShardConfiguration.of(0, 2), random, supervisor)) {
+            step(engine, plan);
+            var _ = supervisor.proposeFailure(new FailureProposal(createSumFailure(), true, 0));
+            engine.setNextControl(ControlRecord.NONE);
+            step(engine, null);
+            catalog = catalog.buildNextVersion().resetCreationVersion(SUM_VIEW).build();
+            engine.setNextControl(ControlRecord.NONE);
+            step(engine, plan);
+            assertThat(engine.getShards()).allMatch(Shard::isBackfilling);
+
+            engine.setNextControl(new ControlRecord(List.of(createSumFailure().withId(2)), null, null));
+
+            assertThat(step(engine, null)).allMatch(output -> output.activeCatalogVersion() == catalog.getVersion());
+        }
+    }
+
+    private ViewFailure createSumFailure() {
+        FailureCause cause = new FailureCause(0, timestamp, catalog.getVersion(), "it exceeded a limit", false);
+        return new ViewFailure(cause, List.of(SUM_VIEW), Set.of());
     }
 
     /** A pair takes about 4 microseconds on the supervisor's clock. */

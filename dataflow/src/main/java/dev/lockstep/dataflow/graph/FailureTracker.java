@@ -1,5 +1,6 @@
 package dev.lockstep.dataflow.graph;
 
+import dev.lockstep.dataflow.control.SemanticsVersion;
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Bytes;
 import dev.lockstep.dataflow.control.FailureCause;
@@ -85,11 +86,33 @@ public final class FailureTracker {
     }
 
     /** Applies the failures of a control record, at the start of its timestamp. */
-    public void logFailures(List<ViewFailure> failures) {
-        failures.forEach(failure -> addFailure(failure.isDeferred() ? resolveDeferredFailure(failure) : failure));
+    public void logFailures(List<ViewFailure> loggedFailures, SemanticsVersion semantics) {
+        List<ViewFailure> failures = loggedFailures.stream()
+                .map(failure -> failure.isDeferred() ? resolveDeferredFailure(failure) : failure)
+                .toList();
+        failures.forEach(this::addFailure);
         failures.forEach(
                 failure -> loggedId = Math.max(loggedId, failure.cause().id()));
+        if (semantics.hasRevision(4)) {
+            failures.forEach(this::replaceCausesBeforeRebuild);
+        }
         logCauses(cause -> cause.id() != 0 && cause.id() <= loggedId);
+    }
+
+    /**
+     * Makes {@code failure} the cause of each view whose rebuild it ends. An earlier cause, such as a standby's own that no record has logged,
+     * would restart that rebuild.
+     */
+    private void replaceCausesBeforeRebuild(ViewFailure failure) {
+        for (int viewId : failure.viewIds()) {
+            long creationVersion = plans.getLatestCatalog().getCreationVersion(viewId);
+            FailureCause known = unloggedViews.get(viewId);
+            if (known != null
+                    && known.catalogVersion() < creationVersion
+                    && creationVersion <= failure.cause().catalogVersion()) {
+                unloggedViews.put(viewId, failure.cause());
+            }
+        }
     }
 
     /** Adds the unlogged failures to the payloads for all other shards. */
