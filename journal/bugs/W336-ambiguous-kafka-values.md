@@ -10,6 +10,6 @@
 
 An interval in microseconds is always refused: even 23 hours may have been `1 day -1 hour`. The sign of zero was lost in `BigDecimal`; parsing such numbers as doubles would have lost the scale of `-0.00` instead.
 
-**Remaining.** JSON without schemas has no trace of the defaults.
+JSON without schemas has no trace of the defaults, so each such Debezium row needs the confirmation. A plain row without a schema is taken as it is, since nothing shows that Connect wrote it.
 
 **Tests.** `RecordDecoderTest`, and `KafkaFormatsIT`, whose real Debezium now has an interval with months and a negative zero.

@@ -352,6 +352,8 @@ final class KafkaFormatsIT extends KafkaFixture {
                 "{'op':'u','after':{'id':1,'amount':'6.00','note':'__debezium_unavailable_value'}}")) {
             sendRecord("single", null, event.replace('\'', '"'));
         }
+        waitForError("single", "replace.null.with.default=false");
+        lockstep.execute("ALTER SOURCE single SET (nulls_preserved = true)");
         lockstep.waitForRows("TABLE single", List.of("1|6.00|long"));
 
         sendRecord("single", "{\"amount\":1}", "{\"op\":\"d\",\"before\":{\"id\":1,\"amount\":1}}");

@@ -10,7 +10,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 final class DebeziumEventTest {
-    private final JsonDecoder decoder = new JsonDecoder(false);
+    private final JsonDecoder decoder = new JsonDecoder(true);
 
     @Test
     void parsesOrRefusesMutatedCommits() {

@@ -1,9 +1,9 @@
 package dev.lockstep.dataflow.graph;
 
-import dev.lockstep.dataflow.control.SemanticsVersion;
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Bytes;
 import dev.lockstep.dataflow.control.FailureCause;
+import dev.lockstep.dataflow.control.SemanticsVersion;
 import dev.lockstep.dataflow.control.ViewFailure;
 import dev.lockstep.dataflow.exchange.Outbox;
 import dev.lockstep.dataflow.exchange.Routes;

@@ -31,7 +31,7 @@ public final class JsonDecoder implements RecordDecoder {
 
     private final boolean areNullsPreserved;
 
-    /** Unless areNullsPreserved, the default of an optional field is an {@link AmbiguousValue}. */
+    /** Unless areNullsPreserved, the default of an optional field is an {@link AmbiguousValue}, and a Debezium row needs a schema, which names those defaults. */
     public JsonDecoder(boolean areNullsPreserved) {
         this.areNullsPreserved = areNullsPreserved;
     }
@@ -48,6 +48,11 @@ public final class JsonDecoder implements RecordDecoder {
         JsonNode root = parseJson(bytes, 0, bytes.length);
         JsonNode schema = root.path("schema");
         if (root.size() != 2 || !root.has("payload") || !schema.path("type").isTextual()) {
+            if (!areNullsPreserved && root.has("op") && root.path("after").isObject()) {
+                throw RecordDecoder.createError(
+                        "a Debezium event without a schema may have a column's default instead of NULL. Set replace.null.with.default=false"
+                                + " on Kafka Connect's JSON converter. If all records were written that way, run ALTER SOURCE ... SET (nulls_preserved = true)");
+            }
             return root;
         }
         schemaConversion = compileSchema(schema);
