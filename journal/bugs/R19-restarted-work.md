@@ -14,3 +14,5 @@ Tests: `LongBackfillTest`, `TimelineTest`.
 A wait before the writes are prepared was rejected too: their row counts and the ids of their new tables would often be outdated by then, so transactions that commit today would get `40001`
 (`LongBackfillTest.commitsANewViewWithWritesOnlyAfterTheBackfill` is an expected failure).
 Concurrent `CREATE`s also plan again after each conflict, so their total work is quadratic in their number (`ConcurrentCreateTest` is an expected failure).
+
+Unrelated DDL has since stopped restarting a backfill, and overtakes it; see [overlapping backfills](../overlapping-backfills.md). The expected failures are about views that share operators.

@@ -92,6 +92,8 @@ public enum ErrorCode {
     SERIALIZATION_FAILURE(420, "40001", Category.RETRYABLE),
     /** Marks, in the workers' output, the timestamp at which a view changes its pool. The gateway handles it. */
     VIEW_MOVED(450, "57P03", Category.RETRYABLE),
+    /** Marks, likewise, a view of the active catalog that is still being backfilled. */
+    VIEW_POSTPONED(451, "57P03", Category.RETRYABLE),
 
     // Faults.
     DATA_CORRUPTED(500, "XX001", Category.INTERNAL),

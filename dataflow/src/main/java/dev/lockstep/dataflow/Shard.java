@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
 import dev.lockstep.change.StatementHeader;
+import dev.lockstep.core.ErrorCode;
 import dev.lockstep.dataflow.control.ViewFailure;
 import dev.lockstep.dataflow.exchange.Outbox;
 import dev.lockstep.dataflow.exchange.Outboxes;
@@ -38,6 +39,7 @@ import dev.lockstep.dataflow.runtime.StreamOperator;
 import dev.lockstep.dataflow.table.BaseTable;
 import dev.lockstep.dataflow.table.BaseTables;
 import dev.lockstep.dataflow.table.MissedUpdates;
+import dev.lockstep.dataflow.table.PrescanRequest;
 import dev.lockstep.dataflow.table.TimeRange;
 import dev.lockstep.dataflow.write.WriteVote;
 import dev.lockstep.plan.catalog.Catalog;
@@ -48,6 +50,7 @@ import dev.lockstep.state.checkpoint.CheckpointWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -295,9 +298,18 @@ public final class Shard implements AutoCloseable {
         return createOutput(
                 deltas,
                 configuration.shardIndex() == COORDINATOR_INDEX
-                        ? MovingViews.addMarkers(viewErrors, previousCatalog, getLatestCatalog())
+                        ? MovingViews.addMarkers(markPostponedViews(viewErrors), previousCatalog, getLatestCatalog())
                         : viewErrors,
                 checksums.addStep(getActiveCatalog(), configuration.pool(), deltas, viewErrors));
+    }
+
+    private List<ViewError> markPostponedViews(List<ViewError> viewErrors) {
+        if (plans.getPostponedViewIds().isEmpty()) {
+            return viewErrors;
+        }
+        List<ViewError> marked = new ArrayList<>(viewErrors);
+        plans.getPostponedViewIds().forEach(viewId -> marked.add(new ViewError(viewId, ErrorCode.VIEW_POSTPONED, 1)));
+        return ViewError.combine(marked);
     }
 
     private StepOutput createOutput(List<ViewDelta> deltas, List<ViewError> viewErrors, OutputChecksum checksum) {
@@ -335,6 +347,12 @@ public final class Shard implements AutoCloseable {
     public ReadPage read(ReadRequest request) {
         checkBetweenSteps();
         return reader.read(request);
+    }
+
+    /** See {@link BaseTables#advancePrescan}. */
+    public PrescanRequest.Status advancePrescan(PrescanRequest request, BooleanSupplier hasTime) {
+        checkBetweenSteps();
+        return tables.advancePrescan(request, hasTime);
     }
 
     /** Returns whether {@link #buildIndexSlice} has work. */

@@ -227,10 +227,13 @@ public final class ShardControl {
         checkSemantics();
         failures.logFailures(control.failures(), semantics);
         semantics = Objects.requireNonNullElse(control.semantics(), semantics);
+        plans.setRetainsBackfills(!isReplayingRelease());
         if (input.catalog() != null) {
             plans.beginChange(input.catalog());
         }
-        plans.beginPreparation();
+        if (input.computesViews()) {
+            plans.beginPreparation();
+        }
         failures.stopOperators();
         if (input.catalog() != null) {
             changeTimestamps.keySet().removeIf(tableId -> input.catalog().findRelation(tableId) == null);

@@ -4,10 +4,12 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
 import com.google.common.primitives.Longs;
 import dev.lockstep.change.ChangeSegment;
 import dev.lockstep.core.Batch;
+import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.Hashing;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.dataflow.output.StepOutput;
@@ -98,6 +100,13 @@ final class RandomPlanTest {
                 outputs.stream().flatMap(output -> output.errors().stream()).toList());
         expected.getRowsByView().forEach((viewId, rows) -> {
             String description = "viewId=%d at timestamp=%d".formatted(viewId, timestamp);
+            if (errors.contains(new ViewError(viewId, ErrorCode.VIEW_POSTPONED, 1))) {
+                assertThat(feedContents).as(description).doesNotContainKey(viewId);
+                assertThat(collectDelta(outputs, viewId).getRowCount())
+                        .as(description)
+                        .isZero();
+                return;
+            }
             assertThat(errors.stream().filter(error -> error.viewId() == viewId).map(ViewError::code))
                     .as(description)
                     .containsExactlyElementsOf(expected.getErrors(viewId));
@@ -117,7 +126,7 @@ final class RandomPlanTest {
                 assertThat(content).as(description).isEqualTo(rows);
             }
         });
-        previousRows = expected.getRowsByView();
+        previousRows = Map.copyOf(Maps.filterKeys(expected.getRowsByView(), feedContents::containsKey));
     }
 
     /** Returns a view's delta from all shards, after checking that it is consolidated. */

@@ -26,6 +26,7 @@ import dev.lockstep.dataflow.control.FailureCause;
 import dev.lockstep.dataflow.control.FailureProposal;
 import dev.lockstep.dataflow.control.SemanticsVersion;
 import dev.lockstep.dataflow.control.ViewFailure;
+import dev.lockstep.dataflow.graph.BackfillProgress;
 import dev.lockstep.dataflow.graph.PlanState;
 import dev.lockstep.dataflow.output.StepOutput;
 import dev.lockstep.dataflow.output.ViewDelta;
@@ -485,7 +486,8 @@ final class ShardTest {
                     store,
                     configuration.getRange(),
                     null,
-                    new PlanState(views, null, List.of(), ControlState.INITIAL).encode(new CatalogArchive()));
+                    new PlanState(views, null, BackfillProgress.NONE, ControlState.INITIAL)
+                            .encode(new CatalogArchive()));
             while (!writer.isComplete()) {
                 assertThat(writer.writeSlice()).isEmpty();
             }

@@ -20,6 +20,7 @@ public final class ExpressionCosts {
     private static final int NODE_BYTES = 48;
     private static final int MAX_BOUNDED_SIZE_BYTES = 4096;
     private static final int MAX_SCANNED_DIGIT_COUNT = 100;
+    private static final int MAX_SCANNED_PATTERN_LENGTH = 32;
     private static final Set<ScalarFunction> EXACT_ARITHMETIC =
             Set.of(ScalarFunction.ADD, ScalarFunction.SUBTRACT, ScalarFunction.MULTIPLY, ScalarFunction.NEGATE);
 
@@ -59,11 +60,23 @@ public final class ExpressionCosts {
                 && !Expressions.containsNode(expression, ExpressionCosts::isUnboundedNode);
     }
 
-    /** Like {@link #hasBoundedCost}, whose answer logged writes depend on, but also true of sums and products of numbers with a declared precision. */
+    /** Like {@link #hasBoundedCost}, whose answer logged writes depend on, but also true of sums and products of numbers with a declared precision, and of short constant patterns. */
     public static boolean hasBoundedScanCost(Expression predicate) {
         return estimateSizeBytes(predicate) <= MAX_BOUNDED_SIZE_BYTES
                 && !Expressions.containsNode(
-                        predicate, node -> isUnboundedNode(node) && estimateDigitCount(node) > MAX_SCANNED_DIGIT_COUNT);
+                        predicate,
+                        node -> isUnboundedNode(node)
+                                && !isShortPatternMatch(node)
+                                && estimateDigitCount(node) > MAX_SCANNED_DIGIT_COUNT);
+    }
+
+    private static boolean isShortPatternMatch(Expression node) {
+        return node instanceof Expression.Call call
+                && (call.function() == ScalarFunction.LIKE || call.function() == ScalarFunction.ILIKE)
+                && call.arguments().stream()
+                        .skip(1)
+                        .allMatch(argument -> argument instanceof Expression.Literal(String text, DataType _)
+                                && text.length() <= MAX_SCANNED_PATTERN_LENGTH);
     }
 
     /** Returns an upper bound for a number and its intermediate results, or more than {@link #MAX_SCANNED_DIGIT_COUNT}. */

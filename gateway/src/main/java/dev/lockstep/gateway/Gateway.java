@@ -10,6 +10,7 @@ import dev.lockstep.core.Pools;
 import dev.lockstep.dataflow.ShardStatistics;
 import dev.lockstep.dataflow.control.FailureCause;
 import dev.lockstep.dataflow.read.ReadRequest;
+import dev.lockstep.dataflow.table.PrescanRequest;
 import dev.lockstep.dataflow.table.TimeRange;
 import dev.lockstep.dataflow.write.WriteOutcome;
 import dev.lockstep.gateway.access.AdministratorPassword;
@@ -54,6 +55,7 @@ import dev.lockstep.query.feed.FeedService;
 import dev.lockstep.query.read.PointQueries;
 import dev.lockstep.sequencer.ClusterHistory;
 import dev.lockstep.sequencer.SequencerClient;
+import dev.lockstep.sql.system.NodeSummary;
 import dev.lockstep.sql.system.PoolStatus;
 import dev.lockstep.transport.Environment;
 import dev.lockstep.worker.client.WorkerClient;
@@ -273,7 +275,16 @@ public final class Gateway implements Backend {
 
     @Override
     public CompletableFuture<Void> awaitCatalogChange(Catalog previous, Catalog next) {
-        return EventLoopCalls.callOnEventLoop(environment, () -> timeline.awaitCatalogChange(previous, next));
+        return EventLoopCalls.callOnEventLoop(
+                environment,
+                () -> timeline.awaitCatalogChange(previous, next)
+                        .thenCompose(_ -> CompletableFuture.allOf(next.listChangedViews(previous).stream()
+                                .filter(view -> view.materialized()
+                                        && next.getCreationVersion(view.id()) == next.getVersion()
+                                        && Pools.isDefault(
+                                                next.getPlacement(view.id()).pool()))
+                                .map(view -> pools.getViewWaiters().awaitView(view.id(), null))
+                                .toArray(CompletableFuture[]::new))));
     }
 
     @Override
@@ -295,13 +306,21 @@ public final class Gateway implements Backend {
     @Override
     public CompletableFuture<Boolean> areViewsActive(Snapshot snapshot, Collection<Integer> viewIds) {
         return snapshot.catalog().listPools(viewIds).isEmpty()
-                ? Backend.super.areViewsActive(snapshot, viewIds)
+                        && viewIds.stream()
+                                .allMatch(viewId -> timeline.isKnownActive(
+                                        snapshot.catalog().getActivationVersion(viewId), snapshot.timestamp()))
+                ? CompletableFuture.completedFuture(true)
                 : EventLoopCalls.callOnEventLoop(environment, () -> pools.areViewsActive(snapshot, viewIds));
     }
 
     @Override
     public CompletableFuture<List<PoolStatus>> fetchPools() {
         return statusReporter.fetchPools();
+    }
+
+    @Override
+    public CompletableFuture<List<NodeSummary>> fetchNodes() {
+        return statusReporter.fetchReport().thenApply(StatusReporter.Report::nodes);
     }
 
     @Override
@@ -472,6 +491,13 @@ public final class Gateway implements Backend {
     }
 
     @Override
+    public CompletableFuture<Void> runPrescan(PrescanRequest request) {
+        CompletableFuture<Void> result = new CompletableFuture<>();
+        environment.getScheduler().execute(() -> workers.runPrescan(request, result));
+        return result;
+    }
+
+    @Override
     public CompletableFuture<WriteOutcome> fetchWriteOutcome(long timestamp, long transactionId) {
         return EventLoopCalls.callOnEventLoop(environment, () -> writeOutcomes.fetchOutcome(timestamp, transactionId));
     }
@@ -484,6 +510,12 @@ public final class Gateway implements Backend {
     @Override
     public CompletableFuture<List<ShardStatistics>> fetchStatistics() {
         return EventLoopCalls.callOnEventLoop(environment, workers::getStatistics);
+    }
+
+    @Override
+    public CompletableFuture<List<ShardStatistics>> fetchStatistics(String pool) {
+        return EventLoopCalls.callOnEventLoop(
+                environment, () -> pools.openReader(pool).workers().getStatistics());
     }
 
     @Override

@@ -7,6 +7,8 @@ import dev.lockstep.client.ChangeEvent;
 import dev.lockstep.client.LockstepClient;
 import dev.lockstep.client.Subscription;
 import dev.lockstep.client.SubscriptionRequest;
+import dev.lockstep.core.Batch;
+import dev.lockstep.core.TextWords;
 import dev.lockstep.dataflow.control.SemanticsVersion;
 import dev.lockstep.dataflow.read.ReadRequest;
 import dev.lockstep.dataflow.runtime.ResourceLimits;
@@ -14,6 +16,7 @@ import dev.lockstep.expression.Expressions;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.query.ReadOptions;
 import dev.lockstep.query.Snapshot;
+import dev.lockstep.query.SqlSession;
 import dev.lockstep.transport.runtime.NodeEnvironment;
 import dev.lockstep.worker.DataflowOptions;
 import java.io.IOException;
@@ -196,6 +199,57 @@ class PoolsTest {
     }
 
     @Test
+    void replacesViewsOfSeveralPoolsAtOneTimestampAndKeepsTheirFeed() {
+        execute("CREATE MATERIALIZED VIEW %2$s_copy WITH (pool = 'default') AS SELECT total FROM %2$s");
+        List<ChangeEvent> events = new CopyOnWriteArrayList<>();
+        try (Subscription feed = client.subscribe(SubscriptionRequest.of(view, view + "_copy"), events::add)) {
+            TestCluster.waitUntil(() -> feed.getCursor() != null);
+            execute(
+                    "ALTER TABLE %1$s ADD bonus int NOT NULL DEFAULT 3; CREATE OR REPLACE MATERIALIZED VIEW %2$s AS SELECT sum(balance + bonus)::bigint AS total FROM %1$s");
+            assertThat(queryValue("SELECT a.total + b.total FROM %2$s a, %2$s_copy b"))
+                    .isEqualTo(2600L);
+            TestCluster.waitUntil(() -> countChanges(events, view) == 3);
+        }
+        assertThat(events)
+                .allSatisfy(event -> assertThat(event.getChanges(view).getRowCount())
+                        .isEqualTo(event.getChanges(view + "_copy").getRowCount()));
+        assertThat(getPool(view)).isEqualTo("risk");
+        assertThat(queryValue("SELECT * FROM %2$s AS OF " + events.getFirst().getTimestamp()))
+                .isEqualTo(1000L);
+    }
+
+    @Test
+    void createsViewsElsewhereWhileAReplacementWaitsForItsPausedPool() {
+        List<CompletableFuture<Void>> replacements = new ArrayList<>();
+        runWhilePaused(() -> {
+            replacements.add(CompletableFuture.runAsync(
+                    () -> {
+                        try (LockstepClient other = cluster.connectAdministrator()) {
+                            other.execute("CREATE OR REPLACE MATERIALIZED VIEW %s AS SELECT count(*) AS total FROM %s"
+                                    .formatted(view, table));
+                        }
+                    },
+                    Thread::startVirtualThread));
+            TestCluster.waitUntil(
+                    () -> cluster.gateways.getFirst().getCachedCatalog().findPreparedPlan() != null);
+            execute("CREATE MATERIALIZED VIEW %2$s_copy WITH (pool = 'default') AS SELECT total FROM %2$s");
+            execute("DELETE FROM %1$s WHERE id > 40");
+            assertThat(queryValue("SELECT * FROM %2$s_copy")).isEqualTo(400L);
+        });
+        replacements.getFirst().join();
+        assertThat(queryValue("SELECT a.total + b.total FROM %2$s a, %2$s_copy b"))
+                .isEqualTo(80L);
+    }
+
+    @Test
+    void replansViewWhenAColumnBecomesNullable() {
+        execute("ALTER TABLE %1$s ALTER balance SET NOT NULL");
+        execute("CREATE MATERIALIZED VIEW %2$s_count WITH (pool = 'risk') AS SELECT count(balance) FROM %1$s");
+        execute("ALTER TABLE %1$s ALTER balance DROP NOT NULL; UPDATE %1$s SET balance = NULL WHERE id <= 5");
+        assertThat(queryValue("SELECT * FROM %2$s_count")).isEqualTo(95L);
+    }
+
+    @Test
     void leavesViewInItsPoolIfTheTargetCannotBuildIt() {
 
         String query = "SELECT count(*) FROM %1$s a JOIN %1$s b ON a.balance = b.balance AND a.note <> b.note";
@@ -229,6 +283,33 @@ class PoolsTest {
                 && timestamp > startTimestamp);
         assertThatThrownBy(() -> execute("CREATE VIEW frozen AS SELECT * FROM lockstep.pools"))
                 .hasMessageContaining("not supported");
+    }
+
+    @Test
+    void reportsNodesAndTheLoadOfReadableViews() {
+        assertThat(queryValue(
+                        "SELECT count(*) FROM lockstep.nodes WHERE role = 'worker' AND pool = 'risk' AND is_slowest"))
+                .isEqualTo(1L);
+        assertThat(
+                        queryValue(
+                                "SELECT pool || ' ' || state FROM lockstep.view_status WHERE name = '%2$s' AND own_state_bytes BETWEEN 1 AND state_bytes"))
+                .isEqualTo("risk running");
+        SqlSession session = new SqlSession(cluster.gateways.getFirst(), Gateway.SUPERUSER_NAME);
+        List<String> lines = new ArrayList<>();
+        session.executeScript(
+                "EXPLAIN ANALYZE %s; EXPLAIN (ANALYZE) SELECT balance FROM %s".formatted(view, table), rows -> {
+                    Batch batch = rows.cursor().fetchBatch();
+                    IntStream.range(0, batch.getRowCount())
+                            .forEach(row -> lines.add(TextWords.toString(
+                                    batch.getWord(0, row), rows.cursor().getPool())));
+                });
+        assertThat(lines).anyMatch(line -> line.contains("[100 rows in ")).contains("Rows: 100");
+        execute("CREATE USER %1$s PASSWORD 'secret'; GRANT SELECT ON %2$s TO %1$s");
+        try (LockstepClient reader =
+                TestCluster.connect(table, "secret", cluster.servers.getFirst().getClientPort())) {
+            assertThat(reader.query("SELECT name FROM lockstep.view_status").getRowCount())
+                    .isEqualTo(1);
+        }
     }
 
     @Test

@@ -10,6 +10,7 @@ import dev.lockstep.client.LockstepClient;
 import dev.lockstep.client.Producer;
 import dev.lockstep.client.QueryOptions;
 import dev.lockstep.client.SubscriptionRequest;
+import dev.lockstep.core.Pools;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.PreparedPlan;
@@ -21,6 +22,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -275,7 +277,8 @@ class SchemaChangeTest {
         Gateway gateway = cluster.gateways.getLast();
         TestCluster.waitUntil(() -> {
             Catalog next = gateway.fetchCatalog().join().buildNextVersion().build();
-            PreparedPlan abandoned = new PreparedPlan(next.getVersion(), PhysicalPlan.EMPTY, List.of(), List.of(), 0);
+            PreparedPlan abandoned = new PreparedPlan(
+                    next.getVersion(), Map.of(Pools.DEFAULT, PhysicalPlan.EMPTY), List.of(), List.of(), 0);
             return gateway.changeCatalog(next.withPreparedPlan(abandoned))
                     .handle((_, failure) -> failure == null)
                     .join();

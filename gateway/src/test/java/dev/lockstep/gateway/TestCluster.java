@@ -89,8 +89,11 @@ final class TestCluster {
             gateways.add(startGateway("gateway-" + index));
             servers.add(startServer(gateways.getLast(), null, 1000));
         }
-        administrator =
-                connect(Gateway.SUPERUSER_NAME, PASSWORD, servers.getFirst().getClientPort());
+        administrator = connectAdministrator();
+    }
+
+    LockstepClient connectAdministrator() {
+        return connect(Gateway.SUPERUSER_NAME, PASSWORD, servers.getFirst().getClientPort());
     }
 
     /** Returns the cluster that all tests share; each test uses names of its own. */

@@ -4,11 +4,13 @@ import dev.lockstep.core.Cursor;
 import dev.lockstep.dataflow.ShardStatistics;
 import dev.lockstep.dataflow.control.FailureCause;
 import dev.lockstep.dataflow.read.ReadRequest;
+import dev.lockstep.dataflow.table.PrescanRequest;
 import dev.lockstep.dataflow.table.TimeRange;
 import dev.lockstep.dataflow.write.WriteOutcome;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.Grant;
 import dev.lockstep.plan.catalog.SecretCipher;
+import dev.lockstep.sql.system.NodeSummary;
 import dev.lockstep.sql.system.PoolStatus;
 import java.util.Collection;
 import java.util.List;
@@ -85,6 +87,11 @@ public interface Backend {
 
     /** Returns the pools that have workers or views. Only a cluster has any. */
     default CompletableFuture<List<PoolStatus>> fetchPools() {
+        return CompletableFuture.completedFuture(List.of());
+    }
+
+    /** Only a cluster has nodes. */
+    default CompletableFuture<List<NodeSummary>> fetchNodes() {
         return CompletableFuture.completedFuture(List.of());
     }
 
@@ -186,6 +193,11 @@ public interface Backend {
         return 1L << 30;
     }
 
+    /** Has the workers find the rows of a write between their steps, so that its timestamp need not scan. Canceling the result stops that. */
+    default CompletableFuture<Void> runPrescan(PrescanRequest request) {
+        return CompletableFuture.completedFuture(null);
+    }
+
     /** Returns the workers' outcome of a conditional transaction that was saved at {@code timestamp}. */
     CompletableFuture<WriteOutcome> fetchWriteOutcome(long timestamp, long transactionId);
 
@@ -199,6 +211,11 @@ public interface Backend {
 
     /** Returns the current statistics of one replica of every shard. */
     CompletableFuture<List<ShardStatistics>> fetchStatistics();
+
+    /** Like {@link #fetchStatistics()}, which is for the default pool. */
+    default CompletableFuture<List<ShardStatistics>> fetchStatistics(String pool) {
+        return fetchStatistics();
+    }
 
     /** Returns the current statistics of all replicas that answer. */
     default CompletableFuture<List<ShardStatistics>> fetchReplicaStatistics() {

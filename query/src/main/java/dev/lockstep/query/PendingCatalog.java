@@ -7,6 +7,7 @@ import com.google.common.collect.Lists;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.core.Pools;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.dataflow.ShardStatistics;
 import dev.lockstep.dataflow.ShardStatistics.TableStatistics;
@@ -19,6 +20,7 @@ import dev.lockstep.plan.catalog.CatalogView;
 import dev.lockstep.plan.catalog.DefinitionLimits;
 import dev.lockstep.plan.logical.LogicalPlan;
 import dev.lockstep.plan.logical.LogicalPlans;
+import dev.lockstep.plan.physical.PhysicalPlan;
 import dev.lockstep.query.write.PendingWrites;
 import dev.lockstep.sql.binder.TableReplacer;
 import dev.lockstep.sql.statement.Statement.ChangeCatalog;
@@ -305,19 +307,27 @@ final class PendingCatalog {
     }
 
     /**
-     * A new view restarts the running backfill, so a stream of them would keep that from ending. The commit would wait for its end
+     * A new view restarts the backfill of a view whose operators it shares, so a stream of them would keep that from ending. The commit would wait for its end
      * anyway. A change that drops or replaces a view of that backfill does not wait, because the view may be what makes it slow.
      */
     private void awaitLongBackfill(Catalog next) {
         backend.findVersionBeforeLongBackfill().ifPresent(activeVersion -> {
-            if (next.listChangedViews(base).stream()
-                            .anyMatch(view ->
-                                    view.materialized() && next.getCreationVersion(view.id()) == next.getVersion())
-                    && next.listDroppedRelations(base).stream()
-                            .noneMatch(relation -> relation instanceof CatalogView view
-                                    && view.materialized()
-                                    && base.getCreationVersion(view.id()) > activeVersion)) {
-                waiter.await(backend.awaitCatalogVersion(activeVersion + 1));
+            if (next.listDroppedRelations(base).stream()
+                    .noneMatch(relation -> relation instanceof CatalogView view
+                            && view.materialized()
+                            && base.getCreationVersion(view.id()) > activeVersion)) {
+                PhysicalPlan plan = next.getPhysicalPlan(Pools.DEFAULT);
+                PhysicalPlan added = plan.selectViews(next.listChangedViews(base).stream()
+                        .map(CatalogView::id)
+                        .filter(id -> next.getCreationVersion(id) == next.getVersion())
+                        .toList());
+                for (CatalogView view : base.getMaterializedViews()) {
+                    if (base.getCreationVersion(view.id()) > activeVersion
+                            && plan.selectViews(List.of(view.id())).nodes().stream()
+                                    .anyMatch(node -> added.findNode(node.fingerprint()) != null)) {
+                        waiter.await(backend.awaitView(base, view.id(), null));
+                    }
+                }
             }
         });
     }

@@ -1,8 +1,8 @@
 package dev.lockstep.query;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Sets;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.Pools;
@@ -12,9 +12,15 @@ import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.plan.catalog.CatalogView;
 import dev.lockstep.plan.catalog.PreparedPlan;
+import dev.lockstep.plan.physical.PhysicalPlan;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -78,16 +84,23 @@ public final class PlanPreparation {
      */
     boolean tryComplete(Catalog base, Catalog next) {
         PreparedPlan prepared = base.findPreparedPlan();
-        if (isOwn(prepared)) {
-            if (next.getNextId() <= idLimit
-                    && requireNonNull(prepared).plan().equals(next.getPhysicalPlan(Pools.DEFAULT))) {
+        Map<String, PhysicalPlan> plans = selectPlans(base, next);
+        if (prepared != null && isOwn(prepared)) {
+            if (next.getNextId() > idLimit || plans.isEmpty()) {
+                tryCommit(base, null);
+            } else if (prepared.plans().equals(plans)
+                    && prepared.replacedViewIds().equals(listReplacedViewIds(base, next))) {
                 return true;
+            } else {
+                preparePlan(base, next, plans);
             }
-            tryCommit(base, null);
-        } else if (prepared != null && (isNeeded(base, next) || createsView(base, next))) {
+        } else if (prepared != null
+                && (!plans.isEmpty() || createsView(base, next, prepared.plans().keySet()))) {
             pollUntil(() -> !hasVersion(backend.getCachedCatalog().findPreparedPlan(), prepared.version()));
-        } else if (isNeeded(base, next)) {
-            preparePlan(base, next);
+        } else if (!plans.isEmpty()) {
+            firstId = base.getNextId();
+            idLimit = next.getNextId();
+            preparePlan(base, next, plans);
         } else {
             return true;
         }
@@ -111,33 +124,36 @@ public final class PlanPreparation {
         }
     }
 
-    private static boolean isNeeded(Catalog base, Catalog next) {
+    /** Returns the plans of the pools that must prepare {@code next}, by name. */
+    public static Map<String, PhysicalPlan> selectPlans(Catalog base, Catalog next) {
         boolean dropsNotNull = next.listChangedTableIds(base).stream()
                 .anyMatch(id -> base.findRelation(id) instanceof CatalogTable before
                         && next.findRelation(id) instanceof CatalogTable after
                         && !after.listColumnsNullableOnlyHere(before).isEmpty());
         List<Integer> replacedIds = listReplacedViewIds(base, next);
-        for (String pool : base.listPools()) {
-            if (replacedIds.stream()
-                            .anyMatch(id -> base.getPlacement(id).listPools().contains(pool))
-                    || (dropsNotNull && !base.getPhysicalPlan(pool).equals(next.getPhysicalPlan(pool)))) {
-                throw LockstepException.format(
-                        ErrorCode.FEATURE_NOT_SUPPORTED,
-                        "the change affects a view of pool \"%s\"; move that to the default pool first",
-                        pool);
+        Map<String, PhysicalPlan> plans = new TreeMap<>();
+        for (String pool : Sets.union(base.listPools(), Set.of(Pools.DEFAULT))) {
+            if ((dropsNotNull
+                            || replacedIds.stream()
+                                    .anyMatch(id ->
+                                            base.getPlacement(id).listPools().contains(pool)))
+                    && !base.getPhysicalPlan(pool).equals(next.getPhysicalPlan(pool))) {
+                plans.put(pool, next.getPhysicalPlan(pool));
             }
         }
-        return (dropsNotNull || !replacedIds.isEmpty())
-                && !base.getPhysicalPlan(Pools.DEFAULT).equals(next.getPhysicalPlan(Pools.DEFAULT));
+        return plans;
     }
 
     /** A new view would discard the other transaction's plan, so a stream of them would keep that from ever committing. */
-    private static boolean createsView(Catalog base, Catalog next) {
+    private static boolean createsView(Catalog base, Catalog next, Set<String> pools) {
         return next.listChangedViews(base).stream()
-                .anyMatch(view -> view.materialized() && base.findRelation(view.id()) == null);
+                .anyMatch(view -> view.materialized()
+                        && base.findRelation(view.id()) == null
+                        && pools.contains(next.getPlacement(view.id()).pool()));
     }
 
-    private void preparePlan(Catalog base, Catalog next) {
+    /** DDL in another pool changes the node ids of the plans. The workers keep their operators if those replace the earlier ones. */
+    private void preparePlan(Catalog base, Catalog next, Map<String, PhysicalPlan> plans) {
         List<CatalogTable> newTables = new ArrayList<>();
         List<CatalogTable> widenedTables = new ArrayList<>();
         for (int id : next.listChangedTableIds(base)) {
@@ -149,23 +165,23 @@ public final class PlanPreparation {
                 }
             }
         }
-        firstId = base.getNextId();
-        idLimit = next.getNextId();
+        PreparedPlan previous = own;
         own = new PreparedPlan(
                 base.getVersion() + 1,
-                next.getPhysicalPlan(Pools.DEFAULT),
+                plans,
                 newTables,
                 listReplacedViewIds(base, next),
                 acquireSnapshot().timestamp() + LEASE_MILLIS);
-        if (tryCommit(base.withTables(widenedTables).withNextId(idLimit), own)) {
-            pollUntil(this::checkProgress);
+        if (tryCommit(base.withTables(widenedTables).withNextId(Math.max(idLimit, base.getNextId())), own)) {
+            Map<String, CompletableFuture<List<ShardStatistics>>> requests = new HashMap<>();
+            pollUntil(() -> checkProgress(requests));
         } else {
-            own = null;
+            own = previous;
         }
     }
 
-    /** Renews the lease, and returns whether all shards are ready or the plan has been discarded. Throws if it has failed. */
-    private boolean checkProgress() {
+    /** Renews the lease, and returns whether all shards are ready or the plan has been discarded. Throws if it has failed. A slow pool must not delay the renewal, so it does not wait for {@code requests}. */
+    private boolean checkProgress(Map<String, CompletableFuture<List<ShardStatistics>>> requests) {
         Snapshot snapshot = acquireSnapshot();
         PreparedPlan prepared = snapshot.catalog().findPreparedPlan();
         if (prepared == null || !isOwn(prepared)) {
@@ -174,8 +190,20 @@ public final class PlanPreparation {
         if (prepared.expiryTimestamp() - snapshot.timestamp() < LEASE_MILLIS - RENEWAL_INTERVAL_MILLIS) {
             tryCommit(snapshot.catalog(), prepared.withExpiryTimestamp(snapshot.timestamp() + LEASE_MILLIS));
         }
+        requests.values()
+                .removeIf(request ->
+                        request.isDone() && (request.isCompletedExceptionally() || !isReady(prepared, request.join())));
         boolean isReady = true;
-        for (ShardStatistics shard : waiter.await(backend.fetchStatistics())) {
+        for (String pool : prepared.plans().keySet()) {
+            CompletableFuture<List<ShardStatistics>> request = requests.computeIfAbsent(pool, backend::fetchStatistics);
+            isReady &= request.state() == Future.State.SUCCESS && isReady(prepared, request.join());
+        }
+        return isReady;
+    }
+
+    private static boolean isReady(PreparedPlan prepared, List<ShardStatistics> shards) {
+        boolean isReady = true;
+        for (ShardStatistics shard : shards) {
             PreparationStatus status =
                     shard.preparation().version() == prepared.version() ? shard.preparation() : PreparationStatus.NONE;
             if (!status.failureMessage().isEmpty()) {

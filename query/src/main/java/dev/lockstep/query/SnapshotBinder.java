@@ -208,6 +208,7 @@ record SnapshotBinder(
             case Statement.CopyTo copy -> findQuery(copy.source());
             case Statement.InsertSelect insert -> insert.query();
             case Statement.CreateTableAs create -> create.query();
+            case Statement.AnalyzeQuery analyze -> analyze.query();
             default -> null;
         };
     }

@@ -20,6 +20,7 @@ import dev.lockstep.query.StatementResult.Rows;
 import dev.lockstep.query.StatementResult.Write;
 import dev.lockstep.query.budget.QueryMemory;
 import dev.lockstep.query.budget.QueryResources;
+import dev.lockstep.query.read.ClusterTables;
 import dev.lockstep.query.read.Explainer;
 import dev.lockstep.query.read.QueryRunner;
 import dev.lockstep.query.read.TextRows;
@@ -419,7 +420,7 @@ public final class SqlSession {
                             TransactionTime.CURRENT, () -> openTransaction().getNowTimestamp())
                     .call(() -> SessionVariables.runWithValues(
                             this::getVariables,
-                            () -> LiveTables.runWithSource(new LiveTableSource(backend, waiter), action))));
+                            () -> LiveTables.runWithSource(new ClusterTables(backend, waiter), action))));
 
         } catch (RuntimeException failure) {
             throw abort(failure);
@@ -481,6 +482,11 @@ public final class SqlSession {
                 yield new Command(change.commandTag(), change.notices());
             }
             case Statement.ExplainQuery explain -> new Explainer(backend, waiter).explainQuery(explain);
+            case Statement.AnalyzeQuery analyze ->
+                new Explainer(backend, waiter)
+                        .analyzeQuery(
+                                analyze.explanation(),
+                                () -> runSelect(analyze.query(), settings.getReadOptions(seenTimestamp)));
             case Statement.ExplainView explain -> new Explainer(backend, waiter).explainView(explain);
             case Statement.CreateSnapshot create ->
                 prepareSnapshotCommand().createSnapshot(create, timestamp -> {

@@ -36,7 +36,7 @@ final class LongBackfillTest {
         runScript(backend.openSession(), "CREATE MATERIALIZED VIEW slow AS SELECT sum(id) FROM t");
         Backend backfilling = Reflection.newProxy(Backend.class, (_, method, arguments) -> switch (method.getName()) {
             case "findVersionBeforeLongBackfill" -> OptionalLong.of(activeVersion);
-            case "awaitCatalogVersion", "awaitCatalogChange" -> activation;
+            case "awaitView", "awaitCatalogChange" -> activation;
             default -> method.invoke(backend, arguments);
         });
         session = new SqlSession(backfilling, EmbeddedBackend.USER_NAME);

@@ -13,4 +13,13 @@ class MigrationSimulationTest {
             return workload;
         });
     }
+
+    @Test
+    void keepsInvariantsWhileDdlOvertakesBackfills() {
+        Seeds.assertSeedsPass(3, simulation -> {
+            EngineWorkload workload = new EngineWorkload(simulation, EnvironmentDecorator.NONE);
+            workload.startUnrelatedChanges();
+            return workload;
+        });
+    }
 }

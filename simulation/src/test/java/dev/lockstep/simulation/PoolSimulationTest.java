@@ -23,6 +23,16 @@ class PoolSimulationTest {
                         PoolWorkload.Operations.MOVING_VIEWS));
     }
 
+    @Test
+    void keepsCursorsWhileViewsAreReplaced() {
+        Seeds.assertSeedsPass(
+                2,
+                simulation -> new PoolWorkload(
+                        simulation,
+                        EngineShape.createRandom(simulation.getRandom()),
+                        PoolWorkload.Operations.REPLACING_VIEWS));
+    }
+
     /** The new state shares runs with the default pool's checkpoint, which is deleted later. */
     @Test
     void rebuildsPoolWhoseInputHasExpired() {

@@ -1,6 +1,7 @@
 package dev.lockstep.verifier;
 
 import dev.lockstep.verifier.actor.Context;
+import dev.lockstep.verifier.actor.PoolSubscriber;
 import dev.lockstep.verifier.model.Selection;
 import dev.lockstep.verifier.model.Table;
 import dev.lockstep.verifier.model.View;
@@ -39,6 +40,13 @@ final class SchemaInstaller {
                                     pools.get(view.index() % pools.size()),
                                     view.name()))
                     .collect(Collectors.joining(";\n")));
+            for (String pool : pools) {
+                executeStatement("CREATE MATERIALIZED VIEW IF NOT EXISTS %s WITH (pool = '%s') AS %s"
+                        .formatted(
+                                PoolSubscriber.getViewName(context, pool),
+                                pool,
+                                context.getWitnessSelection().getQuery()));
+            }
         }
     }
 

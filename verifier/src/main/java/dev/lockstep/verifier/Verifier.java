@@ -5,6 +5,8 @@ import com.google.common.collect.Iterables;
 import dev.lockstep.verifier.actor.ActorGroup;
 import dev.lockstep.verifier.actor.Context;
 import dev.lockstep.verifier.actor.EndpointProbe;
+import dev.lockstep.verifier.actor.PlacementSampler;
+import dev.lockstep.verifier.actor.PoolSubscriber;
 import dev.lockstep.verifier.actor.Producer;
 import dev.lockstep.verifier.actor.ProducerSession;
 import dev.lockstep.verifier.actor.Reader;
@@ -114,6 +116,7 @@ public final class Verifier {
             monitors.startActor(reference);
             monitors.startActor(monitor);
             waitUntil(() -> reference.getTimestamp() != 0, "the first snapshot arrived");
+            observePools(monitors);
             loadInitialData();
             if (settings.source().isPresent()) {
                 Settings.Source source = settings.source().get();
@@ -147,6 +150,17 @@ public final class Verifier {
                     .checkRestore();
         } catch (IOException | TimeoutException failure) {
             findings.addViolation(Promise.SINGLE_HISTORY, failure.toString());
+        }
+    }
+
+    private void observePools(ActorGroup monitors) throws IOException, InterruptedException, TimeoutException {
+        if (context.pools().size() > 1) {
+            context.pools().forEach(pool -> monitors.startActor(new PoolSubscriber(context, createRandom(), pool)));
+            monitors.startActor(new PlacementSampler(context, createRandom()));
+            waitUntil(
+                    () -> context.history().getPools().getPoolCount()
+                            == context.pools().size(),
+                    "each pool published a timestamp");
         }
     }
 
@@ -236,6 +250,7 @@ public final class Verifier {
         long finalTimestamp = context.history().getKnownTimestamp();
         waitUntil(() -> reference.getTimestamp() >= finalTimestamp, "the reference feed caught up");
 
+        waitUntil(() -> !context.history().getPools().hasUncheckedEvents(), "the feeds of all pools caught up");
         loop.finishAt(finalTimestamp);
     }
 

@@ -2,6 +2,7 @@ package dev.lockstep.worker;
 
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.dataflow.table.PrescanRequest;
 import dev.lockstep.sequencer.NodeDescriptor;
 import dev.lockstep.sequencer.SequencerClient;
 import dev.lockstep.state.memory.HeapBudget;
@@ -25,6 +26,7 @@ import dev.lockstep.worker.input.ChunkNotice;
 import dev.lockstep.worker.input.RecordMessage;
 import dev.lockstep.worker.output.OutputMessage;
 import dev.lockstep.worker.output.Subscription;
+import dev.lockstep.worker.read.GroupPrescan;
 import dev.lockstep.worker.read.GroupStatistics;
 import dev.lockstep.worker.read.ReadService;
 import dev.lockstep.worker.read.ShardRead;
@@ -156,6 +158,11 @@ public final class WorkerNode {
     private void registerRequestHandlers() {
         messenger.register(ShardRead.LOOKUP, (_, read) -> getReadService(read).lookUp(read));
         messenger.register(ShardRead.SCAN, (_, read) -> getReadService(read).scan(read));
+        messenger.register(
+                GroupPrescan.TYPE,
+                (_, prescan) -> getRunningReplica(prescan.generation(), _ -> prescan.groupIndex())
+                        .getReads()
+                        .advancePrescan(PrescanRequest.decode(prescan.request())));
         messenger.register(Subscription.TYPE, this::handleSubscription);
         messenger.register(HistoryRequest.TYPE, this::readHistory);
         messenger.register(

@@ -47,6 +47,9 @@ final class AggregateSource extends BackfillSource {
     AggregateSource(AggregateOperator aggregate, OperatorContext gateContext) {
         this.aggregate = aggregate;
         this.gate = new Gate(gateContext);
+    }
+
+    void connect() {
         aggregate.getConsumers().add(new StreamOperator.Edge(gate, 0));
         Optional.ofNullable(aggregate.getFailure()).ifPresent(gate::fail);
     }

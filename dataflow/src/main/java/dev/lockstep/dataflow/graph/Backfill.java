@@ -1,5 +1,10 @@
 package dev.lockstep.dataflow.graph;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import com.google.common.collect.TreeBasedTable;
 import dev.lockstep.dataflow.control.BackfillStep;
 import dev.lockstep.dataflow.operator.AggregateOperator;
 import dev.lockstep.dataflow.operator.ConstantOperator;
@@ -14,9 +19,11 @@ import dev.lockstep.plan.physical.Operator;
 import dev.lockstep.plan.physical.PhysicalNode;
 import dev.lockstep.plan.physical.PhysicalPlan;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -24,6 +31,9 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +41,8 @@ import org.jspecify.annotations.Nullable;
  * tables and from the old plan's aggregates. An old operator in between is duplicated until the switch, because the
  * original's input cannot be replayed. The rows that a step reads depend only on logical state, so replicas read the
  * same ones.
+ *
+ * <p>Each change of the plan makes a new backfill, which takes over the unchanged {@link BackfillComponent}s of the previous one.
  */
 final class Backfill {
     private static final String DUPLICATE_PREFIX = "backfill/";
@@ -44,41 +56,110 @@ final class Backfill {
     private final ShardContext shard;
     private final ExpensiveCalls expensiveCalls;
     private long plannedRowCount;
+    private boolean readsAllRows;
     private final List<BackfillSource> sources = new ArrayList<>();
     private final List<AggregateSource> aggregateSources = new ArrayList<>();
-    private final Map<Integer, TableSource> tableSources = new HashMap<>();
+    private final Map<String, AggregateSource> gatesByName = new HashMap<>();
+    private final Map<String, ConstantSource> constantsByName = new LinkedHashMap<>();
+    private final List<BackfillComponent> components;
+    private final Map<String, BackfillComponent> componentsByName = new HashMap<>();
+    private final Set<Integer> unfinishedScanIds = new TreeSet<>();
+    private final BaseTables tables;
+
+    /** By table id and {@link BackfillComponent#scanId}. */
+    private final TreeBasedTable<Integer, Integer, TableSource> tableSources = TreeBasedTable.create();
 
     /** The tables from which the aggregate sources are computed. */
     private final List<BaseTable> aggregatedTables = new ArrayList<>();
 
-    Backfill(PlanChange change, OperatorFactory factory, BaseTables tables, ShardContext shard) {
+    /** @param dropper frees an operator of the disconnected {@code previous} that this backfill does not take over */
+    Backfill(
+            PlanChange change,
+            OperatorFactory factory,
+            BaseTables tables,
+            ShardContext shard,
+            @Nullable Backfill previous,
+            Consumer<StreamOperator> dropper) {
         this.shard = shard;
         this.scratch = shard.scratch();
-        NavigableMap<Integer, StreamOperator> operators = new TreeMap<>();
-        Set<Integer> gateIds = new HashSet<>();
+        this.tables = tables;
         PhysicalPlan plan = change.getPlan();
-        NavigableSet<Integer> neededIds = change.listNewNodeIds();
-        while (!neededIds.isEmpty()) {
+        NavigableMap<Integer, List<Integer>> inputIdsByNode = new TreeMap<>();
+        Set<Integer> gateIds = new HashSet<>();
+        for (NavigableSet<Integer> neededIds = change.listNewNodeIds(); !neededIds.isEmpty(); ) {
             PhysicalNode node = plan.getNode(neededIds.removeLast());
-            StreamOperator original = change.findActiveOperator(node);
-            String stateName = (original == null ? "" : DUPLICATE_PREFIX) + node.fingerprint();
-            if (original instanceof AggregateOperator aggregate
-                    && !aggregate.getContext().isInLoop()) {
-                aggregateSources.add(new AggregateSource(aggregate, factory.createContext(plan, node, stateName)));
-                operators.put(node.id(), aggregateSources.getLast().getGate());
+            if (change.findActiveOperator(node) instanceof AggregateOperator aggregate && !aggregate.getContext().isInLoop()) {
                 gateIds.add(node.id());
-            } else {
-                operators.put(node.id(), factory.createOperator(plan, node, stateName));
-                neededIds.addAll(Graph.getConnectedInputs(node));
+            }
+            List<Integer> inputIds = gateIds.contains(node.id()) ? List.of() : Graph.getConnectedInputs(node);
+            inputIdsByNode.put(node.id(), inputIds);
+            neededIds.addAll(inputIds);
+        }
+        components = BackfillComponent.findComponents(plan, inputIdsByNode);
+        components.forEach(component ->
+                component.nodeIds.forEach(id -> componentsByName.put(getStateName(change, id), component)));
+        NavigableMap<Integer, StreamOperator> operators =
+                previous == null ? new TreeMap<>() : takeOperators(change, previous, dropper);
+        for (int id : inputIdsByNode.descendingKeySet()) {
+            operators.computeIfAbsent(id, _ -> createOperator(change, factory, plan.getNode(id)));
+            if (gateIds.contains(id)) {
+                aggregateSources.add(requireNonNull(gatesByName.get(getStateName(change, id))));
+                aggregateSources.getLast().connect();
             }
         }
         graph = new Graph(plan, operators, gateIds, true);
-        addSources(tables);
-        addAggregatedTables(plan, gateIds, tables);
+        addSources(previous);
+        addAggregatedTables(plan, gateIds);
         expensiveCalls = ExpensiveCalls.countCalls(operators.values());
     }
 
-    private void addAggregatedTables(PhysicalPlan plan, Set<Integer> gateIds, BaseTables tables) {
+    private static String getStateName(PlanChange change, int nodeId) {
+        PhysicalNode node = change.getPlan().getNode(nodeId);
+        return (change.findActiveOperator(node) == null ? "" : DUPLICATE_PREFIX) + node.fingerprint();
+    }
+
+    private StreamOperator createOperator(PlanChange change, OperatorFactory factory, PhysicalNode node) {
+        String stateName = getStateName(change, node.id());
+        if (change.findActiveOperator(node) instanceof AggregateOperator aggregate && !aggregate.getContext().isInLoop()) {
+            AggregateSource source =
+                    new AggregateSource(aggregate, factory.createContext(change.getPlan(), node, stateName));
+            gatesByName.put(stateName, source);
+            return source.getGate();
+        }
+        return factory.createOperator(change.getPlan(), node, stateName);
+    }
+
+    /** Returns the operators of the components without a new node, by node id. A new node would have missed the rows so far. */
+    private NavigableMap<Integer, StreamOperator> takeOperators(
+            PlanChange change, Backfill previous, Consumer<StreamOperator> dropper) {
+        Map<String, StreamOperator> unused = new LinkedHashMap<>();
+        previous.graph
+                .getOperators()
+                .values()
+                .forEach(operator -> unused.put(operator.getContext().getStateName(), operator));
+        int newScanId = previous.components.stream()
+                .mapToInt(component -> component.scanId + 1)
+                .max()
+                .orElse(0);
+        NavigableMap<Integer, StreamOperator> operators = new TreeMap<>();
+        for (BackfillComponent component : components) {
+            Map<Integer, String> names = Maps.toMap(component.nodeIds, id -> getStateName(change, id));
+            component.isRetained = unused.keySet().containsAll(names.values());
+            component.scanId = newScanId;
+            if (component.isRetained) {
+                names.forEach((id, name) -> {
+                    operators.put(id, unused.remove(name));
+                    gatesByName.compute(name, (_, _) -> previous.gatesByName.get(name));
+                    constantsByName.compute(name, (_, _) -> previous.constantsByName.get(name));
+                    component.scanId = requireNonNull(previous.componentsByName.get(name)).scanId;
+                });
+            }
+        }
+        unused.values().forEach(dropper);
+        return operators;
+    }
+
+    private void addAggregatedTables(PhysicalPlan plan, Set<Integer> gateIds) {
         Set<Integer> tableIds = new HashSet<>();
         for (NavigableSet<Integer> nodeIds = new TreeSet<>(gateIds); !nodeIds.isEmpty(); ) {
             PhysicalNode node = plan.getNode(nodeIds.removeLast());
@@ -89,20 +170,54 @@ final class Backfill {
         }
     }
 
-    private void addSources(BaseTables tables) {
-        sources.addAll(aggregateSources);
+    private void addSources(@Nullable Backfill previous) {
+        aggregateSources.forEach(source -> addSource(source, List.of(getComponent(source.getGate()))));
         for (StreamOperator operator : graph.getOperators().values()) {
             if (operator instanceof ConstantOperator constant) {
-                sources.add(new ConstantSource(constant));
+                addSource(
+                        constantsByName.computeIfAbsent(
+                                constant.getContext().getStateName(), _ -> new ConstantSource(constant)),
+                        List.of(getComponent(constant)));
             }
         }
-        graph.getFeeds().forEach((tableId, feed) -> {
-            if (feed.hasScans()) {
-                TableSource source = new TableSource(tables.getTable(tableId), feed, shard);
-                tableSources.put(tableId, source);
-                sources.add(source);
-            }
-        });
+        graph.getFeeds()
+                .forEach((tableId, feed) -> feed.groupScans(scan -> getComponent(scan).scanId)
+                        .forEach((scanId, scans) -> {
+                            TableSource source = new TableSource(tables.getTable(tableId), scans, shard);
+                            TableSource earlier = previous == null ? null : previous.tableSources.get(tableId, scanId);
+                            if (earlier != null) {
+                                source.restoreCursor(earlier.getCursor());
+                            }
+                            tableSources.put(tableId, scanId, source);
+                            addSource(source, Lists.transform(scans.listScans(), this::getComponent));
+                        }));
+    }
+
+    private void addSource(BackfillSource source, List<BackfillComponent> consumers) {
+        sources.add(source);
+        consumers.forEach(component -> component.sources.add(source));
+    }
+
+    private BackfillComponent getComponent(StreamOperator operator) {
+        return requireNonNull(componentsByName.get(operator.getContext().getStateName()));
+    }
+
+    /** Returns the operators of the components that build {@code viewIds}. */
+    Set<StreamOperator> listOperators(Set<Integer> viewIds) {
+        return components.stream()
+                .filter(component -> !Collections.disjoint(viewIds, component.viewIds))
+                .flatMap(component -> component.nodeIds.stream())
+                .map(graph::getOperator)
+                .collect(Collectors.toSet());
+    }
+
+    List<BackfillComponent> getComponents() {
+        return components;
+    }
+
+    /** Returns the {@link BackfillComponent#scanId}s that have work left on this shard after the planned step. */
+    Set<Integer> getUnfinishedScanIds() {
+        return unfinishedScanIds;
     }
 
     BackfillPacer createPacer(int maxRowCount, boolean isCoalescing) {
@@ -141,24 +256,46 @@ final class Backfill {
         return true;
     }
 
-    /** Plans {@code step}, or only the live changes if it is null, and returns the phase that this shard is ready for. */
-    int planStep(@Nullable BackfillStep step) {
+    /** Plans {@code step}, or only the live changes if it is null, and returns the phase that this shard is ready for. An activation omits the views of {@code postponedViewIds}. */
+    int planStep(@Nullable BackfillStep step, Set<Integer> postponedViewIds) {
         boolean isActivation = step != null && step.phase() == BackfillStep.ACTIVATION;
-        if (isActivation) {
-            planAllRows();
-        } else if (step != null) {
+        Predicate<BackfillComponent> isActivated =
+                component -> isActivation && Collections.disjoint(postponedViewIds, component.viewIds);
+        components.stream()
+                .filter(isActivated)
+                .forEach(component -> component.sources.forEach(BackfillSource::planAllRows));
+        if (step != null && !isActivation) {
             planScans(step.rowCount() * (getProgress() < step.progress() ? CATCH_UP_FACTOR : 1), true);
         }
-        int nextPhase = sources.stream().allMatch(BackfillSource::isPlannedToEnd)
-                ? BackfillStep.ACTIVATION
-                : BackfillStep.SCANNING;
-        for (Map.Entry<Integer, StreamOperator> node : graph.getOperators().entrySet()) {
-            if (node.getValue() instanceof DeferringOperator operator
-                    && !node.getValue().getContext().isInLoop()
-                    && !node.getValue().hasFailed()) {
-                long rowCount = step != null && node.getKey() <= step.phase() ? step.rowCount() : 0;
-                operator.planOutput(isActivation ? Long.MAX_VALUE : rowCount);
-                nextPhase = operator.hasDeferredOutput() ? Math.min(nextPhase, node.getKey()) : nextPhase;
+        unfinishedScanIds.clear();
+        int nextPhase = BackfillStep.ACTIVATION;
+        for (BackfillComponent component : components) {
+            int outputPhase = planOutput(
+                    component,
+                    isActivation ? null : step,
+                    isActivated.test(component) || (readsAllRows && component.isRetained));
+            int phase = component.sources.stream().allMatch(BackfillSource::isPlannedToEnd)
+                    ? outputPhase
+                    : BackfillStep.SCANNING;
+            if (phase != BackfillStep.ACTIVATION) {
+                unfinishedScanIds.add(component.scanId);
+            }
+            nextPhase = Math.min(nextPhase, phase);
+        }
+        readsAllRows = false;
+        return nextPhase;
+    }
+
+    /** Returns the first node that has deferred output left, or {@link BackfillStep#ACTIVATION}. */
+    private int planOutput(BackfillComponent component, @Nullable BackfillStep step, boolean emitsAllRows) {
+        int nextPhase = BackfillStep.ACTIVATION;
+        for (int id : component.nodeIds) {
+            if (graph.getOperator(id) instanceof DeferringOperator operator
+                    && !graph.getOperator(id).getContext().isInLoop()
+                    && !graph.getOperator(id).hasFailed()) {
+                long rowCount = step != null && id <= step.phase() ? step.rowCount() : 0;
+                operator.planOutput(emitsAllRows ? Long.MAX_VALUE : rowCount);
+                nextPhase = !emitsAllRows && operator.hasDeferredOutput() ? Math.min(nextPhase, id) : nextPhase;
             }
         }
         return nextPhase;
@@ -173,7 +310,9 @@ final class Backfill {
         return !tableSources.isEmpty() || !aggregateSources.isEmpty();
     }
 
+    /** Makes the next {@link #planStep} leave no work. */
     void planAllRows() {
+        readsAllRows = true;
         sources.forEach(BackfillSource::planAllRows);
     }
 
@@ -214,10 +353,7 @@ final class Backfill {
     }
 
     void pushToScans(TableDelta delta) {
-        TableSource source = tableSources.get(delta.getTableId());
-        if (source != null) {
-            source.pushLiveRows(delta);
-        }
+        tableSources.row(delta.getTableId()).values().forEach(source -> source.pushLiveRows(delta));
     }
 
     /** Runs after the active graph has finished the same stage. */
@@ -243,11 +379,22 @@ final class Backfill {
         aggregateSources.forEach(AggregateSource::disconnect);
     }
 
-    List<Long> getCursors() {
-        return sources.stream().map(BackfillSource::getCursor).toList();
+    BackfillProgress saveProgress(Set<Integer> postponedViewIds) {
+        return new BackfillProgress(
+                sources.stream().map(BackfillSource::getCursor).toList(),
+                components.stream().map(component -> component.scanId).toList(),
+                List.copyOf(postponedViewIds));
     }
 
-    void restoreCursors(List<Long> cursors) {
+    void restoreProgress(BackfillProgress progress) {
+        for (int index = 0; index < progress.scanIds().size(); index++) {
+            components.get(index).scanId = progress.scanIds().get(index);
+        }
+        components.forEach(component -> component.sources.clear());
+        sources.clear();
+        tableSources.clear();
+        addSources(null);
+        List<Long> cursors = progress.cursors();
         for (int index = 0; index < sources.size(); index++) {
             sources.get(index).restoreCursor(cursors.get(index));
         }

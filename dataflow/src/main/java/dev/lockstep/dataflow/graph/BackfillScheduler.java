@@ -8,12 +8,15 @@ import dev.lockstep.dataflow.control.BackfillStep;
 import dev.lockstep.dataflow.control.SemanticsVersion;
 import dev.lockstep.dataflow.exchange.Outbox;
 import dev.lockstep.dataflow.exchange.Section;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the {@link BackfillStep}s of the log, and finds the next one to propose: at each timestamp every shard tells shard 0 which
  * step it is ready for. A backfill of few and cheap rows in all is a function of the input, and shard 0 announces its activation in
- * its first timestamp.
+ * its first timestamp. Later DDL overtakes a backfill by an activation that postpones the unfinished views.
  *
  * <p>Without control records, in a {@code LocalEngine} and in the log of release 0.1.0, each timestamp reads a fixed number of
  * rows, and shard 0 announces the activation in the timestamp in which all shards are ready for it.
@@ -41,6 +44,10 @@ public final class BackfillScheduler {
     private boolean isBackfilled;
     private int pacedPhase = BackfillStep.SCANNING;
     private long startNanos;
+    private Set<Integer> postponedViewIds = Set.of();
+
+    /** On shard 0, the union of the shards' {@link Backfill#getUnfinishedScanIds}. */
+    private final Set<Integer> unfinishedScanIds = new TreeSet<>();
 
     /** In the first timestamp of a backfill, the rows of the shards that have reported; otherwise more than any limit. */
     private long sourceRowCount;
@@ -61,6 +68,8 @@ public final class BackfillScheduler {
         isLogged = hasControlRecords;
         step = null;
         proposal = null;
+        postponedViewIds = Set.of();
+        unfinishedScanIds.clear();
         Backfill backfill = plans.findBackfill();
         if (backfill == null) {
             return;
@@ -84,14 +93,15 @@ public final class BackfillScheduler {
         int nextPhase;
         if (replacement != null && replacement.isAdopted()) {
             step = new BackfillStep(startTimestamp, BackfillStep.ACTIVATION, maxRowCount, 1);
-            nextPhase = backfill.planStep(step);
+            nextPhase = backfill.planStep(step, postponedViewIds);
         } else if (isLogged) {
             if (sourceRowCount <= immediateRowCount) {
                 backfill.planAllRows();
             }
             step = chooseStep(logged, startTimestamp, timestamp);
+            postponedViewIds = step == null ? Set.of() : plans.selectPostponedViews(step.postponedViewIds());
             startNanos = backfill.getTotalNanos();
-            nextPhase = backfill.planStep(step);
+            nextPhase = backfill.planStep(step, postponedViewIds);
         } else {
             nextPhase = backfill.planScans(maxRowCount, false) ? BackfillStep.ACTIVATION : BackfillStep.SCANNING;
         }
@@ -103,9 +113,13 @@ public final class BackfillScheduler {
                 backfill.getProgress());
         if (shardIndex == COORDINATOR_INDEX) {
             proposal = next;
+            unfinishedScanIds.addAll(backfill.getUnfinishedScanIds());
         } else {
             outbox.addSection(
-                    COORDINATOR_INDEX, Section.BACKFILL_DONE, body -> next.writeTo(body.writeVarint(sourceRowCount)));
+                    COORDINATOR_INDEX,
+                    Section.BACKFILL_DONE,
+                    body -> next.writeTo(body.writeVarint(sourceRowCount)
+                            .writeIntList(List.copyOf(backfill.getUnfinishedScanIds()))));
         }
     }
 
@@ -117,6 +131,7 @@ public final class BackfillScheduler {
 
     public void receiveReport(ByteReader body) {
         sourceRowCount += body.readVarint();
+        unfinishedScanIds.addAll(body.readIntList());
         proposal = requireNonNull(proposal).limitTo(BackfillStep.readFrom(body));
     }
 
@@ -155,7 +170,7 @@ public final class BackfillScheduler {
             return;
         }
         if (isActivating()) {
-            plans.switchPlan();
+            plans.switchPlan(postponedViewIds);
             proposal = null;
         } else {
             long scannedCount = backfill.getPlannedRowCount();
@@ -169,6 +184,15 @@ public final class BackfillScheduler {
     public @Nullable BackfillStep getProposal() {
         if (isPaused) {
             return null;
+        }
+        List<Integer> overtakenViewIds = proposal == null ? List.of() : plans.listOvertakenViews(unfinishedScanIds);
+        if (proposal != null && !overtakenViewIds.isEmpty()) {
+            return new BackfillStep(
+                    proposal.startTimestamp(),
+                    BackfillStep.ACTIVATION,
+                    getPacer().getInitialRowCount(),
+                    proposal.progress(),
+                    overtakenViewIds);
         }
         if (proposal == null || proposal.phase() == pacedPhase) {
             return proposal;

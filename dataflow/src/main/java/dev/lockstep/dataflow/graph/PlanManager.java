@@ -7,7 +7,6 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.lockstep.core.Batch;
-import dev.lockstep.core.Pools;
 import dev.lockstep.dataflow.control.ControlState;
 import dev.lockstep.dataflow.control.FailureCause;
 import dev.lockstep.dataflow.control.PreparationStatus;
@@ -40,13 +39,15 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A shard's active plan and the next one. Operators with a fingerprint that both plans have keep their state. A new
  * catalog's tables exist at once; its views become active when their backfill has ended on every shard. A later catalog
- * with another plan restarts the backfill, and so does a logged failure. Operators that feed only failed views do
+ * restarts the backfill of the operators that it extends, and may become active without the other views. A logged failure restarts all.
+ * Operators that feed only failed views do
  * not exist, until a catalog gives such a view a new creation version.
  *
  * <p>While no other plan is pending, the catalog's {@link PreparedPlan} is, in the default pool. It is backfilled, and then waits for a catalog that adopts it.
@@ -73,6 +74,10 @@ public final class PlanManager {
     /** Present while the pending plan is a prepared one. */
     private @Nullable Replacement replacement;
 
+    /** The views of the active catalog that the active plan lacks, because the pending backfill is still building them. */
+    private Set<Integer> postponedViewIds = Set.of();
+
+    private boolean retainsBackfills;
     private long backfillTimestamp;
     private long retiredWeight;
 
@@ -95,6 +100,15 @@ public final class PlanManager {
 
     public Catalog getActiveCatalog() {
         return activeCatalog;
+    }
+
+    public Set<Integer> getPostponedViewIds() {
+        return postponedViewIds;
+    }
+
+    /** In a log without control records, a backfill's progress decides its activation, so each change must restart it as it did then. */
+    public void setRetainsBackfills(boolean retainsBackfills) {
+        this.retainsBackfills = retainsBackfills;
     }
 
     public Catalog getLatestCatalog() {
@@ -157,6 +171,51 @@ public final class PlanManager {
                 viewId, next.change(), active, next.backfill().getGraph(), shard);
     }
 
+    /** Returns the views of the components whose views are all among {@code viewIds}, new, and not moving to this pool. */
+    Set<Integer> selectPostponedViews(List<Integer> viewIds) {
+        Set<Integer> candidateIds = Set.copyOf(viewIds);
+        Set<Integer> selectedIds = new TreeSet<>();
+        for (BackfillComponent component : requireNonNull(pending).backfill().getComponents()) {
+            if (component.viewIds.stream()
+                    .allMatch(viewId -> candidateIds.contains(viewId)
+                            && isPendingView(viewId)
+                            && !failedViews.containsKey(viewId)
+                            && getLatestCatalog().getPlacement(viewId).pool().equals(pool))) {
+                selectedIds.addAll(component.viewIds);
+            }
+        }
+        return selectedIds;
+    }
+
+    /** Returns the views of {@code unfinishedScanIds} if other DDL waits for them and can be activated without restarting them, and otherwise none. */
+    List<Integer> listOvertakenViews(Set<Integer> unfinishedScanIds) {
+        Pending next = pending;
+        if (next == null || replacement != null) {
+            return List.of();
+        }
+        List<BackfillComponent> unfinished = next.backfill().getComponents().stream()
+                .filter(component -> unfinishedScanIds.contains(component.scanId))
+                .toList();
+        List<Integer> viewIds = unfinished.stream()
+                .flatMap(component -> component.viewIds.stream())
+                .toList();
+        long version = next.catalog().getVersion();
+        boolean isAwaited = unfinished.size() < next.backfill().getComponents().size()
+                || (version > activeCatalog.getVersion()
+                        && viewIds.stream().allMatch(viewId -> next.catalog().getCreationVersion(viewId) < version));
+        if (viewIds.isEmpty() || !isAwaited || selectPostponedViews(viewIds).size() < viewIds.size()) {
+            return List.of();
+        }
+        PhysicalPlan plan = next.change().getPlan();
+        PhysicalPlan activatedPlan = plan.replaceSinks(viewIds, PhysicalPlan.EMPTY);
+        boolean keepsOriginals = unfinished.stream()
+                .flatMap(component -> component.nodeIds.stream())
+                .map(plan::getNode)
+                .allMatch(node -> (next.change().findActiveOperator(node) == null)
+                        == (activatedPlan.findNode(node.fingerprint()) == null));
+        return keepsOriginals ? viewIds : List.of();
+    }
+
     public @Nullable Replacement findReplacement() {
         return replacement;
     }
@@ -165,10 +224,7 @@ public final class PlanManager {
     boolean isPreparedOperator(StreamOperator operator) {
         return replacement != null
                 && !replacement.isAdopted()
-                && operator.equals(getGraphs()
-                        .getLast()
-                        .getOperators()
-                        .get(operator.getContext().getNode().id()));
+                && getGraphs().getLast().getOperators().containsValue(operator);
     }
 
     /** Returns how far the catalog's prepared plan is. */
@@ -201,17 +257,19 @@ public final class PlanManager {
         tables.setCatalogs(List.of(activeCatalog, catalog.withPreparedTables()));
         PreparedPlan prepared = getLatestCatalog().findPreparedPlan();
         PreparedPlan nextPrepared = catalog.findPreparedPlan();
-        if (Pools.isDefault(pool)
-                && prepared != null
+        if (prepared != null
                 && nextPrepared == null
-                && prepared.plan().equals(catalog.getPhysicalPlan(pool))) {
+                && catalog.getPhysicalPlan(pool).equals(prepared.plans().get(pool))) {
             adoptPreparedPlan(prepared, catalog);
         } else if (replacement != null
                 && nextPrepared != null
-                && nextPrepared.version() == replacement.getPreparedPlan().version()) {
-            // The catalog keeps a prepared plan only while its own plan stays.
+                && nextPrepared.plans().containsKey(pool)) {
+            // The catalog keeps or renews a prepared plan only while the plans of its pools stay.
             setPendingCatalog(catalog);
             activeCatalog = catalog;
+            if (nextPrepared.version() != replacement.getPreparedPlan().version()) {
+                startPreparation(nextPrepared);
+            }
             tables.setCatalogs(List.of(catalog.withPreparedTables()));
         } else {
             beginBackfill(catalog);
@@ -221,13 +279,20 @@ public final class PlanManager {
     /** Starts to backfill the catalog's prepared plan, unless it has failed or another backfill runs. It must precede each step's stages. */
     public void beginPreparation() {
         PreparedPlan prepared = activeCatalog.findPreparedPlan();
-        if (pending == null && prepared != null && Pools.isDefault(pool) && findFailure(prepared) == null) {
-            startReplacement(
-                    prepared,
-                    activeCatalog,
-                    Sets.intersection(failedViews.keySet(), Set.copyOf(prepared.replacedViewIds()))
-                            .immutableCopy());
+        if (pending == null
+                && prepared != null
+                && prepared.plans().containsKey(pool)
+                && findFailure(prepared) == null) {
+            startPreparation(prepared);
         }
+    }
+
+    private void startPreparation(PreparedPlan prepared) {
+        startReplacement(
+                prepared,
+                activeCatalog,
+                Sets.intersection(failedViews.keySet(), Set.copyOf(prepared.replacedViewIds()))
+                        .immutableCopy());
     }
 
     private @Nullable FailureCause findFailure(PreparedPlan prepared) {
@@ -246,15 +311,32 @@ public final class PlanManager {
     }
 
     private void startReplacement(PreparedPlan prepared, Catalog catalog, Set<Integer> rebuiltViewIds) {
-        Pending started = startBackfill(catalog, prepared.plan(), rebuiltViewIds);
+        Pending started = startBackfill(catalog, requireNonNull(prepared.plans().get(pool)), rebuiltViewIds);
         replacement = new Replacement(
                 prepared, started.change(), active, started.backfill().getGraph(), shard);
     }
 
     private Pending startBackfill(Catalog catalog, PhysicalPlan plan, Set<Integer> rebuiltViewIds) {
-        abandonBackfill();
+        if (!retainsBackfills) {
+            abandonBackfill();
+        }
+        closeReplacement();
+        Backfill previous = findBackfill();
+        if (previous != null) {
+            previous.disconnect();
+        }
+        return continueBackfill(catalog, plan, rebuiltViewIds, previous, this::dropOperator);
+    }
+
+    private Pending continueBackfill(
+            Catalog catalog,
+            PhysicalPlan plan,
+            Set<Integer> rebuiltViewIds,
+            @Nullable Backfill previous,
+            Consumer<StreamOperator> dropper) {
         PlanChange change = createChange(plan, rebuiltViewIds);
-        pending = new Pending(catalog, rebuiltViewIds, change, new Backfill(change, factory, tables, shard));
+        pending = new Pending(
+                catalog, rebuiltViewIds, change, new Backfill(change, factory, tables, shard, previous, dropper));
         backfillTimestamp = shard.store().getTimestamp();
         return pending;
     }
@@ -282,7 +364,7 @@ public final class PlanManager {
         Backfill backfill = startBackfill(catalog, catalog.getPhysicalPlan(pool), rebuiltViewIds)
                 .backfill();
         if (backfill.getGraph().getOperators().isEmpty()) {
-            switchPlan();
+            switchPlan(Set.of());
         }
     }
 
@@ -334,23 +416,39 @@ public final class PlanManager {
         }
     }
 
-    /** Makes the pending catalog active, and frees the operators that its plan does not have. */
-    public void switchPlan() {
+    /** Makes the pending catalog active, and frees the operators that its plan does not have. The backfill of {@code viewIds} continues. */
+    void switchPlan(Set<Integer> viewIds) {
         Pending next = requireNonNull(pending);
         pending = null;
+        postponedViewIds = viewIds;
         closeReplacement();
         next.backfill().disconnect();
+        PhysicalPlan plan = next.change().getPlan();
+        PlanChange change = viewIds.isEmpty()
+                ? next.change()
+                : createChange(plan.replaceSinks(viewIds, PhysicalPlan.EMPTY), next.rebuiltViewIds());
         Map<String, StreamOperator> unused = new LinkedHashMap<>();
         for (StreamOperator operator : Iterables.concat(
-                next.change().listUnusedOperators(),
+                change.listUnusedOperators(),
                 next.backfill().getGraph().getOperators().values())) {
             unused.put(operator.getContext().getStateName(), operator);
         }
-        next.change().listDroppedViewIds().forEach(reader::removeView);
-        connectPlan(next.catalog(), next.change(), node -> requireNonNull(unused.remove(node.fingerprint())));
+        change.listDroppedViewIds().forEach(reader::removeView);
+        connectPlan(next.catalog(), change, node -> requireNonNull(unused.remove(node.fingerprint())));
         tables.setCatalogs(List.of(activeCatalog.withPreparedTables()));
-        unused.values().forEach(this::dropOperator);
+        Set<StreamOperator> continuing = next.backfill().listOperators(viewIds);
+        unused.values().stream()
+                .filter(operator -> !continuing.contains(operator))
+                .forEach(this::dropOperator);
         failedViews.keySet().removeAll(next.rebuiltViewIds());
+        if (!viewIds.isEmpty()) {
+            continueBackfill(activeCatalog, plan, Set.of(), next.backfill(), operator -> {
+                if (continuing.contains(operator)
+                        && unused.containsKey(operator.getContext().getStateName())) {
+                    dropOperator(operator);
+                }
+            });
+        }
         next.rebuiltViewIds().forEach(this::registerRebuiltView);
         for (int viewId : List.copyOf(failedViews.keySet())) {
             if (viewId == Replacement.FAILURE_ID && activeCatalog.findPreparedPlan() != null) {
@@ -386,9 +484,9 @@ public final class PlanManager {
     /** Returns the encoded {@link PlanState}. */
     public byte[] encodeState(ControlState control) {
         PlanState state = pending == null
-                ? new PlanState(activeCatalog, null, List.of(), control)
+                ? new PlanState(activeCatalog, null, BackfillProgress.NONE, control)
                 : new PlanState(
-                        activeCatalog, pending.catalog(), pending.backfill().getCursors(), control);
+                        activeCatalog, pending.catalog(), pending.backfill().saveProgress(postponedViewIds), control);
         return state.encode(archive);
     }
 
@@ -399,7 +497,9 @@ public final class PlanManager {
                 ? List.of(state.activeCatalog().withPreparedTables())
                 : List.of(state.activeCatalog(), pendingCatalog.withPreparedTables());
         tables.setCatalogs(catalogs);
-        PhysicalPlan plan = state.activeCatalog().getPhysicalPlan(pool);
+        postponedViewIds = new TreeSet<>(state.backfill().postponedViewIds());
+        PhysicalPlan plan =
+                state.activeCatalog().getPhysicalPlan(pool).replaceSinks(postponedViewIds, PhysicalPlan.EMPTY);
         failedViews.putAll(state.control().failedViews());
         connectPlan(
                 state.activeCatalog(),
@@ -414,7 +514,7 @@ public final class PlanManager {
                 beginChange(pendingCatalog);
                 beginPreparation();
             } else if (!state.isSeed()) {
-                requireNonNull(pending).backfill().restoreCursors(state.cursors());
+                requireNonNull(pending).backfill().restoreProgress(state.backfill());
             }
             backfillTimestamp = state.control().backfillTimestamp();
         }
@@ -463,7 +563,7 @@ public final class PlanManager {
     private void removeViews(Map<Integer, FailureCause> views) {
         abandonBackfill();
         failedViews.putAll(views);
-        PlanChange change = createChange(activeCatalog.getPhysicalPlan(pool), Set.of());
+        PlanChange change = createChange(active.getPlan(), Set.of());
         change.listUnusedOperators().forEach(this::dropOperator);
         change.applyToGraph(node -> {
             throw new IllegalStateException("nodeId=%d has no operator".formatted(node.id()));

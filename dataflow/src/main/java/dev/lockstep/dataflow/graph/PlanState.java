@@ -17,23 +17,26 @@ import org.jspecify.annotations.Nullable;
  * pending catalog and the cursors; since version 2, also the control state.
  */
 public record PlanState(
-        Catalog activeCatalog, @Nullable Catalog pendingCatalog, List<Long> cursors, ControlState control) {
-    public static final PlanState EMPTY = new PlanState(Catalog.EMPTY, null, List.of(), ControlState.INITIAL);
+        Catalog activeCatalog, @Nullable Catalog pendingCatalog, BackfillProgress backfill, ControlState control) {
+    public static final PlanState EMPTY =
+            new PlanState(Catalog.EMPTY, null, BackfillProgress.NONE, ControlState.INITIAL);
 
-    private static final int FORMAT_VERSION = 3;
+    private static final int FORMAT_VERSION = 4;
 
     /** Returns the state in which a new pool has this one's tables, and is about to backfill its views at {@code timestamp}. */
     public PlanState toSeed(long timestamp) {
         return new PlanState(
                 Catalog.EMPTY,
                 getLatestCatalog(),
-                List.of(),
+                BackfillProgress.NONE,
                 new ControlState(control.semantics(), timestamp, 0, Map.of(), List.of(), control.lockHistory()));
     }
 
     /** Returns whether the backfill has no state yet, as in the result of {@link #toSeed}. */
     public boolean isSeed() {
-        return activeCatalog.getVersion() == 0 && pendingCatalog != null && cursors.isEmpty();
+        return activeCatalog.getVersion() == 0
+                && pendingCatalog != null
+                && backfill.cursors().isEmpty();
     }
 
     public Catalog getLatestCatalog() {
@@ -42,15 +45,14 @@ public record PlanState(
 
     /** Encodes the state; {@code archive} has encoded the active catalogs of the shard's earlier checkpoints. */
     public byte[] encode(CatalogArchive archive) {
-        return new ByteWriter()
+        ByteWriter output = new ByteWriter()
                 .writeVarint(FORMAT_VERSION)
                 .writeList(archive.encodeCatalog(activeCatalog), (bytes, writer) -> writer.writeBytes(bytes))
                 .writeNullable(
                         pendingCatalog,
-                        (catalog, writer) -> writer.writeBytes(CatalogCodec.encodeDifference(activeCatalog, catalog)))
-                .writeList(cursors, (cursor, writer) -> writer.writeLong(cursor))
-                .writeNullable(control, ControlState::writeTo)
-                .toByteArray();
+                        (catalog, writer) -> writer.writeBytes(CatalogCodec.encodeDifference(activeCatalog, catalog)));
+        backfill.writeTo(output);
+        return output.writeNullable(control, ControlState::writeTo).toByteArray();
     }
 
     public static PlanState decode(byte[] bytes) {
@@ -61,7 +63,7 @@ public record PlanState(
         return new PlanState(
                 active,
                 reader.readNullable(_ -> CatalogCodec.applyDifference(active, reader.readBytes())),
-                reader.readList(ByteReader::readLong),
+                BackfillProgress.readFrom(reader, formatVersion),
                 formatVersion == 1
                         ? ControlState.INITIAL
                         : requireNonNull(reader.readNullable(_ -> ControlState.readFrom(reader, formatVersion))));

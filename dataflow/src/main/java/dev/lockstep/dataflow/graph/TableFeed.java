@@ -8,14 +8,18 @@ import dev.lockstep.dataflow.join.LookupJoin;
 import dev.lockstep.dataflow.operator.ScanOperator;
 import dev.lockstep.dataflow.runtime.Batches;
 import dev.lockstep.dataflow.runtime.Scratch;
+import dev.lockstep.dataflow.runtime.StreamOperator;
 import dev.lockstep.dataflow.runtime.UpdateBatch;
 import dev.lockstep.dataflow.runtime.Updates;
 import dev.lockstep.dataflow.table.TableDelta;
 import dev.lockstep.plan.physical.Operator;
 import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.ToIntFunction;
 
 /** The consumers of one base table's deltas in one graph. */
 final class TableFeed {
@@ -46,6 +50,20 @@ final class TableFeed {
         joins.remove(vertex.node.id());
         scans.remove(vertex.node.id());
         return hasScans() || !joins.isEmpty();
+    }
+
+    List<StreamOperator> listScans() {
+        return scans.values().stream().map(scan -> scan.vertex().operator).toList();
+    }
+
+    /** Returns a feed of only the scans for each value of {@code classifier}, in ascending order. */
+    Map<Integer, TableFeed> groupScans(ToIntFunction<StreamOperator> classifier) {
+        Map<Integer, TableFeed> feeds = new TreeMap<>();
+        scans.forEach((id, scan) -> feeds.computeIfAbsent(
+                        classifier.applyAsInt(scan.vertex().operator), _ -> new TableFeed(queue))
+                .scans
+                .put(id, scan));
+        return feeds;
     }
 
     boolean hasScans() {

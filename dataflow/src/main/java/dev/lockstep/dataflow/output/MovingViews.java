@@ -27,8 +27,4 @@ public final class MovingViews {
         });
         return ViewError.combine(marked);
     }
-
-    public static boolean isMarker(ViewError error) {
-        return error.code() == ErrorCode.VIEW_MOVED;
-    }
 }

@@ -52,6 +52,11 @@ public record ViewError(
         return new ViewError(viewId, code, rowCount + other.rowCount, failure != null ? failure : other.failure);
     }
 
+    /** Returns whether this only informs the gateways, and puts no view in error. */
+    public boolean isMarker() {
+        return code == ErrorCode.VIEW_MOVED || code == ErrorCode.VIEW_POSTPONED;
+    }
+
     /** Returns the text that clients see. */
     public String getMessage() {
         if (code == ErrorCode.SOURCE_UNAVAILABLE) {

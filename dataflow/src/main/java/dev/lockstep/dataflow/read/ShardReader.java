@@ -13,6 +13,7 @@ import dev.lockstep.dataflow.table.BaseTables;
 import dev.lockstep.dataflow.table.DeletedMissedUpdates;
 import dev.lockstep.dataflow.table.KeyedTable;
 import dev.lockstep.dataflow.table.KeylessTable;
+import dev.lockstep.dataflow.table.Prescan;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.expression.ScalarFunction;
@@ -25,6 +26,7 @@ import dev.lockstep.state.checkpoint.CheckpointManifest;
 import dev.lockstep.state.chunk.ChunkScan;
 import dev.lockstep.state.chunk.ColumnBounds;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -145,6 +147,9 @@ public final class ShardReader {
             when request.changedAfter() != 0 -> buildPage(request, 0, page -> readChangedRows(table, request, page));
             case KeyedTable table
             when request.keys() != null -> buildPage(request, 0, page -> readKeys(table, request, page));
+            case KeyedTable table
+            when findPrescannedRows(table, request) instanceof Prescan.SortedRows candidates ->
+                buildPage(request, candidates.getCount(), page -> readCandidates(table, candidates, request, page));
             case KeyedTable table -> readSource(table.getSource(), request);
             case null -> readSource(sources.getSource(request.relationId(), request.timestamp()), request);
         };
@@ -377,6 +382,38 @@ public final class ShardReader {
             }
         }
         return position == keys.size() ? ReadPage.END : position;
+    }
+
+    private Prescan.@Nullable SortedRows findPrescannedRows(KeyedTable table, ReadRequest request) {
+        Prescan scan = request.keepsFailingRows() ? table.getPrescans().findScan(request.filter()) : null;
+        return scan == null ? null : scan.sortRows(table.getRows(), request.timestamp(), store.getTimestamp());
+    }
+
+    /** The positions are those of a whole scan, which another replica may continue. */
+    private long readCandidates(
+            KeyedTable table, Prescan.SortedRows candidates, ReadRequest request, PageBuilder page) {
+        RowTable stored = table.getRows();
+        int index = candidates.findIndex(request.position());
+        for (int keyCount = RANGE_ROW_COUNT; index < candidates.getCount() && !page.isFull(); ) {
+            List<long[]> keys = new ArrayList<>();
+            int end = index;
+            while (end < candidates.getCount()
+                    && (keys.size() < keyCount || candidates.getPosition(end) == candidates.getPosition(end - 1))) {
+                int row = candidates.getRow(end++);
+                keys.add(new long[stored.getLayout().keyWidth()]);
+                Arrays.setAll(keys.getLast(), column -> stored.get(row, column));
+            }
+            Batch rows = new Batch(stored.getLayout().getWidth());
+            RowSnapshot.lookUp(store, stored, request.timestamp(), keys, rows);
+            if (page.tryAddRows(
+                    table.toTableOrder(rows), keyCount == 1 ? Long.MAX_VALUE : 2 * page.getMaxSizeBytes())) {
+                page.countExaminedRows(CHUNK_COST_IN_ROWS * keys.size());
+                index = end;
+            } else {
+                keyCount /= RANGE_DIVISOR;
+            }
+        }
+        return index == candidates.getCount() ? ReadPage.END : candidates.getPosition(index);
     }
 
     private long readChangedRows(KeyedTable table, ReadRequest request, PageBuilder page) {

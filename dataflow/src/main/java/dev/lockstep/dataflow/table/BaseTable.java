@@ -17,6 +17,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,7 @@ public abstract sealed class BaseTable permits KeyedTable, KeylessTable {
     private static final int BUFFER_OVERHEAD_COLUMN_COUNT = 3;
 
     final StateStore store;
+    final Prescans prescans = new Prescans(this);
 
     private TableDefinition definition;
 
@@ -90,6 +92,18 @@ public abstract sealed class BaseTable permits KeyedTable, KeylessTable {
 
     /** Estimates the distribution of a timestamp column, without NULLs. It reads no offloaded rows, and replicas may differ. */
     public abstract List<TimeRange> listTimeRanges(int column);
+
+    public final Prescans getPrescans() {
+        return prescans;
+    }
+
+    /** Continues {@code scan} while {@code continues}, which gets the row count of each chunk, and returns whether it has reached the end. */
+    abstract boolean advancePrescan(Prescan scan, IntPredicate continues);
+
+    /** Returns whether an index finds the rows of {@code predicate}, so that it needs no prescan. */
+    boolean hasIndexFor(Expression predicate) {
+        return false;
+    }
 
     abstract void applyChanges(TableChanges changes, ApplyContext context);
 

@@ -27,6 +27,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -35,6 +36,7 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -54,6 +56,7 @@ public final class BaseTables {
     private static final long MAX_RETAINED_PENDING_BYTES = 8 << 20;
 
     private final StateStore store;
+    private final Set<BaseTable> prescannedTables = new LinkedHashSet<>();
     private final ValuePool pool;
     private final int shardIndex;
     private final int shardCount;
@@ -226,6 +229,7 @@ public final class BaseTables {
     public void apply(Consumer<TableDelta> consumer) {
         ApplyContext context = new ApplyContext(store.getTimestamp(), consumer, missedUpdates, false);
         missedUpdates.deleteOldRows(context);
+        prescannedTables.removeIf(table -> table.prescans.removeExpiredScans());
         forgetDroppedTables();
         for (int tableId : alteredTables.keySet()) {
             if (tables.get(tableId) instanceof KeyedTable table) {
@@ -319,6 +323,16 @@ public final class BaseTables {
      * Tables do not depend on each other, so they take turns, each with up to a chunk of its changes. The changes of one
      * transaction often lead to the same rows of a join, which are then still cached.
      */
+    /** Scans one slice for a write that is about to commit. The slice ends early once {@code hasTime} is false. */
+    public PrescanRequest.Status advancePrescan(PrescanRequest request, BooleanSupplier hasTime) {
+        BaseTable table = tables.get(request.tableId());
+        if (table == null) {
+            return PrescanRequest.Status.UNNECESSARY;
+        }
+        prescannedTables.add(table);
+        return table.prescans.advanceScan(request, hasTime);
+    }
+
     private void applyPending(ApplyContext context) {
         for (ChangeList.Group group : pending.getGroups()) {
             BaseTable table = tables.get(group.shape().getTableId());

@@ -99,6 +99,9 @@ final class KeyedRowWriter {
             rows.set(row, column, word);
             int tableColumn = table.getTableColumn(column);
             delta.markColumnChanged(tableColumn);
+            for (Prescan scan : table.prescans.scans) {
+                scan.recordUpdate(row, tableColumn);
+            }
             if (tableColumn == table.getRetentionColumn()) {
                 table.scheduleExpiry(word, row);
             }

@@ -22,6 +22,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -208,8 +209,42 @@ public final class KeyedTable extends BaseTable {
         }
     }
 
+    @Override
+    boolean hasIndexFor(Expression predicate) {
+        return findCandidates(predicate) != null;
+    }
+
+    @Override
+    boolean advancePrescan(Prescan scan, IntPredicate continues) {
+        PredicateScan.visitMatches(
+                this,
+                scan.predicate,
+                new PredicateScan.RowSource() {
+                    int count;
+
+                    @Override
+                    public int scanColumns(int fromRow, int[] rowIds, int[] columns, long[][] targets) {
+                        scan.cursor = Math.max(scan.cursor, fromRow);
+                        if (count > 0 && !continues.test(count)) {
+                            return 0;
+                        }
+                        count = rows.scanColumns((int) scan.cursor, rowIds, columns, targets);
+                        scan.cursor = count == 0 ? Long.MAX_VALUE : scan.cursor;
+                        return count;
+                    }
+                },
+                row -> {
+                    scan.addCandidate(row);
+                    return true;
+                });
+        return scan.cursor == Long.MAX_VALUE;
+    }
+
     /** Must follow the insertion of {@code row}. */
     void recordInsertion(int row) {
+        for (Prescan scan : prescans.scans) {
+            scan.addCandidate(row);
+        }
         if (hasStoredPaddings) {
             addPadding(row);
         }
@@ -217,6 +252,9 @@ public final class KeyedTable extends BaseTable {
 
     /** Must precede the removal of {@code row}. */
     void recordDeletion(int row) {
+        for (Prescan scan : prescans.scans) {
+            scan.recordDeletion(row, store.getTimestamp());
+        }
         if (!hasStoredPaddings && paddings.hasVarcharColumn()) {
             addPadding(row);
         }

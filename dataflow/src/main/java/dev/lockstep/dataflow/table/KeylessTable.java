@@ -248,9 +248,12 @@ public final class KeylessTable extends BaseTable {
         ChunkScan scan = openScan(predicate);
         try (RowSelector selector = new RowSelector(predicate, 0, scanPool)) {
             boolean continues = true;
-            for (long sequence = scan.seekChunk(log.getFirstSequence(), filter), limit = log.getSequenceLimit();
+            Prescan prescan = prescans.findScan(predicate);
+            LongUnaryOperator nextCandidate = prescan == null ? LongUnaryOperator.identity() : prescan::findCandidate;
+            for (long sequence = scan.seekChunk(nextCandidate.applyAsLong(log.getFirstSequence()), filter),
+                            limit = log.getSequenceLimit();
                     continues && sequence < limit;
-                    sequence = scan.seekChunk(sequence + 1, filter)) {
+                    sequence = scan.seekChunk(nextCandidate.applyAsLong(sequence + 1), filter)) {
                 Chunk chunk = scan.read(sequence, store.getTimestamp());
                 Supplier<Batch> decoder = () -> {
                     rows.clear();
@@ -263,6 +266,40 @@ public final class KeylessTable extends BaseTable {
                 scanPool.sweep();
             }
         }
+    }
+
+    @Override
+    boolean hasIndexFor(Expression predicate) {
+        ChunkScan scan = openScan(predicate);
+        return scan instanceof ChunkLookup;
+    }
+
+    @Override
+    boolean advancePrescan(Prescan scan, IntPredicate continues) {
+        ValuePool scanPool = new ValuePool();
+        Batch rows = new Batch(getDefinition().columns().size());
+        BitSet columns = Expressions.getReferencedColumns(scan.predicate);
+        BoundsFilter filter = new BoundsFilter(scan.predicate);
+        try (RowSelector selector = new RowSelector(scan.predicate, getRowCount(), scanPool)) {
+            do {
+                scan.cursor = Math.min(
+                        log.getSequenceLimit(), log.seekChunk(Math.max(scan.cursor, log.getFirstSequence()), filter));
+                if (scan.cursor == log.getSequenceLimit()) {
+                    return true;
+                }
+                if (!log.prefetchChunk(scan.cursor, store.getTimestamp())) {
+                    return false;
+                }
+                rows.clear();
+                decodeChunk(log.read(scan.cursor, store.getTimestamp()), columns::get, rows, scanPool);
+                if (!rows.isEmpty() && selector.selectRows(rows)) {
+                    scan.addCandidate(scan.cursor);
+                }
+                scan.cursor++;
+                scanPool.sweep();
+            } while (continues.test(rows.getRowCount() + 1));
+        }
+        return false;
     }
 
     /** Appends the rows of one of the log's chunks. Columns that are not needed may be NULL. */
@@ -494,6 +531,9 @@ public final class KeylessTable extends BaseTable {
         newRows.setRowCount(keptCount);
         Chunk chunk = encodeChunk(newRows);
         log.replace(sequence, chunk);
+        for (Prescan scan : prescans.scans) {
+            scan.addCandidate(sequence);
+        }
         scheduleExpiry(hasUpdate ? chunk.sortKey() : Words.NULL, sequence);
         emitChanges(sequence, changes, context);
         appendRows(movedRows, 0, movedRows.getRowCount(), context);

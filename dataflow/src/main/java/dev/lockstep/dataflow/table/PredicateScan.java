@@ -18,6 +18,11 @@ public final class PredicateScan {
     /** A smaller scan does not repay its scratch arrays. */
     private static final int MIN_VECTORIZED_ROW_COUNT = 4096;
 
+    /** See {@link RowTable#scanColumns}. */
+    interface RowSource {
+        int scanColumns(int fromRow, int[] rows, int[] columns, long[][] targets);
+    }
+
     private PredicateScan() {}
 
     /**
@@ -29,6 +34,18 @@ public final class PredicateScan {
         if (candidates != null) {
             return visitCandidates(table, predicate, candidates, visitor);
         }
+        Prescan prescan = table.prescans.findScan(predicate);
+        return visitMatches(
+                table,
+                predicate,
+                prescan == null
+                        ? table.getRows()::scanColumns
+                        : (fromRow, rows, columns, targets) ->
+                                prescan.scanColumns(table.getRows(), fromRow, rows, columns, targets),
+                visitor);
+    }
+
+    static boolean visitMatches(KeyedTable table, Expression predicate, RowSource source, IntPredicate visitor) {
         RowTable rows = table.getRows();
         int[] tableColumns =
                 Expressions.getReferencedColumns(predicate).stream().toArray();
@@ -48,7 +65,7 @@ public final class PredicateScan {
         Scratch scratch = new Scratch();
         long mark = scratch.getMark();
         try (RowSelector selector = new RowSelector(predicate, rows.getRowCount(), table.getPool())) {
-            for (int fromRow = 0, count; (count = rows.scanColumns(fromRow, rowIds, storedColumns, targets)) > 0; ) {
+            for (int fromRow = 0, count; (count = source.scanColumns(fromRow, rowIds, storedColumns, targets)) > 0; ) {
                 fromRow = rowIds[count - 1] + 1;
                 Batch chunk = new Batch(columns, unusedColumn, count);
                 scratch.release(mark);

@@ -6,7 +6,6 @@ import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
-import dev.lockstep.dataflow.output.MovingViews;
 import dev.lockstep.dataflow.output.ViewError;
 import dev.lockstep.query.feed.FeedEvent;
 import dev.lockstep.worker.output.CompletedTimestamp;
@@ -256,7 +255,7 @@ final class FanOut {
      * from which they can continue with the new pool, unless an error withholds changes.
      */
     private void endFeedsOfMovedViews(CompletedTimestamp completed) {
-        for (ViewError marker : Iterables.filter(completed.errors(), MovingViews::isMarker)) {
+        for (ViewError marker : Iterables.filter(completed.errors(), error -> error.code() == ErrorCode.VIEW_MOVED)) {
             for (Subscriber subscriber : getSubscribers()) {
                 int viewIndex = subscriber.findViewIndex(marker.viewId());
                 if (viewIndex >= 0 && subscriber.getStartTimestamp() < completed.previousTimestamp()) {
@@ -377,7 +376,7 @@ final class FanOut {
 
     private @Nullable ViewError findError(int viewId) {
         for (int index = 0; index < errors.size(); index++) {
-            if (errors.get(index).viewId() == viewId && !MovingViews.isMarker(errors.get(index))) {
+            if (errors.get(index).viewId() == viewId && !errors.get(index).isMarker()) {
                 return errors.get(index);
             }
         }

@@ -20,6 +20,7 @@ import dev.lockstep.plan.catalog.CatalogView;
 import dev.lockstep.plan.catalog.ConnectorTable;
 import dev.lockstep.plan.catalog.Grant;
 import dev.lockstep.plan.catalog.Privilege;
+import dev.lockstep.sql.system.NodeSummary;
 import dev.lockstep.worker.coordinator.WorkerClusterStatus;
 import dev.lockstep.worker.status.ViewStatus;
 import java.util.List;
@@ -46,7 +47,7 @@ record StatusEndpoint(Gateway gateway) {
                 .put("transactions_per_second", report.transactionsPerSecond())
                 .put("backfill_progress", report.backfillProgress());
         ArrayNode nodes = status.putArray("nodes");
-        for (StatusReporter.Node node : report.nodes()) {
+        for (NodeSummary node : report.nodes()) {
             nodes.addObject()
                     .put("id", node.id())
                     .put("role", node.role())

@@ -60,7 +60,7 @@ public final class ViewMover {
     private ViewPlacement advanceMove(Catalog catalog, int viewId, ViewPlacement placement, String targetPool) {
         Timeline target = pools.openReader(targetPool).timeline();
         boolean isActive =
-                target.getActiveVersion() >= Math.max(placement.targetVersion(), catalog.getCreationVersion(viewId));
+                target.isViewActive(viewId, Math.max(placement.targetVersion(), catalog.getCreationVersion(viewId)));
         FailureCause cause = target.getFailedViews().get(viewId);
         if (cause != null && (isActive || cause.catalogVersion() >= placement.targetVersion())) {
             LOGGER.warn("Canceling the move of viewId={} to pool={}: {}", viewId, targetPool, cause.message());

@@ -1,7 +1,6 @@
 package dev.lockstep.gateway.read;
 
 import dev.lockstep.core.Pools;
-import dev.lockstep.dataflow.output.MovingViews;
 import dev.lockstep.dataflow.output.ViewError;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogView;
@@ -72,7 +71,7 @@ public final class ErrorHistoryHold {
     public void publishTimestamp(CompletedTimestamp completed, Catalog catalog) {
         serviceMillis += serviceTime.measureStepMillis(completed);
         for (ViewError error : completed.errors()) {
-            if (error.failure() == null && !MovingViews.isMarker(error)) {
+            if (error.failure() == null && !error.isMarker()) {
                 episodesByViewId.merge(
                         error.viewId(),
                         new Episode(lastTimestamp, serviceMillis, serviceMillis),

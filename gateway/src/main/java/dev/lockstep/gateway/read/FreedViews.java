@@ -21,7 +21,7 @@ public record FreedViews(ViewStates viewStates, ScanRouter router) {
         Catalog catalog = snapshot.catalog();
         long timestamp = snapshot.timestamp();
         return viewStates
-                .isCatalogActive(catalog.getFirstVersion(viewId), timestamp)
+                .isViewActive(viewId, catalog.getFirstVersion(viewId), timestamp)
                 .thenCompose(existed -> existed
                         ? viewStates
                                 .getViewState(catalog, viewId, timestamp)

@@ -138,7 +138,7 @@ public final class PoolReaders {
         return Futures.collectAll(viewIds.stream()
                         .map(viewId -> openReader(catalog, viewId)
                                 .viewStates()
-                                .isCatalogActive(catalog.getActivationVersion(viewId), snapshot.timestamp()))
+                                .isViewActive(viewId, catalog.getActivationVersion(viewId), snapshot.timestamp()))
                         .toList())
                 .thenApply(results -> !results.contains(false));
     }

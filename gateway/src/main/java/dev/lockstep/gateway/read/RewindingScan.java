@@ -2,7 +2,6 @@ package dev.lockstep.gateway.read;
 
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
-import dev.lockstep.dataflow.output.MovingViews;
 import dev.lockstep.dataflow.output.ViewDelta;
 import dev.lockstep.dataflow.read.ReadPage;
 import dev.lockstep.dataflow.read.ReadRequest;
@@ -166,7 +165,8 @@ public final class RewindingScan implements RowScan {
 
     /** A view that exceeds a limit loses its rows without a delta. */
     private void checkNotFailed(CompletedTimestamp completed) {
-        if (completed.errors().stream().anyMatch(error -> error.viewId() == view.id() && MovingViews.isMarker(error))) {
+        if (completed.errors().stream()
+                .anyMatch(error -> error.viewId() == view.id() && error.code() == ErrorCode.VIEW_MOVED)) {
             throw LockstepException.format(
                     ErrorCode.UNAVAILABLE,
                     "view \"%s\" changed its pool at timestamp=%d; repeat the read",

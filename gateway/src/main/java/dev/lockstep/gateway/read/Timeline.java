@@ -6,10 +6,8 @@ import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.Pools;
 import dev.lockstep.dataflow.control.FailureCause;
-import dev.lockstep.dataflow.output.MovingViews;
 import dev.lockstep.dataflow.output.ViewError;
 import dev.lockstep.plan.catalog.Catalog;
-import dev.lockstep.plan.catalog.CatalogView;
 import dev.lockstep.transport.Cancellable;
 import dev.lockstep.transport.Environment;
 import dev.lockstep.worker.output.CompletedTimestamp;
@@ -18,9 +16,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,16 +34,25 @@ public final class Timeline {
     private static final long LONG_BACKFILL_MILLIS = 60_000;
 
     /** What holds from one timestamp until the next change. The errors leave out their row counts, which may change with every timestamp. */
-    record State(long activeCatalogVersion, List<ViewError> errors) {
-        static final State INITIAL = new State(0, List.of());
+    record State(long activeCatalogVersion, Set<Integer> postponedViewIds, List<ViewError> errors) {
+        static final State INITIAL = new State(0, Set.of(), List.of());
 
         static State of(CompletedTimestamp completed) {
             return new State(
                     completed.activeCatalogVersion(),
                     completed.errors().stream()
-                            .filter(error -> !MovingViews.isMarker(error))
+                            .filter(error -> error.code() == ErrorCode.VIEW_POSTPONED)
+                            .map(ViewError::viewId)
+                            .collect(Collectors.toUnmodifiableSet()),
+                    completed.errors().stream()
+                            .filter(error -> !error.isMarker())
                             .map(error -> new ViewError(error.viewId(), error.code(), 1, error.failure()))
                             .toList());
+        }
+
+        /** {@code version} is the one from which the pool computes the view. */
+        boolean isViewActive(int viewId, long version) {
+            return version <= activeCatalogVersion && !postponedViewIds.contains(viewId);
         }
 
         @Nullable
@@ -55,7 +64,7 @@ public final class Timeline {
         }
     }
 
-    /** A catalog version, and the first timestamp at which this gateway saw it active. */
+    /** A catalog version, and the first timestamp at which this gateway saw it active with all its views. */
     private record Activation(long version, long timestamp) {}
 
     /** Later catalogs have waited for a backfill since {@code startMillis}, while {@code activeVersion} has served. */
@@ -69,6 +78,11 @@ public final class Timeline {
     private final NavigableMap<Long, CompletableFuture<Void>> versionWaiters = new TreeMap<>();
     private final NavigableMap<Long, CompletableFuture<Void>> appliedVersionWaiters = new TreeMap<>();
     private long appliedVersion;
+
+    /** Unlike {@link #versionWaiters}, these do not wait for postponed views. */
+    private final NavigableMap<Long, CompletableFuture<Void>> switchWaiters = new TreeMap<>();
+
+    private State state = State.INITIAL;
     private double backfillProgress = 1;
     private volatile Map<Integer, FailureCause> failedViews = Map.of();
     private volatile Activation activation = new Activation(0, 0);
@@ -136,9 +150,9 @@ public final class Timeline {
                 : OptionalLong.empty();
     }
 
-    /** Returns the catalog version that is active at the newest published timestamp. Thread-safe. */
-    public long getActiveVersion() {
-        return activation.version();
+    /** Returns whether a view that the pool computes from {@code version} on is readable at the newest published timestamp. */
+    public boolean isViewActive(int viewId, long version) {
+        return state.isViewActive(viewId, version);
     }
 
     public double getBackfillProgress() {
@@ -155,8 +169,10 @@ public final class Timeline {
         }
         if (changes.addTimestamp(completed)) {
             failedViews = ViewError.listFailures(completed.errors());
+            state = State.of(completed);
         }
-        if (completed.activeCatalogVersion() != activation.version()) {
+        if (completed.activeCatalogVersion() != activation.version()
+                && state.postponedViewIds().isEmpty()) {
             activation = new Activation(completed.activeCatalogVersion(), completed.timestamp());
         }
         recordPendingActivation(completed);
@@ -166,17 +182,18 @@ public final class Timeline {
         lagStartMillis = null;
         publishedMillis = environment.getClock().getMonotonicMillis();
         completeWaiters(timestampWaiters, completed.timestamp());
-        completeWaiters(versionWaiters, completed.activeCatalogVersion());
+        completeWaiters(versionWaiters, activation.version());
+        completeWaiters(switchWaiters, completed.activeCatalogVersion());
         completeWaiters(appliedVersionWaiters, appliedVersion);
     }
 
     private void recordPendingActivation(CompletedTimestamp completed) {
         PendingActivation pending = pendingActivation;
-        if (completed.latestCatalogVersion() == completed.activeCatalogVersion()) {
+        if (completed.latestCatalogVersion() == activation.version()) {
             pendingActivation = null;
-        } else if (pending == null || pending.activeVersion() != completed.activeCatalogVersion()) {
+        } else if (pending == null || pending.activeVersion() != activation.version()) {
             pendingActivation = new PendingActivation(
-                    completed.activeCatalogVersion(), environment.getClock().getMonotonicMillis());
+                    activation.version(), environment.getClock().getMonotonicMillis());
         }
     }
 
@@ -198,18 +215,17 @@ public final class Timeline {
                 .copy();
     }
 
-    /** Completes once next, which follows previous, has taken effect. A change that builds no view does not wait for another's backfill. */
+    /** Completes once next, which follows previous, has taken effect, except for its postponed views. A change that builds no view does not wait for another's backfill. */
     public CompletableFuture<Void> awaitCatalogChange(Catalog previous, Catalog next) {
         boolean needsActivation = previous.getVersion() <= activation.version()
-                || next.listChangedViews(previous).stream().anyMatch(CatalogView::materialized)
+                || next.listChangedViews(previous).stream()
+                        .anyMatch(view -> view.materialized()
+                                && Pools.isDefault(next.getPlacement(view.id()).pool()))
                 || !(next.getPhysicalPlan().equals(previous.getPhysicalPlan())
                         || next.listChangedTableIds(previous).isEmpty());
-        if (needsActivation) {
-            return awaitCatalogVersion(next.getVersion());
-        }
-        return next.getVersion() <= appliedVersion
+        return next.getVersion() <= (needsActivation ? state.activeCatalogVersion() : appliedVersion)
                 ? CompletableFuture.completedFuture(null)
-                : appliedVersionWaiters
+                : (needsActivation ? switchWaiters : appliedVersionWaiters)
                         .computeIfAbsent(next.getVersion(), _ -> new CompletableFuture<>())
                         .copy();
     }

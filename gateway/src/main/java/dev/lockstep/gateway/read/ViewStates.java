@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** Tells whether a view was active and in error at a timestamp, from the {@link Timeline} or else from history. */
@@ -73,15 +74,27 @@ public final class ViewStates {
     private CompletableFuture<ViewState> getViewState(long activationVersion, int viewId, long timestamp) {
         return timeline.awaitTimestamp(timestamp)
                 .thenCompose(_ -> getState(timestamp))
-                .thenApply(state ->
-                        new ViewState(activationVersion <= state.activeCatalogVersion(), state.findError(viewId)));
+                .thenApply(
+                        state -> new ViewState(state.isViewActive(viewId, activationVersion), state.findError(viewId)));
     }
 
-    /** Returns whether a catalog version is active at timestamp, once that is published. */
+    /** Returns whether a catalog version is active at timestamp and no view is postponed, once that is published. */
     public CompletableFuture<Boolean> isCatalogActive(long version, long timestamp) {
+        return testState(
+                timestamp,
+                state -> version <= state.activeCatalogVersion()
+                        && state.postponedViewIds().isEmpty());
+    }
+
+    /** Like {@link #isCatalogActive}, for one view. */
+    CompletableFuture<Boolean> isViewActive(int viewId, long version, long timestamp) {
+        return testState(timestamp, state -> state.isViewActive(viewId, version));
+    }
+
+    private CompletableFuture<Boolean> testState(long timestamp, Predicate<Timeline.State> condition) {
         return timeline.awaitTimestamp(timestamp)
                 .thenCompose(_ -> getState(timestamp))
-                .thenApply(state -> version <= state.activeCatalogVersion())
+                .thenApply(condition::test)
                 .exceptionally(failure -> {
                     LockstepException cause = LockstepException.from(failure);
                     throw cause.getCode() == ErrorCode.CURSOR_EXPIRED ? createCompactedError(timestamp) : cause;

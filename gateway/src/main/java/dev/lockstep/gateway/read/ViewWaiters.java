@@ -51,7 +51,7 @@ public final class ViewWaiters {
         Catalog catalog = catalogs.getCatalog();
         PoolReader reader = pools.openReader(catalog, condition.viewId);
         return catalog.findRelation(condition.viewId) == null
-                || (reader.timeline().getActiveVersion() >= catalog.getActivationVersion(condition.viewId)
+                || (reader.timeline().isViewActive(condition.viewId, catalog.getActivationVersion(condition.viewId))
                         && (condition.targetPool == null || condition.targetPool.equals(reader.pool())));
     }
 

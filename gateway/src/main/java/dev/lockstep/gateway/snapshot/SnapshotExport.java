@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.common.collect.Iterables;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
-import dev.lockstep.dataflow.output.MovingViews;
 import dev.lockstep.dataflow.output.ViewError;
 import dev.lockstep.dataflow.read.Extent;
 import dev.lockstep.log.BlobId;
@@ -100,7 +99,7 @@ final class SnapshotExport {
                 .getViewState(snapshot.catalog(), relation.id(), snapshot.timestamp())
                 .thenCompose(state -> {
                     ViewError error = state.error();
-                    if (error != null && !MovingViews.isMarker(error)) {
+                    if (error != null && !error.isMarker()) {
                         // No retry changes a snapshot.
                         return recordError(
                                 relation,

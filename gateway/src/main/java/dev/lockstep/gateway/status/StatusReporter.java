@@ -11,6 +11,7 @@ import dev.lockstep.sequencer.ClusterStatus;
 import dev.lockstep.sequencer.NodeRole;
 import dev.lockstep.sequencer.NodeStatus;
 import dev.lockstep.sequencer.SequencerClient;
+import dev.lockstep.sql.system.NodeSummary;
 import dev.lockstep.sql.system.PoolStatus;
 import dev.lockstep.transport.Environment;
 import dev.lockstep.worker.client.WorkerClient;
@@ -25,7 +26,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /** Measures this gateway's throughput and latency, and gathers the cluster's status for the console. */
 public final class StatusReporter {
@@ -49,19 +49,8 @@ public final class StatusReporter {
             long publicationP99Millis,
             long transactionsPerSecond,
             double backfillProgress,
-            List<Node> nodes,
+            List<NodeSummary> nodes,
             Map<String, WorkerClusterStatus> pools) {}
-
-    /** One node. {@code isSlowest} marks the worker for which the steps of its pool wait. */
-    public record Node(
-            String id,
-            String role,
-            String state,
-            @Nullable Boolean isLeader,
-            @Nullable Integer replicaGroup,
-            @Nullable Long lagMillis,
-            @Nullable String pool,
-            boolean isSlowest) {}
 
     private final Environment environment;
     private final SequencerClient sequencer;
@@ -149,9 +138,9 @@ public final class StatusReporter {
                 .filter(node -> node.state() == NodeStatus.State.UP)
                 .mapToLong(node -> Long.parseLong(node.attributes().getOrDefault(RATE_ATTRIBUTE, "0")))
                 .sum();
-        List<Node> nodes = cluster.nodes().stream()
+        List<NodeSummary> nodes = cluster.nodes().stream()
                 .map(node -> describeNode(node, cluster, pools))
-                .sorted(Comparator.comparing(Node::id))
+                .sorted(Comparator.comparing(NodeSummary::id))
                 .toList();
         return new Report(
                 timeline.getPublishedTimestamp(),
@@ -163,7 +152,8 @@ public final class StatusReporter {
                 pools);
     }
 
-    private static Node describeNode(NodeStatus node, ClusterStatus cluster, Map<String, WorkerClusterStatus> pools) {
+    private static NodeSummary describeNode(
+            NodeStatus node, ClusterStatus cluster, Map<String, WorkerClusterStatus> pools) {
         String pool = Iterables.getFirst(
                 Maps.filterValues(pools, status -> status.findWorker(node.address()) != null)
                         .keySet(),
@@ -181,7 +171,7 @@ public final class StatusReporter {
         boolean isUnknown = state.equals("down")
                 && node.incarnation() == 0
                 && node.silenceMillis() < FIRST_HEARTBEAT_TIMEOUT_MILLIS;
-        return new Node(
+        return new NodeSummary(
                 node.descriptor().name(),
                 getName(role),
                 isUnknown ? "unknown" : state,

@@ -23,11 +23,14 @@ public final class PlanPrinter {
     private final PhysicalPlan plan;
     private final OperatorFormatter formatter;
     private final Map<String, Long> stateBytes;
+    private final Map<String, String> suffixes;
 
     /** By node id, the sinks that depend on the node. */
     private final SetMultimap<Integer, Integer> sinkIds = HashMultimap.create();
 
-    private PlanPrinter(PhysicalPlan plan, Catalog catalog, Map<String, Long> stateBytes) {
+    private PlanPrinter(
+            PhysicalPlan plan, Catalog catalog, Map<String, Long> stateBytes, Map<String, String> suffixes) {
+        this.suffixes = suffixes;
         this.plan = plan;
         this.formatter = new OperatorFormatter(plan, catalog);
         this.stateBytes = stateBytes;
@@ -39,15 +42,26 @@ public final class PlanPrinter {
         }
     }
 
-    /** Prints all operators. {@code stateBytes} holds the known state sizes by fingerprint, and may be empty. */
-    public static List<String> printDataflow(PhysicalPlan plan, Catalog catalog, Map<String, Long> stateBytes) {
-        return new PlanPrinter(plan, catalog, stateBytes).printNodes(_ -> true);
+    /** Prints all operators. {@code stateBytes} holds the known state sizes by fingerprint, and {@code suffixes} further text. */
+    public static List<String> printDataflow(
+            PhysicalPlan plan, Catalog catalog, Map<String, Long> stateBytes, Map<String, String> suffixes) {
+        return new PlanPrinter(plan, catalog, stateBytes, suffixes).printNodes(_ -> true);
     }
 
     /** Prints the operators on which one view depends. */
     public static List<String> printView(PhysicalPlan plan, Catalog catalog, int viewId, Map<String, Long> stateBytes) {
+        return printView(plan, catalog, viewId, stateBytes, Map.of());
+    }
+
+    public static List<String> printView(
+            PhysicalPlan plan,
+            Catalog catalog,
+            int viewId,
+            Map<String, Long> stateBytes,
+            Map<String, String> suffixes) {
         PhysicalNode sink = plan.findSink(viewId);
-        return new PlanPrinter(plan, catalog, stateBytes).printNodes(ids -> sink != null && ids.contains(sink.id()));
+        return new PlanPrinter(plan, catalog, stateBytes, suffixes)
+                .printNodes(ids -> sink != null && ids.contains(sink.id()));
     }
 
     private List<String> printNodes(Predicate<Set<Integer>> isSelected) {
@@ -67,6 +81,7 @@ public final class PlanPrinter {
                 + (viewCount > 1 ? " [shared by " + viewCount + " views]" : "")
                 + (sizeBytes != null
                         ? String.format(Locale.ROOT, " [state %.1f MiB]", sizeBytes / (double) (1 << 20))
-                        : "");
+                        : "")
+                + suffixes.getOrDefault(node.fingerprint(), "");
     }
 }

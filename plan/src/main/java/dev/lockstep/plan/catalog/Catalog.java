@@ -17,6 +17,7 @@ import dev.lockstep.plan.collection.PersistentMap;
 import dev.lockstep.plan.logical.LogicalPlans;
 import dev.lockstep.plan.physical.PhysicalPlan;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -472,13 +473,25 @@ public final class Catalog {
     public Catalog withPhysicalPlan(PhysicalPlan plan, ViewGroups groups) {
         PreparedPlan prepared = preparedPlan;
         boolean isKept = prepared != null
-                && listUnplannedViewIds().isEmpty()
+                && listUnplannedViewIds().stream()
+                        .noneMatch(id -> isInPools(id, prepared.plans().keySet()))
                 && relations.listChangesSince(plannedRelations).stream()
-                        .noneMatch(change -> prepared.readsTable(change.key()));
+                        .noneMatch(change -> prepared.readsTable(change.key()))
+                && prepared.plans().keySet().stream()
+                        .allMatch(pool -> selectPool(plan, pool).equals(getPhysicalPlan(pool)));
         return copyToBuilder()
                 .setPhysicalPlan(plan, groups)
                 .setPreparedPlan(isKept ? prepared : null)
                 .build();
+    }
+
+    /** Returns whether one of {@code pools} computes the view now, or did when the plan was set. */
+    private boolean isInPools(int viewId, Set<String> pools) {
+        return (findRelation(viewId) != null
+                        && !Collections.disjoint(pools, getPlacement(viewId).listPools()))
+                || (findPlannedRelation(viewId) != null
+                        && !Collections.disjoint(
+                                pools, getPlannedPlacement(viewId).listPools()));
     }
 
     public Catalog withPreparedPlan(@Nullable PreparedPlan plan) {
@@ -665,7 +678,11 @@ public final class Catalog {
         }
 
         public Builder setPlacement(int viewId, ViewPlacement placement) {
-            if (!placement.equals(placements.getOrDefault(viewId, ViewPlacement.DEFAULT))) {
+            ViewPlacement previous = placements.getOrDefault(viewId, ViewPlacement.DEFAULT);
+            if (preparedPlan != null
+                    && !placement.equals(previous)
+                    && Stream.concat(placement.listPools().stream(), previous.listPools().stream())
+                            .anyMatch(preparedPlan.plans()::containsKey)) {
                 preparedPlan = null;
             }
             placements = placements.withValue(viewId, placement.equals(ViewPlacement.DEFAULT) ? null : placement);

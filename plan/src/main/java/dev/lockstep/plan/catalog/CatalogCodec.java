@@ -73,7 +73,7 @@ public final class CatalogCodec {
             collectEntries(Catalog.EMPTY, next, entries);
         }
         collectEntries(base, next, entries);
-        collectPoolEntries(base, next, entries);
+
         return new CatalogDifference(entries).encode();
     }
 
@@ -171,6 +171,7 @@ public final class CatalogCodec {
                             change.newValue(), (indexes, writer) -> writer.writeList(indexes, CatalogIndex::writeTo)));
         }
         collectPreparedPlan(base, next, entries);
+        collectPoolEntries(base, next, entries);
         for (var change : next.getPhysicalPlan().listChangesSince(base.getPhysicalPlan())) {
             entries.put(
                     NODE + change.key(),
@@ -190,6 +191,11 @@ public final class CatalogCodec {
             entries.put(PLACEMENT + change.key(), encodeValue(change.newValue(), ViewPlacement::writeTo));
         }
         Set<String> changedPools = new HashSet<>();
+        if (entries.containsKey(PREPARED_PLAN)) {
+            Stream.of(base, next)
+                    .flatMap(catalog -> Stream.ofNullable(catalog.findPreparedPlan()))
+                    .forEach(prepared -> changedPools.addAll(prepared.plans().keySet()));
+        }
         boolean isBarrier = false;
         for (int id : next.listChangedRelationIds(base)) {
             changedPools.addAll(base.getPlacement(id).listPools());

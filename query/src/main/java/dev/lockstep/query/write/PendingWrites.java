@@ -288,6 +288,9 @@ public final class PendingWrites {
         boolean hasOneRow = earlierChangeCount == 0 && !shape.getKind().isBroadcast();
         if (earlierChangeCount <= 1 && shape.getKind().hasRule()) {
             outcomes.registerRule(statement, shape.getRule(), hasOneRow);
+            if (shape.getKind().isBroadcast()) {
+                outcomes.registerScan(statement, shape.getRule().predicate());
+            }
         }
     }
 

@@ -17,6 +17,7 @@ import dev.lockstep.dataflow.write.RowDigests;
 import dev.lockstep.dataflow.write.TransactionEvaluation;
 import dev.lockstep.dataflow.write.WriteFailure;
 import dev.lockstep.dataflow.write.WriteOutcome;
+import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.ExpressionCosts;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogTable;
@@ -44,6 +45,7 @@ final class StatementOutcomes implements AutoCloseable {
     private final ValuePool openPool;
     private final Supplier<List<StatementChanges>> openChanges;
     private final OutcomePredictor predictor;
+    private final WritePrescans prescans;
     private final RowChecks rowChecks = new RowChecks();
     private final List<PendingStatement> openStatements = new ArrayList<>();
     private final Set<TableDefinition> conditionalTables = new LinkedHashSet<>();
@@ -75,6 +77,7 @@ final class StatementOutcomes implements AutoCloseable {
         this.context = context;
         this.openPool = openPool;
         this.openChanges = openChanges;
+        prescans = new WritePrescans(backend, waiter);
         predictor = new OutcomePredictor(backend, waiter, context, rowChecks);
     }
 
@@ -97,6 +100,10 @@ final class StatementOutcomes implements AutoCloseable {
         if (costlyAssignments.get(statement.index) || costlyPredicates.get(statement.index)) {
             predictor.markUnboundedCost(statement.table);
         }
+    }
+
+    void registerScan(PendingStatement statement, Expression predicate) {
+        prescans.addStatement(statement, predicate);
     }
 
     void redefineTable(CatalogTable table) {
@@ -156,6 +163,8 @@ final class StatementOutcomes implements AutoCloseable {
             return;
         }
         isResolvable = false;
+        ColdScans.checkTables(backend, waiter, scannedTableIds);
+        prescans.runScans(reportedCount);
         RowDigests digests = rowChecks.beginPrediction(reportedCount);
         predictor.getEvaluation().setDigests(digests);
         predictor.getEvaluation().setFirstNewStatement(reportedCount);
@@ -221,6 +230,7 @@ final class StatementOutcomes implements AutoCloseable {
     CommitConditions beginCommit(long slackUnits) {
         isResolvable = false;
         ColdScans.checkTables(backend, waiter, scannedTableIds);
+        prescans.runScans(0);
         predictor.stopComparingReads();
         Locks locks = rowChecks.findLocks(context.get().findReadSnapshot());
         if (isCheckedForCommit) {

@@ -82,6 +82,11 @@ public final class EngineWorkload implements Workload {
         return pools;
     }
 
+    /** Adds DDL that overlaps the backfills. */
+    public void startUnrelatedChanges() {
+        schemaChanger.startUnrelatedChanges();
+    }
+
     /** Adds changes of columns and replacements of views. */
     public void startMigrations() {
         new Migrator(simulation, engine::pickGateway).start();

@@ -6,9 +6,11 @@ import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogView;
 import dev.lockstep.plan.catalog.PreparedPlan;
 import dev.lockstep.plan.physical.PhysicalPlan;
+import dev.lockstep.query.PlanPreparation;
 import dev.lockstep.transport.simulation.Simulation;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -53,11 +55,14 @@ record Migrator(Simulation simulation, Supplier<Gateway> gateways) {
     private Catalog chooseNextVersion(Catalog catalog) {
         PreparedPlan prepared = catalog.findPreparedPlan();
         if (prepared != null) {
-            boolean isDiscarded = simulation.getRandom().nextInt(5) == 0;
-            return (isDiscarded
-                            ? catalog.buildNextVersion().build()
-                            : replaceViews(catalog, prepared.replacedViewIds()))
-                    .withPreparedPlan(null);
+            if (simulation.getRandom().nextInt(5) == 0) {
+                return catalog.buildNextVersion().build().withPreparedPlan(null);
+            }
+            Catalog next = replaceViews(catalog, prepared.replacedViewIds());
+            // As in PlanPreparation, the plans are outdated after DDL in another pool.
+            return PlanPreparation.selectPlans(catalog, next).equals(prepared.plans())
+                    ? next.withPreparedPlan(null)
+                    : preparePlans(catalog, prepared.replacedViewIds());
         }
         if (catalog.getTable("accounts").evolution().initialValues().isEmpty()
                 || simulation.getRandom().nextInt(3) == 0) {
@@ -74,11 +79,15 @@ record Migrator(Simulation simulation, Supplier<Gateway> gateways) {
                         view == BankRelation.TOTAL || simulation.getRandom().nextBoolean())
                 .map(view -> catalog.getRelation(view.getSqlName()).id())
                 .toList();
-        PhysicalPlan plan = replaceViews(catalog, viewIds).getPhysicalPlan();
+        return preparePlans(catalog, viewIds);
+    }
+
+    private Catalog preparePlans(Catalog catalog, List<Integer> viewIds) {
+        Map<String, PhysicalPlan> plans = PlanPreparation.selectPlans(catalog, replaceViews(catalog, viewIds));
         return catalog.buildNextVersion()
                 .build()
                 .withPreparedPlan(new PreparedPlan(
-                        catalog.getVersion() + 1, plan, List.of(), viewIds, simulation.getWallMillis() + 15_000));
+                        catalog.getVersion() + 1, plans, List.of(), viewIds, simulation.getWallMillis() + 15_000));
     }
 
     private static Catalog replaceViews(Catalog catalog, List<Integer> viewIds) {

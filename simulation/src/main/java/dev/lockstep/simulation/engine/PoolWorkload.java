@@ -12,6 +12,7 @@ public final class PoolWorkload implements Workload {
     public enum Operations {
         NONE,
         MOVING_VIEWS,
+        REPLACING_VIEWS,
         REBUILDING_A_POOL
     }
 
@@ -23,6 +24,9 @@ public final class PoolWorkload implements Workload {
         this.workload = new EngineWorkload(simulation, EnvironmentDecorator.NONE, shape);
         this.pools = workload.addPools();
         this.operations = operations;
+        if (operations == Operations.REPLACING_VIEWS) {
+            workload.startMigrations();
+        }
     }
 
     @Override

@@ -56,6 +56,23 @@ public final class SchemaChanger {
         simulation.schedule(Duration.ofMillis(hasSchema ? simulation.getRandom().nextInt(8_000) : 300), this::start);
     }
 
+    /** Keeps creating and dropping a small view, which overtakes the backfills of the others. */
+    void startUnrelatedChanges() {
+        Gateway gateway = gateways.get();
+        Catalog catalog = gateway.getCachedCatalog();
+        if (catalog.findRelation("branches") != null) {
+            runStatements(
+                    simulation,
+                    gateway,
+                    catalog,
+                    List.of(
+                            catalog.findRelation("branch_ids") == null
+                                    ? "CREATE MATERIALIZED VIEW branch_ids AS SELECT id FROM branches"
+                                    : "DROP MATERIALIZED VIEW branch_ids"));
+        }
+        simulation.schedule(Duration.ofMillis(simulation.getRandom().nextInt(400)), this::startUnrelatedChanges);
+    }
+
     /** Commits statements on top of catalog. Only a retryable failure is allowed. */
     public static void runStatements(Simulation simulation, Gateway gateway, Catalog catalog, List<String> statements) {
         commitCatalog(simulation, gateway, applyStatements(catalog, statements));

@@ -229,9 +229,14 @@ public final class Binder {
                 new Statement.DeclareCursor(declare.cursorName(), declare.withHold(), bindStatement(declare.source()));
             case ExplainSyntax explain -> {
                 BoundQuery query = QueryBinder.bind(explain.query(), context);
-                yield new Statement.ExplainQuery(query.getVisiblePlan(), query.getColumns());
+                var explanation = new Statement.ExplainQuery(query.getVisiblePlan(), query.getColumns());
+                yield explain.analyzes()
+                        ? new Statement.AnalyzeQuery(
+                                explanation,
+                                new Statement.Select(query.plan(), query.getColumns(), query.ordering(), null))
+                        : explanation;
             }
-            case ExplainViewSyntax explain -> bindExplainView(explain.viewName());
+            case ExplainViewSyntax explain -> bindExplainView(explain.viewName(), explain.analyzes());
             case CopyToSyntax copy -> {
                 Statement source = bindStatement(copy.source());
                 yield new Statement.CopyTo(
@@ -283,11 +288,11 @@ public final class Binder {
                 views, new RowExpressionBinder(context).evaluateCursor(syntax.after(), "AFTER"), minIntervalMillis);
     }
 
-    private Statement bindExplainView(@Nullable String viewName) {
+    private Statement bindExplainView(@Nullable String viewName, boolean analyzes) {
         if (viewName == null) {
             access.requireGrant(Privilege.READ, Grant.ALL_RELATIONS);
         }
-        return new Statement.ExplainView(viewName == null ? null : getReadableView(viewName));
+        return new Statement.ExplainView(viewName == null ? null : getReadableView(viewName), analyzes);
     }
 
     private CatalogView getReadableView(String name) {

@@ -137,23 +137,23 @@ final class StatementParser {
     }
 
     private StatementSyntax parseExplain() {
-        tokens.refuse("EXPLAIN ANALYZE", "analyze");
+        boolean analyzes = tokens.accept("analyze") || tokens.accept("analyse") || tokens.accept("(", "analyze", ")");
         if (tokens.isAt("(") && !tokens.isAtParenthesizedQuery()) {
             throw SqlErrors.createUnsupported("EXPLAIN with options");
         }
         tokens.accept("verbose");
         if (tokens.isAtQuery()) {
-            return new ExplainSyntax(queries.parseQuery());
+            return new ExplainSyntax(queries.parseQuery(), analyzes);
         } else if (tokens.accept("create")) {
             if (new SchemaParser(tokens, queries).parseCreate() instanceof CreateView view) {
-                return new ExplainSyntax(view.query());
+                return new ExplainSyntax(view.query(), analyzes);
             }
         } else if (tokens.accept("dataflow")) {
-            return new ExplainViewSyntax(null);
+            return new ExplainViewSyntax(null, analyzes);
         } else if (tokens.accept("materialized", "view")
                 || tokens.accept("view")
                 || !tokens.peek().matchesAny(Set.of("insert", "update", "delete"))) {
-            return new ExplainViewSyntax(tokens.expectRelationName());
+            return new ExplainViewSyntax(tokens.expectRelationName(), analyzes);
         }
         throw SqlErrors.createUnsupported("EXPLAIN of anything but a query or a view");
     }

@@ -186,7 +186,10 @@ public sealed interface Statement {
     record ExplainQuery(LogicalPlan plan, List<Column> columns) implements Statement {}
 
     /** Explains a materialized view's operators, or the whole dataflow if {@code view} is null. */
-    record ExplainView(@Nullable CatalogView view) implements Statement {}
+    record ExplainView(@Nullable CatalogView view, boolean analyzes) implements Statement {}
+
+    /** EXPLAIN ANALYZE of a query, which runs it. */
+    record AnalyzeQuery(ExplainQuery explanation, Select query) implements Statement {}
 
     /**
      * Any DDL statement.

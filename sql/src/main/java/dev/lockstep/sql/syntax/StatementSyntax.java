@@ -27,10 +27,10 @@ public sealed interface StatementSyntax {
     record DeclareSyntax(String cursorName, boolean withHold, StatementSyntax source) implements StatementSyntax {}
 
     /** EXPLAIN of a query, or of CREATE MATERIALIZED VIEW. */
-    record ExplainSyntax(QuerySyntax query) implements StatementSyntax {}
+    record ExplainSyntax(QuerySyntax query, boolean analyzes) implements StatementSyntax {}
 
     /** EXPLAIN of an existing materialized view, or of the whole dataflow without {@code viewName}. */
-    record ExplainViewSyntax(@Nullable String viewName) implements StatementSyntax {}
+    record ExplainViewSyntax(@Nullable String viewName, boolean analyzes) implements StatementSyntax {}
 
     record CopyFromSyntax(String tableName, List<String> columnNames, Map<String, String> options)
             implements StatementSyntax {}

@@ -11,6 +11,11 @@ public final class LiveTables {
         List<PoolStatus> fetchPools();
 
         List<SnapshotStatus> fetchSnapshots();
+
+        List<NodeSummary> fetchNodes();
+
+        /** Returns the materialized views that the user may read. */
+        List<ViewLoad> fetchViews();
     }
 
     private static final ScopedValue<Source> SOURCE = ScopedValue.newInstance();

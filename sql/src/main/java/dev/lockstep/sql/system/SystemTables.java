@@ -83,7 +83,13 @@ final class SystemTables {
                         "column_count",
                         DataType.INTEGER,
                         relation -> relation.columns().size()),
-                new Field<>("grants", DataType.arrayOf(DataType.TEXT), relation -> formatGrants(relation, catalog)));
+                new Field<>("grants", DataType.arrayOf(DataType.TEXT), relation -> formatGrants(relation, catalog)),
+                new Field<>(
+                        "pool",
+                        DataType.TEXT,
+                        relation -> getKind(relation).equals("m")
+                                ? catalog.getPlacement(relation.id()).pool()
+                                : null));
     }
 
     private static final List<Field<Attribute>> COLUMN_FIELDS = List.of(
@@ -164,6 +170,26 @@ final class SystemTables {
             new Field<>("name", DataType.TEXT, Map.Entry::getKey),
             new Field<>("value", DataType.TEXT, Map.Entry::getValue));
 
+    private static final List<Field<NodeSummary>> NODE_FIELDS = List.of(
+            new Field<>("id", DataType.TEXT, NodeSummary::id),
+            new Field<>("role", DataType.TEXT, NodeSummary::role),
+            new Field<>("state", DataType.TEXT, NodeSummary::state),
+            new Field<>("is_leader", DataType.BOOLEAN, NodeSummary::isLeader),
+            new Field<>("pool", DataType.TEXT, NodeSummary::pool),
+            new Field<>("replica_group", DataType.INTEGER, NodeSummary::replicaGroup),
+            new Field<>("lag_ms", DataType.BIGINT, NodeSummary::lagMillis),
+            new Field<>("is_slowest", DataType.BOOLEAN, NodeSummary::isSlowest));
+
+    private static final List<Field<ViewLoad>> VIEW_LOAD_FIELDS = List.of(
+            new Field<>("name", DataType.TEXT, ViewLoad::name),
+            new Field<>("pool", DataType.TEXT, ViewLoad::pool),
+            new Field<>("state", DataType.TEXT, ViewLoad::state),
+            new Field<>("reason", DataType.TEXT, ViewLoad::reason),
+            new Field<>("busy_fraction", DataType.DOUBLE, ViewLoad::busyFraction),
+            new Field<>("cpu_ms", DataType.BIGINT, ViewLoad::cpuMillis),
+            new Field<>("state_bytes", DataType.BIGINT, ViewLoad::stateBytes),
+            new Field<>("own_state_bytes", DataType.BIGINT, ViewLoad::ownStateBytes));
+
     private SystemTables() {}
 
     private static List<Field<PoolStatus>> listPoolFields(Catalog catalog) {
@@ -236,6 +262,8 @@ final class SystemTables {
             case "lockstep.settings" -> createTable(SETTING_FIELDS, SessionVariables.getValues().entrySet().stream());
             case "lockstep.pools" -> createTable(listPoolFields(catalog), LiveTables.getSource().fetchPools().stream());
             case "lockstep.snapshots" -> createTable(SNAPSHOT_FIELDS, LiveTables.getSource().fetchSnapshots().stream());
+            case "lockstep.nodes" -> createTable(NODE_FIELDS, LiveTables.getSource().fetchNodes().stream());
+            case "lockstep.view_status" -> createTable(VIEW_LOAD_FIELDS, LiveTables.getSource().fetchViews().stream());
             case "lockstep.users" -> createTable(USER_FIELDS, catalog.getUsers().stream());
             case "lockstep.types" -> createTable(TYPE_FIELDS, Arrays.stream(PostgresType.values()));
             default -> null;

@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -163,11 +164,19 @@ public final class Subscriber implements Actor {
         if (!previous.hasSnapshot() && !event.failedRelations().isEmpty()) {
             context.findings().incrementCount("feed_snapshots_of_failed_views");
         }
-        if (previous.hasSnapshot()
-                && minIntervalMillis == 0
-                && next.digests().keySet().stream().noneMatch(Selection::isPooled)) {
-            context.history()
-                    .recordObservation(new Observation.Succession(source, previous.timestamp(), event.timestamp()));
+        if (previous.hasSnapshot() && minIntervalMillis == 0) {
+            Observation.Succession succession =
+                    new Observation.Succession(source, previous.timestamp(), event.timestamp());
+            Set<Selection> selections = next.digests().keySet();
+            if (selections.stream().anyMatch(Selection::isPooled)) {
+                context.history()
+                        .getPools()
+                        .recordSuccession(
+                                succession,
+                                selections.stream().map(Selection::relationName).toList());
+            } else {
+                context.history().recordObservation(succession);
+            }
         }
         context.findings().incrementCount("feed_events");
         return next;

@@ -41,11 +41,17 @@ public final class History {
     private final BlockingQueue<FeedEvent> referenceEvents = new LinkedBlockingQueue<>(MAX_QUEUED_EVENTS);
     private final Set<String> fallibleViewNames = new HashSet<>();
     private final FilteredResults filteredResults = new FilteredResults();
+    private final PoolHistory pools;
     private long readTimestamp;
     private Position acknowledgedPosition = Position.START;
 
     public History(Findings findings) {
         this.findings = findings;
+        this.pools = new PoolHistory(findings);
+    }
+
+    public PoolHistory getPools() {
+        return pools;
     }
 
     public FilteredResults getFilteredResults() {

@@ -87,6 +87,20 @@ public final class SqlConnection implements ReadConnection {
         });
     }
 
+    /** Returns the second column by the first. */
+    public Map<String, String> queryPairs(String query) throws IOException {
+        return callDriver(() -> {
+            try (Statement statement = connection.createStatement();
+                    ResultSet result = statement.executeQuery(query)) {
+                Map<String, String> pairs = new HashMap<>();
+                while (result.next()) {
+                    pairs.put(result.getString(1), result.getString(2));
+                }
+                return pairs;
+            }
+        });
+    }
+
     /** Reads each selection with a statement of its own, in one transaction block. */
     @Override
     public ReadRequest.Result readRelations(ReadRequest request) throws IOException {

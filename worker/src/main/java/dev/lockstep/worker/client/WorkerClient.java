@@ -8,6 +8,7 @@ import dev.lockstep.dataflow.ShardStatistics;
 import dev.lockstep.dataflow.output.OutputChecksum;
 import dev.lockstep.dataflow.read.ReadPage;
 import dev.lockstep.dataflow.read.ReadRequest;
+import dev.lockstep.dataflow.table.PrescanRequest;
 import dev.lockstep.dataflow.table.TimeRange;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.log.BlobSlice;
@@ -71,6 +72,7 @@ public final class WorkerClient {
     private final Environment environment;
     private final CoordinatorClient coordinator;
     private final ReplicaCaller caller;
+    private final PrescanClient prescans;
     private final LiveOutput liveOutput;
     private final Messenger messenger;
 
@@ -97,6 +99,7 @@ public final class WorkerClient {
         this.environment = messenger.getEnvironment();
         this.coordinator = coordinator;
         this.caller = new ReplicaCaller(messenger);
+        this.prescans = new PrescanClient(messenger);
         this.liveOutput = new LiveOutput(messenger, coordinator, this::readChecksum);
         this.nodeOutputs = nodeOutputs;
         nodeOutputs.add(liveOutput);
@@ -107,6 +110,11 @@ public final class WorkerClient {
     /** Starts a client of another pool on the same node. */
     public WorkerClient connectToPool(String pool) {
         return new WorkerClient(messenger, coordinator.selectPool(pool), nodeOutputs);
+    }
+
+    /** Has the replicas scan for a write, and completes {@code result}. The caller may do that first, which stops the scan. */
+    public void runPrescan(PrescanRequest request, CompletableFuture<Void> result) {
+        prescans.runPrescan(topology.serving(), request, result);
     }
 
     /** See {@link OutputSeal#discardedTimestamp}. */

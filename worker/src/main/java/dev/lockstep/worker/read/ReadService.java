@@ -5,10 +5,12 @@ import dev.lockstep.core.LockstepException;
 import dev.lockstep.dataflow.Shard;
 import dev.lockstep.dataflow.read.ReadPage;
 import dev.lockstep.dataflow.read.ReadRequest;
+import dev.lockstep.dataflow.table.PrescanRequest;
 import dev.lockstep.transport.Clock;
 import dev.lockstep.worker.rpc.Futures;
 import dev.lockstep.worker.shard.ShardThread;
 import java.nio.ByteBuffer;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,9 +28,13 @@ public final class ReadService {
     private static final long LOOKUP_EXPIRY_MILLIS = 500;
     private static final long SCAN_EXPIRY_MILLIS = 3_000;
 
+    private static final int SLICE_COUNT = 16;
+    private static final long SLICE_NANOS = 2_000_000;
+
     private record ReadKey(int shardIndex, ByteBuffer request) {}
 
     private final Map<ReadKey, CompletableFuture<ReadPage>> pendingReads = new HashMap<>();
+    private final Clock clock;
     private final List<ShardThread> threads;
     private final TreeMap<Long, CompletableFuture<Long>> awaitedTimestamps = new TreeMap<>();
     private final List<ReadBacklog> backlogs;
@@ -37,6 +43,7 @@ public final class ReadService {
     private @Nullable CompletableFuture<GroupStatistics> statistics;
 
     public ReadService(Clock clock, List<ShardThread> threads, long startTimestamp) {
+        this.clock = clock;
         this.threads = threads;
         this.backlogs = threads.stream().map(_ -> new ReadBacklog(clock)).toList();
         this.completedTimestamp = startTimestamp;
@@ -124,6 +131,27 @@ public final class ReadService {
         return threads.get(request.shardIndex() % threads.size())
                 .runRead(
                         shard -> new ShardTimeRanges(shard.listTimeRanges(request.tableId(), request.column())), false);
+    }
+
+    /** Runs a few slices on each shard, which take turns with the pages of scans. */
+    public CompletableFuture<PrescanRequest.Status> advancePrescan(PrescanRequest request) {
+        return Futures.collectAll(threads.stream()
+                        .map(thread -> runSlices(thread, request, SLICE_COUNT))
+                        .toList())
+                .thenApply(Collections::max);
+    }
+
+    private CompletableFuture<PrescanRequest.Status> runSlices(
+            ShardThread thread, PrescanRequest request, int sliceCount) {
+        return thread.runRead(
+                        shard -> {
+                            long startNanos = clock.getNanos();
+                            return shard.advancePrescan(request, () -> clock.getNanos() - startNanos < SLICE_NANOS);
+                        },
+                        false)
+                .thenCompose(status -> status == PrescanRequest.Status.INCOMPLETE && sliceCount > 1
+                        ? runSlices(thread, request, sliceCount - 1)
+                        : CompletableFuture.completedFuture(status));
     }
 
     /** Calls that overlap share one answer. */
