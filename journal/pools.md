@@ -54,3 +54,8 @@ Single runs on 8 cores that other work shared, with a pool of two replicas of 2 
 - The backfill's pacer was expected to work unchanged. Revaluing the rows already read soon exceeded its largest target of 250 ms, so it shrank to one row a step: 5M rows did not finish in 400 s. Without that bound, and with steps 8 times as large, 10M took 64 s. The two changes were not measured apart.
 - Reads run between steps, so a scan of a saturated pool got one page for each step, and one of 10M rows timed out. With gaps of half a step during scans, 3M rows and their query took 29 s; 10M was not repeated.
 - A read that is reconstructed from history cannot cross a move. The simulation found that a move can commit during such a read, whose error must therefore be retryable.
+
+## Remaining
+
+- For cursors through a rebuild, the old state could retract all rows while its views are in error, and the new one insert them: gateways already net withheld changes. Their buffers would bound the view's size. Not tried.
+- `benchmarks/interest.sh` has never been run, and the prescan has no measurements. `verify --pool` has not run on a cluster since it checks each pool's timestamps.
