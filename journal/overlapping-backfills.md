@@ -25,7 +25,11 @@ A prepared plan has a part for each affected pool. A dead pool must not block a 
 ## What the simulation found
 
 - A logged failure rebuilt the active graph from the active catalog's plan, which now has postponed sinks: 2 of 80 seeds halted a worker.
-- Its own migrator adopted plans without comparing them, which was sound only while all DDL discarded them: 3 of 40 seeds had wrong rows. It now prepares again, as the gateway does. The workers do not detect such a commit.
+- Its own migrator adopted plans without comparing them, which was sound only while all DDL discarded them: 3 of 40 seeds had wrong rows. SQL sessions could not do that: they compare the plans against the version on which the commit is conditional.
+  But nothing else checked it, so `CatalogCache`, through which every catalog change commits, now does, and the migrator attempts outdated commits on purpose. The sequencers cannot check it, since they do not decode plans.
+
+A review found a related fault. A prepared plan is stored as a difference from the catalog's plan, and now survives changes of that. The sequencers keep only each key's last value, so a gateway that started later
+applied the difference to another plan. The entry is now rewritten with each change of the plan.
 
 ## Remaining
 

@@ -8,15 +8,23 @@ import dev.lockstep.client.LockstepClient;
 import dev.lockstep.client.Subscription;
 import dev.lockstep.client.SubscriptionRequest;
 import dev.lockstep.core.Batch;
+import dev.lockstep.core.CatalogDifference;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TextWords;
 import dev.lockstep.dataflow.control.SemanticsVersion;
 import dev.lockstep.dataflow.read.ReadRequest;
 import dev.lockstep.dataflow.runtime.ResourceLimits;
 import dev.lockstep.expression.Expressions;
+import dev.lockstep.optimizer.Optimizer;
 import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.catalog.CatalogCodec;
 import dev.lockstep.query.ReadOptions;
 import dev.lockstep.query.Snapshot;
 import dev.lockstep.query.SqlSession;
+import dev.lockstep.sql.binder.Binder;
+import dev.lockstep.sql.parser.SqlParser;
+import dev.lockstep.sql.statement.Statement;
 import dev.lockstep.transport.runtime.NodeEnvironment;
 import dev.lockstep.worker.DataflowOptions;
 import java.io.IOException;
@@ -232,13 +240,42 @@ class PoolsTest {
                     Thread::startVirtualThread));
             TestCluster.waitUntil(
                     () -> cluster.gateways.getFirst().getCachedCatalog().findPreparedPlan() != null);
+            Catalog before = cluster.gateways.getFirst().getCachedCatalog();
             execute("CREATE MATERIALIZED VIEW %2$s_copy WITH (pool = 'default') AS SELECT total FROM %2$s");
+            Catalog after = cluster.gateways.getFirst().fetchCatalog().join();
+            assertThat(mergeVersions(before, after).findPreparedPlan()).isEqualTo(after.findPreparedPlan());
             execute("DELETE FROM %1$s WHERE id > 40");
             assertThat(queryValue("SELECT * FROM %2$s_copy")).isEqualTo(400L);
         });
         replacements.getFirst().join();
         assertThat(queryValue("SELECT a.total + b.total FROM %2$s a, %2$s_copy b"))
                 .isEqualTo(80L);
+    }
+
+    /** Returns {@code next} as a new gateway decodes it from the last value of each key. */
+    private static Catalog mergeVersions(Catalog base, Catalog next) {
+        CatalogDifference merged = CatalogDifference.decode(CatalogCodec.encode(base));
+        merged.entries()
+                .putAll(CatalogDifference.decode(CatalogCodec.encodeDifference(base, next))
+                        .entries());
+        merged.entries().values().removeIf(value -> value.length == 0);
+        return CatalogCodec.decode(merged.encode());
+    }
+
+    @Test
+    void refusesToCommitAReplacementWithoutItsPreparedPlan() {
+        Gateway gateway = cluster.gateways.getFirst();
+        String sql =
+                "CREATE OR REPLACE MATERIALIZED VIEW %s AS SELECT count(*) AS total FROM %s".formatted(view, table);
+        Statement.ChangeCatalog change = (Statement.ChangeCatalog)
+                Binder.bind(gateway.fetchCatalog().join(), SqlParser.parse(sql).getFirst(), List.of())
+                        .statement();
+        assertThatThrownBy(gateway.changeCatalog(Optimizer.attachPlan(change.catalog()))::join)
+                .cause()
+                .isInstanceOfSatisfying(
+                        LockstepException.class,
+                        failure -> assertThat(failure.getCode()).isEqualTo(ErrorCode.CATALOG_CONFLICT));
+        assertThat(queryValue("SELECT * FROM %2$s")).isEqualTo(1000L);
     }
 
     @Test
@@ -309,6 +346,9 @@ class PoolsTest {
                 TestCluster.connect(table, "secret", cluster.servers.getFirst().getClientPort())) {
             assertThat(reader.query("SELECT name FROM lockstep.view_status").getRowCount())
                     .isEqualTo(1);
+            assertThatThrownBy(() -> new SqlSession(cluster.gateways.getFirst(), table)
+                            .executeScript("EXPLAIN ANALYZE SELECT * FROM " + table, _ -> {}))
+                    .hasMessageContaining("permission denied");
         }
     }
 

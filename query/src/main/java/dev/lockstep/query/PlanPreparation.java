@@ -144,6 +144,25 @@ public final class PlanPreparation {
         return plans;
     }
 
+    /**
+     * Returns whether the workers can apply {@code next} after {@code base}. They would publish no delta for a view that is replaced without
+     * its prepared plan, and would ignore a change of a pool's plan while that pool prepares another.
+     */
+    public static boolean isValidSuccessor(Catalog base, Catalog next) {
+        Map<String, PhysicalPlan> requiredPlans = selectPlans(base, next);
+        PreparedPlan before = base.findPreparedPlan();
+        PreparedPlan after = next.findPreparedPlan();
+        if (!requiredPlans.isEmpty()) {
+            return before != null
+                    && after == null
+                    && before.plans().equals(requiredPlans)
+                    && before.replacedViewIds().equals(listReplacedViewIds(base, next));
+        }
+        return after == null
+                || after.plans().keySet().stream()
+                        .allMatch(pool -> base.getPhysicalPlan(pool).equals(next.getPhysicalPlan(pool)));
+    }
+
     /** A new view would discard the other transaction's plan, so a stream of them would keep that from ever committing. */
     private static boolean createsView(Catalog base, Catalog next, Set<String> pools) {
         return next.listChangedViews(base).stream()

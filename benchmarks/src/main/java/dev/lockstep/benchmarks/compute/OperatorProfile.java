@@ -27,7 +27,7 @@ record OperatorProfile(Map<String, List<OperatorStatistics>> operators) {
     /** Prints each operator's cost per transaction since {@code start}, in the order of the plan. */
     void print(OperatorProfile start, Catalog catalog, long transactionCount, PrintStream log) {
         PhysicalPlan plan = catalog.getPhysicalPlan();
-        List<String> descriptions = PlanPrinter.printDataflow(plan, catalog, Map.of());
+        List<String> descriptions = PlanPrinter.printDataflow(plan, catalog, Map.of(), Map.of());
         Map<String, Double> nanosByKind = new TreeMap<>();
         log.println("  ns/tx busiest  rows/tx state MiB  operator");
         for (PhysicalNode node : plan.nodes()) {

@@ -147,10 +147,15 @@ public final class ShardReader {
             when request.changedAfter() != 0 -> buildPage(request, 0, page -> readChangedRows(table, request, page));
             case KeyedTable table
             when request.keys() != null -> buildPage(request, 0, page -> readKeys(table, request, page));
-            case KeyedTable table
-            when findPrescannedRows(table, request) instanceof Prescan.SortedRows candidates ->
-                buildPage(request, candidates.getCount(), page -> readCandidates(table, candidates, request, page));
-            case KeyedTable table -> readSource(table.getSource(), request);
+            case KeyedTable table -> {
+                Prescan.SortedRows candidates = findPrescannedRows(table, request);
+                yield candidates == null
+                        ? readSource(table.getSource(), request)
+                        : buildPage(
+                                request,
+                                candidates.getCount(),
+                                page -> readCandidates(table, candidates, request, page));
+            }
             case null -> readSource(sources.getSource(request.relationId(), request.timestamp()), request);
         };
     }

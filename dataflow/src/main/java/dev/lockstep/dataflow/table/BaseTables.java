@@ -319,10 +319,6 @@ public final class BaseTables {
         return extended;
     }
 
-    /**
-     * Tables do not depend on each other, so they take turns, each with up to a chunk of its changes. The changes of one
-     * transaction often lead to the same rows of a join, which are then still cached.
-     */
     /** Scans one slice for a write that is about to commit. The slice ends early once {@code hasTime} is false. */
     public PrescanRequest.Status advancePrescan(PrescanRequest request, BooleanSupplier hasTime) {
         BaseTable table = tables.get(request.tableId());
@@ -333,6 +329,10 @@ public final class BaseTables {
         return table.prescans.advanceScan(request, hasTime);
     }
 
+    /**
+     * Tables do not depend on each other, so they take turns, each with up to a chunk of its changes. The changes of one
+     * transaction often lead to the same rows of a join, which are then still cached.
+     */
     private void applyPending(ApplyContext context) {
         for (ChangeList.Group group : pending.getGroups()) {
             BaseTable table = tables.get(group.shape().getTableId());

@@ -5,6 +5,7 @@ import dev.lockstep.core.LockstepException;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogCodec;
 import dev.lockstep.query.CatalogCommit;
+import dev.lockstep.query.PlanPreparation;
 import dev.lockstep.query.Snapshot;
 import dev.lockstep.query.ViewRebuilds;
 import dev.lockstep.sequencer.CatalogUpdate;
@@ -183,7 +184,7 @@ public final class CatalogCache {
         boolean definesRelations = !next.listChangedViews(base).isEmpty()
                 || next.listChangedTableIds(base).stream().anyMatch(id -> next.findRelation(id) != null);
         boolean needsCapacity = definesRelations && !ViewRebuilds.isUpgrade(base, next);
-        return CompletableFuture.supplyAsync(() -> CatalogCodec.encodeDifference(base, next), decoder)
+        return CompletableFuture.supplyAsync(() -> encodeChange(base, commit), decoder)
                 .thenComposeAsync(
                         bytes -> needsCapacity
                                 ? sequencer.checkCatalogCapacity(bytes.length).thenApply(_ -> bytes)
@@ -206,6 +207,14 @@ public final class CatalogCache {
                     }
                     return timestamp;
                 });
+    }
+
+    /** Every catalog change passes this check, and the sequencers commit it only as the successor of {@code base}. */
+    private static byte[] encodeChange(Catalog base, CatalogCommit commit) {
+        if (!PlanPreparation.isValidSuccessor(base, commit.catalog())) {
+            throw commit.createConflictError();
+        }
+        return CatalogCodec.encodeDifference(base, commit.catalog());
     }
 
     /** Returns the newest of the versions that update makes of base, by timestamp. */

@@ -73,7 +73,6 @@ public final class CatalogCodec {
             collectEntries(Catalog.EMPTY, next, entries);
         }
         collectEntries(base, next, entries);
-
         return new CatalogDifference(entries).encode();
     }
 
@@ -191,7 +190,7 @@ public final class CatalogCodec {
             entries.put(PLACEMENT + change.key(), encodeValue(change.newValue(), ViewPlacement::writeTo));
         }
         Set<String> changedPools = new HashSet<>();
-        if (entries.containsKey(PREPARED_PLAN)) {
+        if (hasOtherPreparedPlan(base, next)) {
             Stream.of(base, next)
                     .flatMap(catalog -> Stream.ofNullable(catalog.findPreparedPlan()))
                     .forEach(prepared -> changedPools.addAll(prepared.plans().keySet()));
@@ -219,14 +218,24 @@ public final class CatalogCodec {
         }
     }
 
-    /** A renewal changes only the small entry of the expiry. */
-    private static void collectPreparedPlan(Catalog base, Catalog next, Map<String, byte[]> entries) {
+    private static boolean hasOtherPreparedPlan(Catalog base, Catalog next) {
         PreparedPlan before = base.findPreparedPlan();
         PreparedPlan after = next.findPreparedPlan();
-        if (before == null && after == null) {
+        return (before == null || after == null)
+                ? (before != null || after != null)
+                : before.version() != after.version();
+    }
+
+    /**
+     * A renewal changes only the small entry of the expiry. The plan's entry is relative to the catalog's plan, and the sequencers keep
+     * only each key's last value, so it is rewritten with every change of that plan.
+     */
+    private static void collectPreparedPlan(Catalog base, Catalog next, Map<String, byte[]> entries) {
+        PreparedPlan after = next.findPreparedPlan();
+        if (base.findPreparedPlan() == null && after == null) {
             return;
         }
-        if (before == null || after == null || before.version() != after.version()) {
+        if (hasOtherPreparedPlan(base, next) || !next.getPhysicalPlan().equals(base.getPhysicalPlan())) {
             entries.put(
                     PREPARED_PLAN,
                     encodeValue(after, (prepared, writer) -> prepared.writeTo(writer, next.getPhysicalPlan())));

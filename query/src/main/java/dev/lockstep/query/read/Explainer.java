@@ -106,14 +106,14 @@ public record Explainer(Backend backend, Waiter waiter) {
                 nanos.merge(operator.stateName(), operator.selfNanos(), Long::sum);
             });
         }
-        return Maps.transformEntries(
-                fractions,
-                (name, fraction) -> String.format(
+        return Maps.toMap(
+                fractions.keySet(),
+                name -> String.format(
                         Locale.ROOT,
                         " [%d rows in %.1f ms; now %.1f%% busy]",
                         rowCounts.get(name),
                         nanos.getOrDefault(name, 0L) / 1e6,
-                        100 * fraction));
+                        100 * fractions.getOrDefault(name, 0.0)));
     }
 
     private Map<String, Long> fetchStateBytes() {

@@ -59,8 +59,9 @@ record Migrator(Simulation simulation, Supplier<Gateway> gateways) {
                 return catalog.buildNextVersion().build().withPreparedPlan(null);
             }
             Catalog next = replaceViews(catalog, prepared.replacedViewIds());
-            // As in PlanPreparation, the plans are outdated after DDL in another pool.
+            // The plans are outdated after DDL in another pool. The commit must then fail, if it is attempted.
             return PlanPreparation.selectPlans(catalog, next).equals(prepared.plans())
+                            || simulation.getRandom().nextBoolean()
                     ? next.withPreparedPlan(null)
                     : preparePlans(catalog, prepared.replacedViewIds());
         }
