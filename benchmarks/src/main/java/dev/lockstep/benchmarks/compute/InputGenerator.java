@@ -78,10 +78,12 @@ public final class InputGenerator {
      */
     public Stream<Step> generateTraffic(long timestamp, double rate, int transactionsPerStep) {
         TransactionGenerator generator = workload.createTrafficGenerator(tables, 0, 1, rate);
+        Workload.PriceTicks ticks = workload.createPriceTicks(tables);
         List<ChangeSegment> segments = new ArrayList<>();
         TransactionBuffer buffer = new TransactionBuffer(segments::addAll);
         return Streams.stream(new AbstractIterator<>() {
             private long transactionCount;
+            private long tickCount;
             private long elapsedMillis;
 
             @Override
@@ -92,6 +94,9 @@ public final class InputGenerator {
                     long end = firstCount + (long) transactionsPerStep * shard / shardCount;
                     for (; transactionCount < end; transactionCount++) {
                         buffer.appendTransaction(generator, timestamp * 1000 + (long) (transactionCount * 1e6 / rate));
+                    }
+                    for (; ticks != null && tickCount < transactionCount / rate * ticks.rate(); tickCount++) {
+                        buffer.appendTransaction(ticks.generator(), timestamp * 1000 + (long) (tickCount * 1e6 / ticks.rate()));
                     }
                     buffer.flush();
                 }
