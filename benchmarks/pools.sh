@@ -26,7 +26,7 @@ run_cluster_command start --pool risk=2 >/dev/null
 sql_url=$(run_cluster_command status --json | jq -r '[.nodes[] | select(.role == "gateway")][0].sql_url')
 
 bin/lockstep bench --data-directory "$directory/cluster" --scale "${SCALE:-1}" --fx-ticks --duration 180s --json \
-  --fault pause:worker-2@120s+29s --fault pause:worker-3@120s+29s --fault kill:worker-2@150s+29s --fault kill:worker-3@150s+45s \
+  --fault pause:worker-2@120s+26s --fault pause:worker-3@120s+26s --fault kill:worker-2@150s+29s --fault kill:worker-3@150s+45s \
   "$@" 2>"$directory/progress" &
 bench_id=$!
 until grep --quiet measuring "$directory/progress"; do
