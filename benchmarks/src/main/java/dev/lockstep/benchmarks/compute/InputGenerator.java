@@ -96,7 +96,8 @@ public final class InputGenerator {
                         buffer.appendTransaction(generator, timestamp * 1000 + (long) (transactionCount * 1e6 / rate));
                     }
                     for (; ticks != null && tickCount < transactionCount / rate * ticks.rate(); tickCount++) {
-                        buffer.appendTransaction(ticks.generator(), timestamp * 1000 + (long) (tickCount * 1e6 / ticks.rate()));
+                        buffer.appendTransaction(
+                                ticks.generator(), timestamp * 1000 + (long) (tickCount * 1e6 / ticks.rate()));
                     }
                     buffer.flush();
                 }

@@ -179,7 +179,7 @@ public final class BaseReader {
                 ? completedFuture(false)
                 : pool.viewStates().isCatalogActive(base.catalogVersion() + 1, timestamp);
         return pool.viewStates()
-                .isCatalogActive(base.servingVersion(), timestamp)
+                .isViewActive(viewId, base.servingVersion(), timestamp)
                 .thenCombine(mayHaveEnded, (hasBegun, hasEnded) -> hasBegun && !hasEnded)
                 .thenCompose(isServed ->
                         isServed ? context.pools().hasComputed(base.pool(), snapshot) : completedFuture(false));

@@ -1,7 +1,5 @@
 package dev.lockstep.query.read;
 
-import dev.lockstep.sql.system.SnapshotStatus;
-import dev.lockstep.query.SnapshotService;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import dev.lockstep.dataflow.ShardStatistics;
@@ -13,10 +11,12 @@ import dev.lockstep.plan.catalog.CatalogView;
 import dev.lockstep.plan.catalog.Grant;
 import dev.lockstep.plan.catalog.Privilege;
 import dev.lockstep.query.Backend;
+import dev.lockstep.query.SnapshotService;
 import dev.lockstep.query.Waiter;
 import dev.lockstep.sql.system.LiveTables;
 import dev.lockstep.sql.system.NodeSummary;
 import dev.lockstep.sql.system.PoolStatus;
+import dev.lockstep.sql.system.SnapshotStatus;
 import dev.lockstep.sql.system.ViewLoad;
 import java.util.HashMap;
 import java.util.List;
