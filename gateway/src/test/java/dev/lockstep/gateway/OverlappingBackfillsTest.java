@@ -32,6 +32,7 @@ class OverlappingBackfillsTest {
             "SELECT id, rank() OVER (ORDER BY w) FROM %s",
             "SELECT a.id, b.w FROM %s a JOIN small b ON b.id = a.v",
             "SELECT count(*), max(w) FROM %s",
+            "SELECT * FROM (WITH RECURSIVE r(id) AS (SELECT 1 UNION SELECT t.w FROM r JOIN %s t ON t.id = r.id) SELECT * FROM r) q",
             "SELECT v, w FROM %s WHERE w < 50 UNION ALL SELECT 1, 2");
 
     private static TestCluster cluster;
