@@ -87,7 +87,7 @@ public final class ViewStates {
     }
 
     /** Like {@link #isCatalogActive}, for one view. */
-    CompletableFuture<Boolean> isViewActive(int viewId, long version, long timestamp) {
+    public CompletableFuture<Boolean> isViewActive(int viewId, long version, long timestamp) {
         return testState(timestamp, state -> state.isViewActive(viewId, version));
     }
 
