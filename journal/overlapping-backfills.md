@@ -31,6 +31,9 @@ A prepared plan has a part for each affected pool. A dead pool must not block a 
 A review found a related fault. A prepared plan is stored as a difference from the catalog's plan, and now survives changes of that. The sequencers keep only each key's last value, so a gateway that started later
 applied the difference to another plan. The entry is now rewritten with each change of the plan.
 
+The random test once hung, with constant progress. The scan of a table that a join probes has no consumer, so it was a component without a view. Each activation dropped it, the next backfill created and finished it,
+and that counted as waiting DDL, so only activations were proposed. Such a component is now postponed with the others. The simulation had missed it, presumably because its tables' scans are always active.
+
 ## Remaining
 
 A logged failure of any view abandons all components; `removeViews` could hand them over as `switchPlan` does. Scans are stateless, so they need not connect two components.

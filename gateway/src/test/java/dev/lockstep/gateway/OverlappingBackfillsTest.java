@@ -55,8 +55,8 @@ class OverlappingBackfillsTest {
     void completesUnrelatedDdlWithoutRestartingABackfill() {
         client.execute("CREATE TABLE old (id int); CREATE MATERIALIZED VIEW old_count AS SELECT count(*) FROM old");
         Gateway gateway = cluster.gateways.getFirst();
-        CompletableFuture<Void> creation =
-                runInSession(session -> session.execute("CREATE MATERIALIZED VIEW slow AS SELECT id, v FROM huge"));
+        CompletableFuture<Void> creation = runInSession(session -> session.execute(
+                "CREATE MATERIALIZED VIEW slow AS SELECT h.id, s.w FROM huge h JOIN small s ON s.id = h.v"));
         TestCluster.waitUntil(() -> countBackfilledRows(gateway) > 5000);
         long rowCount = countBackfilledRows(gateway);
         for (String statement : List.of(
@@ -68,6 +68,8 @@ class OverlappingBackfillsTest {
             client.execute(statement);
             assertThat(countBackfilledRows(gateway)).as(statement).isBetween(rowCount, 499_999L);
         }
+        long overtakenRowCount = countBackfilledRows(gateway);
+        TestCluster.waitUntil(() -> countBackfilledRows(gateway) > overtakenRowCount + 2000);
         assertThat(client.query("SELECT * FROM renamed").getValue(0, 0)).isEqualTo(125_250L);
         Snapshot snapshot = gateway.acquireSnapshot(ReadOptions.STRICT).join();
         int viewId = snapshot.catalog().getRelation("slow").id();

@@ -19,7 +19,6 @@ import dev.lockstep.plan.physical.Operator;
 import dev.lockstep.plan.physical.PhysicalNode;
 import dev.lockstep.plan.physical.PhysicalPlan;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -88,7 +87,8 @@ final class Backfill {
         Set<Integer> gateIds = new HashSet<>();
         for (NavigableSet<Integer> neededIds = change.listNewNodeIds(); !neededIds.isEmpty(); ) {
             PhysicalNode node = plan.getNode(neededIds.removeLast());
-            if (change.findActiveOperator(node) instanceof AggregateOperator aggregate && !aggregate.getContext().isInLoop()) {
+            if (change.findActiveOperator(node) instanceof AggregateOperator aggregate
+                    && !aggregate.getContext().isInLoop()) {
                 gateIds.add(node.id());
             }
             List<Integer> inputIds = gateIds.contains(node.id()) ? List.of() : Graph.getConnectedInputs(node);
@@ -120,7 +120,8 @@ final class Backfill {
 
     private StreamOperator createOperator(PlanChange change, OperatorFactory factory, PhysicalNode node) {
         String stateName = getStateName(change, node.id());
-        if (change.findActiveOperator(node) instanceof AggregateOperator aggregate && !aggregate.getContext().isInLoop()) {
+        if (change.findActiveOperator(node) instanceof AggregateOperator aggregate
+                && !aggregate.getContext().isInLoop()) {
             AggregateSource source =
                     new AggregateSource(aggregate, factory.createContext(change.getPlan(), node, stateName));
             gatesByName.put(stateName, source);
@@ -205,7 +206,7 @@ final class Backfill {
     /** Returns the operators of the components that build {@code viewIds}. */
     Set<StreamOperator> listOperators(Set<Integer> viewIds) {
         return components.stream()
-                .filter(component -> !Collections.disjoint(viewIds, component.viewIds))
+                .filter(component -> component.isPostponed(viewIds))
                 .flatMap(component -> component.nodeIds.stream())
                 .map(graph::getOperator)
                 .collect(Collectors.toSet());
@@ -260,7 +261,7 @@ final class Backfill {
     int planStep(@Nullable BackfillStep step, Set<Integer> postponedViewIds) {
         boolean isActivation = step != null && step.phase() == BackfillStep.ACTIVATION;
         Predicate<BackfillComponent> isActivated =
-                component -> isActivation && Collections.disjoint(postponedViewIds, component.viewIds);
+                component -> isActivation && !component.isPostponed(postponedViewIds);
         components.stream()
                 .filter(isActivated)
                 .forEach(component -> component.sources.forEach(BackfillSource::planAllRows));

@@ -6,6 +6,7 @@ import com.google.common.collect.Sets;
 import com.google.common.graph.Traverser;
 import dev.lockstep.plan.physical.PhysicalPlan;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
@@ -30,6 +31,11 @@ final class BackfillComponent {
         this.viewIds = this.nodeIds.stream()
                 .flatMap(id -> ViewErrors.listViewIds(plan.getNode(id)).stream())
                 .toList();
+    }
+
+    /** Returns whether an activation that postpones {@code postponedViewIds} leaves this unfinished. The scan of a probed table has no view, and nothing waits for it. */
+    boolean isPostponed(Set<Integer> postponedViewIds) {
+        return viewIds.isEmpty() ? !postponedViewIds.isEmpty() : !Collections.disjoint(postponedViewIds, viewIds);
     }
 
     /** Returns the components in the order of their first nodes. */

@@ -193,14 +193,17 @@ public final class PlanManager {
         if (next == null || replacement != null) {
             return List.of();
         }
-        List<BackfillComponent> unfinished = next.backfill().getComponents().stream()
+        List<BackfillComponent> components = next.backfill().getComponents().stream()
+                .filter(component -> !component.viewIds.isEmpty())
+                .toList();
+        List<BackfillComponent> unfinished = components.stream()
                 .filter(component -> unfinishedScanIds.contains(component.scanId))
                 .toList();
         List<Integer> viewIds = unfinished.stream()
                 .flatMap(component -> component.viewIds.stream())
                 .toList();
         long version = next.catalog().getVersion();
-        boolean isAwaited = unfinished.size() < next.backfill().getComponents().size()
+        boolean isAwaited = unfinished.size() < components.size()
                 || (version > activeCatalog.getVersion()
                         && viewIds.stream().allMatch(viewId -> next.catalog().getCreationVersion(viewId) < version));
         if (viewIds.isEmpty() || !isAwaited || selectPostponedViews(viewIds).size() < viewIds.size()) {
