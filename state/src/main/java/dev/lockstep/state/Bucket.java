@@ -25,6 +25,12 @@ final class Bucket {
     /** The lookups since the leaf was last rewritten. */
     int lookupCount;
 
+    /** The row count after that rewrite. */
+    int rewrittenRowCount;
+
+    /** About how many of the rows that those lookups have found were appended after it. */
+    int foundAppendedCount;
+
     /** The rows that the leaf lost to the runs of the last checkpoint. */
     int evictedRowCount;
 

@@ -272,6 +272,8 @@ final class BucketRewriter {
         pages.putRows(bucket, words, ends[ends.length - 1]);
         marks.setRangeEnds(bucket.index, ends);
         bucket.lookupCount = 0;
+        bucket.rewrittenRowCount = ends[ends.length - 1];
+        bucket.foundAppendedCount = 0;
     }
 
     private int selectChild(Bucket bucket, long[] words, int offset) {

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * rows: value columns add up by key, and a key whose sums are 0 is absent. Replicas agree only on that sum.
  *
  * <p>A row is appended to the bucket of its group key, which costs one cache miss and no comparison. A bucket is
- * consolidated each time that it has about doubled, and is split while it is large. A lookup scans the bucket, so a bucket
+ * consolidated each time that it has about doubled, or sooner if lookups find its rows often, and is split while it is large. A lookup scans the bucket, so a bucket
  * that is looked up often is split further. An incremental checkpoint is the rows appended since the last one.
  *
  * <p>A large table is offloaded: its checkpoints are runs, and the buckets keep only the rows since the last one. While its {@link
@@ -194,9 +194,19 @@ public final class DeltaTable {
                 findOffloadedRows(leaf, groupKey, rowBuffer, visitor);
             } else {
                 lookupRate.addFoundRows(rowBuffer.size());
+                scheduleRewrite(leaf, rowBuffer.size());
                 visitor.accept(rowBuffer);
             }
         });
+    }
+
+    /** Has the leaf's next page consolidate it, once its unconsolidated rows have cost the lookups more than that would. */
+    private void scheduleRewrite(Bucket leaf, int foundCount) {
+        if (foundCount >= BucketRewriter.MIN_BUCKET_ROWS && leaf.rewriteCount > 0) {
+            int rowCount = pages.getRowCount(leaf);
+            leaf.foundAppendedCount += (int) ((long) foundCount * (rowCount - leaf.rewrittenRowCount) / rowCount);
+            leaf.rewriteCount = leaf.foundAppendedCount > rowCount ? 0 : leaf.rewriteCount;
+        }
     }
 
     /** Visits the group's rows of the runs in the range of {@code leaf}, together with the leaf's own, which {@code rowBuffer} has. */

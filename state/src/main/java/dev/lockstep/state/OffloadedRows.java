@@ -20,6 +20,9 @@ final class OffloadedRows {
     /** A range with this many blocks, apart from those at the ends of each run, holds a large group. */
     private static final int MAX_LOAD_BLOCK_COUNT = 128;
 
+    /** One group cannot be loaded in parts. It may be larger, because each lookup would otherwise decode all its blocks. */
+    private static final int MAX_GROUP_BLOCK_COUNT = 512;
+
     /** A lookup holds at most this many blocks of each run at once. */
     private static final int MAX_LOOKUP_BLOCK_COUNT = 8;
 
@@ -115,6 +118,7 @@ final class OffloadedRows {
         }
         reader.prefetchIndexes(runs, node.fromPosition);
         RunReader.RangeRead read = reader.openRange(runs, node.fromPosition, node.getPositionLimit());
-        return read.getBlockCount() <= MAX_LOAD_BLOCK_COUNT + 2 * runs.size() ? read : null;
+        int maxBlockCount = node.depth < RowPositions.GROUP_HASH_BITS ? MAX_LOAD_BLOCK_COUNT : MAX_GROUP_BLOCK_COUNT;
+        return read.getBlockCount() <= maxBlockCount + 2 * runs.size() ? read : null;
     }
 }

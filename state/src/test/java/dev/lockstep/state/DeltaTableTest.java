@@ -112,6 +112,47 @@ final class DeltaTableTest {
         }
     }
 
+    @Test
+    void loadsALargeGroupThatIsLookedUpOften() {
+        try (Replica replica = new Replica()) {
+            long[] members = LongStream.range(1, 100_001).toArray();
+            long[] groupKey = {0};
+            DeltaTable table = replica.store.openDeltaTable("rows", LAYOUT);
+            table.appendRows(new long[][] {new long[members.length], members, members}, members.length);
+            writeCheckpoint(replica, new ShardRange(0, 1), null);
+            assertThat(table.isOffloaded()).isTrue();
+            IntArrayList found = new IntArrayList();
+            for (int count = 0; count < 20; count++) {
+                table.clearFoundRows();
+                found.clear();
+                if (table.isSplitDue(groupKey)) {
+                    table.splitBucket(groupKey);
+                }
+                table.findRows(groupKey, new IntArrayList(), found::addAll);
+            }
+
+            assertThat(table.getFoundRowCount()).as("the rows that were read from runs").isZero();
+            assertThat(found.intStream().mapToLong(row -> Memory.getWord(table.getAddress(row), 2)).sum())
+                    .isEqualTo(LongStream.of(members).sum());
+        }
+    }
+
+    @Test
+    void keepsAGroupConsolidatedThatEveryStepReads() {
+        try (Replica replica = new Replica()) {
+            Random random = new Random(0);
+            IntArrayList found = new IntArrayList();
+            for (int step = 0; step < 500; step++) {
+                Map<Key, Long> delta = new HashMap<>();
+                random.longs(step == 0 ? 50_000 : 200, 0, 5_000).forEach(member -> delta.put(new Key(0, member), 1L));
+                replica.applyStep(delta);
+                found.clear();
+                replica.getTable().findRows(new long[] {0}, new IntArrayList(), found::addAll);
+                assertThat(found.size()).as("the rows at step=%d", step).isLessThan(8_000);
+            }
+        }
+    }
+
     @ParameterizedTest
     @CsvSource({"1,false", "2,false", "3,false", "1,true", "3,true"})
     void restoresIncrementsThatAlternatingReplicasWriteDuringChanges(int shardCount, boolean isOffloaded) {

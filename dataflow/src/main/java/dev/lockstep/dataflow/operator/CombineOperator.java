@@ -36,6 +36,9 @@ public final class CombineOperator extends StreamOperator implements Accumulatin
 
     private static final int BYPASS_STEP_COUNT = 50;
 
+    /** A larger timestamp is no longer like the sample, and the exchange would hold all rows of a fan-out on the heap. */
+    private static final int MAX_BYPASSED_ROW_COUNT = 1 << 18;
+
     private final int keyCount;
     private final int[] keyColumns;
     private final int inputValueCount;
@@ -49,6 +52,7 @@ public final class CombineOperator extends StreamOperator implements Accumulatin
     private final boolean mergesAdjacentRows;
     private boolean isHashed;
     private long summedRowCount;
+    private long bypassedRowCount;
     private int bypassStepCount;
 
     /** Which rows are adjacent differs between replicas. Without {@code mergesAdjacentRows}, their unconsolidated outputs stay equal. */
@@ -139,12 +143,15 @@ public final class CombineOperator extends StreamOperator implements Accumulatin
             summedRowCount += combined.getRowCount();
             sums.addRows(combined);
         } else {
+            bypassedRowCount += combined.getRowCount();
+            bypassStepCount = bypassedRowCount > MAX_BYPASSED_ROW_COUNT ? 0 : bypassStepCount;
             emit(combined);
         }
     }
 
     @Override
     protected void flush() {
+        bypassedRowCount = 0;
         if (sums.isEmpty()) {
             bypassStepCount = Math.max(0, bypassStepCount - 1);
             return;
@@ -170,7 +177,7 @@ public final class CombineOperator extends StreamOperator implements Accumulatin
 
     private Batch combineRows(Batch rows) {
         Batch combined = evaluateRows(rows);
-        if (mergesAdjacentRows && Updates.areUpdates(combined, keyCount)) {
+        if (mergesAdjacentRows && Updates.areOppositePairs(combined, keyCount)) {
             combined = mergeUpdates(combined);
         } else if (mergesAdjacentRows && Batches.containsRetraction(combined)) {
             combined = mergeAdjacentRows(combined);

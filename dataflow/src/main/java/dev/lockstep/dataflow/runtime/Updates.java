@@ -31,6 +31,25 @@ public final class Updates {
         return true;
     }
 
+    /** Like {@link #areUpdates}, for any two weights that add up to 0, as when an update joins unconsolidated rows. */
+    public static boolean areOppositePairs(Batch rows, int keyCount) {
+        int count = rows.getRowCount();
+        long[] weights = rows.getWeights();
+        if (count % 2 != 0 || (count > 0 && weights[0] + weights[1] != 0)) {
+            return false;
+        }
+        long sumBits = 0;
+        for (int pair = 0; pair < count / 2; pair++) {
+            sumBits |= weights[2 * pair] + weights[2 * pair + 1];
+        }
+        for (int column = 0; sumBits == 0 && column < keyCount; column++) {
+            if (!isUnchanged(rows.getColumn(column), count / 2)) {
+                return false;
+            }
+        }
+        return sumBits == 0;
+    }
+
     /** Returns the updates of a chunk, and passes its other rows to {@code otherRows}, if there are any. */
     static Batch selectUpdates(Batch rows, Scratch scratch, Consumer<Batch> otherRows) {
         if (areUpdates(rows, 0)) {
