@@ -6,6 +6,7 @@
 set -euo pipefail
 
 scale=${SCALE:-1}
+duration_seconds=${DURATION_SECONDS:-120}
 batch_count=$(jq -n "200 * $scale | ceil")
 directory=$(mktemp -d)
 
@@ -28,7 +29,7 @@ for ((batch = 0; batch < batch_count; batch++)); do
     run_sql "COPY deposits FROM STDIN (FORMAT csv)"
 done
 
-bin/lockstep bench --data-directory "$directory/cluster" --scale "$scale" --duration "${DURATION_SECONDS:-120}s" --json "$@" \
+bin/lockstep bench --data-directory "$directory/cluster" --scale "$scale" --duration "${duration_seconds}s" --json "$@" \
   2>"$directory/progress" &
 bench_id=$!
 until grep --quiet measuring "$directory/progress"; do
@@ -36,11 +37,13 @@ until grep --quiet measuring "$directory/progress"; do
   sleep 0.2
 done
 SECONDS=0
+measured_count=0
 for ((batch = 0; batch < batch_count; batch++)); do
+  ((SECONDS >= duration_seconds)) || measured_count=$((batch + 1))
   run_sql "UPDATE deposits SET balance = round(balance * 1.0001, 2) WHERE id BETWEEN $((batch * 200000)) AND $((batch * 200000 + 199999))"
 done
 interest_seconds=$SECONDS
 wait "$bench_id"
 [[ $(run_sql "SELECT count(*) FROM deposits WHERE balance <> 100.01 * (id % 1000)") == 0 ]]
 [[ $(run_sql "SELECT sum(total) = $batch_count * 200 * 499500.0 * 100.01 FROM deposit_totals") == t ]]
-echo "interest on $((batch_count * 200000)) deposits took $interest_seconds s"
+echo "interest on $((batch_count * 200000)) deposits took $interest_seconds s; $measured_count of $batch_count transactions began under load"
