@@ -58,4 +58,5 @@ Single runs on 8 cores that other work shared, with a pool of two replicas of 2 
 ## Remaining
 
 - For cursors through a rebuild, the old state could retract all rows while its views are in error, and the new one insert them: gateways already net withheld changes. Their buffers would bound the view's size. Not tried.
-- `benchmarks/interest.sh` has never been run, and the prescan has no measurements. `verify --pool` has not run on a cluster since it checks each pool's timestamps.
+- R38 and R64 are limits of the default pool's CPU allowance, which other pools do not have. R63 needs the decoded size of the next chunks, which their compressed sizes do not show. R2 and H18 are unchanged.
+- After an `UPDATE` of all 10M rows, a `DELETE` of half and a `TRUNCATE`, a pool with a memory budget of 3 GB answered only after 77 s. Its `DeferredDelta` may have spilled; that was not examined.

@@ -42,3 +42,20 @@ Single runs on 8 busy cores. With two ticks a second for 10 s and two shards, th
 `sum(round(...))` by branch; the threshold filter survived.
 
 `bench --fx-ticks` with 500 subscribers had a p99 from tick to alert of 45 ms at scale 0.05, and 72 ms at scale 0.1 on 2.9 server cores. All checks passed. Scale 1 was not run.
+
+## At the peak
+
+`bench --scale 1 --fx-ticks --duration 60s` on a quiet 32-core machine had a p99 from tick to alert of 273, 406 and 356 ms, and later of 1,098 ms in one run: 430 ms in its first half and 1,255 ms in the second.
+`EXPLAIN ANALYZE DATAFLOW` showed why. The two joins with `fx_rates` and their sums took 1.24 s of each second, and the larger emitted 23 million rows a second, against 12 million without checkpoints.
+
+Wrong guess: that the join chases pointers. Its left side is a `DeltaTable`, which is built for rare lookups:
+
+| Cause | Change |
+|---|---|
+| A small table's bucket is consolidated only at up to 5.5 times its size, and every tick pays for each unconsolidated row. | It is consolidated once lookups have found as many appended rows as it has. |
+| The table passes the offload threshold, and a group of over about 65,000 rows in its runs was never loaded again, so each tick decoded them. | One group may be four times as large. |
+| A position's update is a row of weight 0, so the pairs missed the combine's fast path, which required weights of -1 and 1. | It takes any two opposite weights. |
+| A combine that had stopped summing sent a whole fan-out to its exchange. One long step then exceeded `max_operator_heap`, and suspended a view in a run that had probably filled its disk. | It sums again after 262,144 rows of a timestamp. The failure was not reproduced, so this cause is inferred. |
+
+These were measured only together, and with the consolidation of found rows. The limit is about 10 ns for each position and tick, or 0.06 cores: one row with the difference of the rates, read in sequence and added to a dense array.
+That needs an operator that fuses the join with its sum, and a broadcast of the small table, so that a currency is not on one shard.

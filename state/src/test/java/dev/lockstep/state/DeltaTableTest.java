@@ -131,8 +131,12 @@ final class DeltaTableTest {
                 table.findRows(groupKey, new IntArrayList(), found::addAll);
             }
 
-            assertThat(table.getFoundRowCount()).as("the rows that were read from runs").isZero();
-            assertThat(found.intStream().mapToLong(row -> Memory.getWord(table.getAddress(row), 2)).sum())
+            assertThat(table.getFoundRowCount())
+                    .as("the rows that were read from runs")
+                    .isZero();
+            assertThat(found.intStream()
+                            .mapToLong(row -> Memory.getWord(table.getAddress(row), 2))
+                            .sum())
                     .isEqualTo(LongStream.of(members).sum());
         }
     }
