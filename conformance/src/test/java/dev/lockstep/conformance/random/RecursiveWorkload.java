@@ -9,7 +9,7 @@ import java.util.stream.Stream;
 
 /** A forest whose nodes change their parents, and a small graph with cycles, self-loops, parallel edges and NULL ends. */
 final class RecursiveWorkload implements Workload {
-    static final int NODE_COUNT = 12;
+    static final int VERTEX_COUNT = 12;
 
     private final Choices choices;
     private final List<String> viewNames = new ArrayList<>();
@@ -29,7 +29,7 @@ final class RecursiveWorkload implements Workload {
     @Override
     public String generateTransaction(boolean isLoad, Instant time) {
         return Stream.generate(() -> generateChange(isLoad ? choices.pickNumber(0, 1) : choices.pickNumber(0, 6), time))
-                .limit(isLoad ? 2 * NODE_COUNT : choices.pickNumber(1, 6))
+                .limit(isLoad ? 2 * VERTEX_COUNT : choices.pickNumber(1, 6))
                 .collect(Collectors.joining(";\n", "", ";\n"));
     }
 
@@ -46,7 +46,7 @@ final class RecursiveWorkload implements Workload {
     }
 
     private String generateChange(int kind, Instant time) {
-        int id = choices.pickNumber(1, NODE_COUNT);
+        int id = choices.pickNumber(1, VERTEX_COUNT);
         return switch (kind) {
             case 0 ->
                 "DELETE FROM nodes WHERE id = %d; INSERT INTO nodes VALUES (%d, %s, %d, %d.5)"
@@ -73,6 +73,6 @@ final class RecursiveWorkload implements Workload {
     }
 
     private String pickEnd() {
-        return choices.isChosen(4) ? "NULL" : String.valueOf(choices.pickNumber(1, NODE_COUNT));
+        return choices.isChosen(4) ? "NULL" : String.valueOf(choices.pickNumber(1, VERTEX_COUNT));
     }
 }
