@@ -1,9 +1,9 @@
-# The cost of small steps: attempts that gained nothing
+# The cost of small steps
 
 ## Problem
 
 The peak load takes 8.5 to 9.2 cores against a goal of 6, and a shard there gets 1,500 transactions per step. We looked for local changes
-that make such a step cheaper. None gained more than the noise, so the engine is unchanged. All figures are of commit f1621221, or for the routing experiment a
+that make such a step cheaper. In a first series none gained more than the noise; [the second](#a-second-series) made four small changes. The figures of the first are of commit f1621221, or for the routing experiment a
 later one, on 8 cores of a shared AMD EPYC virtual machine with a load average of 10 to 80.
 
 ## Beside the peer
@@ -71,4 +71,74 @@ These attempts do not show that the goals are out of reach, because no structura
 | Top-k operators and sinks that read their aggregate's state | 8% |
 | Writing runs on another thread than the shard's | 11% at saturation |
 
-The last is the simplest, and also frees the shards during checkpoints. ZGC's 8% deserves a repeat: an earlier comparison found it 2 to 6% faster, and its heap had no huge pages here.
+The last is the simplest, and also frees the shards during checkpoints.
+
+## A second series
+
+It started from commit fd93a5f2, and first measured the peak load by thread. Each column is one run of `bench --scale 1 --duration 40s` on a 32-core virtual machine by itself, in cores.
+
+| | Default | Default | G1 | Inlining 700 and 100 | G1, AVX2, `InlineSmallCode=1000` | Default, no settlements or lookups |
+|---|---|---|---|---|---|---|
+| Wait for the host, s | 91 | 6 | 17 | 4 | 2 | 28 |
+| Shards | 5.74 | 5.34 | 5.60 | 5.31 | 5.51 | 6.31 |
+| Optimizing compilers of all nodes | 0.41 | 0.42 | 0.40 | 0.16 | 0.30 | 0.45 |
+| All servers | 10.96 | 9.23 | 9.55 | 9.19 | 9.21 | 10.43 |
+| Visible p99, ms | 143 | 99 | 109 | 107 | 118 | 125 |
+
+In the quiet default run, the gateways' socket threads took 1.04 cores, 0.58 of them in the kernel; their event loops 0.37 and their fan-out 0.30; the workers' event loops 0.42 and the history's
+compression 0.17; the log nodes 0.59 and the sequencers 0.59. **So 3.9 cores are outside the shards, and 6 cores need shards at 3.5 µs per transaction instead of 8.9.** One shard with 15,000 transactions per step and 2,400,000
+accounts takes 3.4 µs.
+
+**The latency peaks every 500 ms, when an exchange rate changes**, also without settlements. The slowest transaction of such a step takes 105 to 140 ms, and those steps delay about a tenth of all transactions. We had blamed
+settlements and checkpoints. One shard joins all counterparties of the currency, all shards update three views of each, and each gateway decodes and encodes up to 40,000 updates.
+
+### Method
+
+Each variant was a process with scale 1's branches and counterparties and 2,400,000 accounts, which ran all its shards on one thread. The processes took turns on the same input, and their output checksums agreed. A figure is the median
+ratio of that thread's CPU time over 16 to 60 turns, from one run, at a load average of 40 to 190. A build compared with itself gave -1.3%. The treasury had 6 shards and 9,000 transactions per step, and the auction 8 and 15,000.
+
+### Changes
+
+| Change | Its own gain |
+|---|---|
+| `-XX:InlineSmallCode=1000 -XX:FreqInlineSize=150` for every process | The compilers take 26% less time, and 33% less with one shard. The steps take 2.6% and 2.5% less, which is near the noise. With 700 and 100, the compilers gain 36% and 44%, and the steps nothing. |
+| A bucket with one large group is split down to that group in one pass. Each of up to 32 levels had hashed and moved all its rows. | Auction: 8% less CPU time, and the slowest shards of the stages take 6.7 instead of 7.8 ms together. That run had the next change too, but splitting was 7% of the profile before. |
+| A changed right row of a join meets the consolidated left rows of a large group. They had about two versions each from the bucket's slack, and checkpoint marks and runs add more. | With checkpoints, the slowest shard's first stage in the slowest 6% of the steps takes 5.5 instead of 7.1 ms; in other steps 1.9 to 2.0. The total changed by -1.7%, which is noise. |
+| A gateway first routes and delivers the small deltas of a timestamp. It had decoded all views before the first event. | Not measured by itself. It can save a subscriber at most the routing of the other views, which is two fifths of the fan-out's CPU time. |
+
+### What gained nothing
+
+| Attempt | CPU time |
+|---|---|
+| Loading the 100 heap objects of each operator in one loop before its first chunk of a step; 8 shards, 1,500 transactions per step | +2% |
+| Huge pages for the C heap, which holds the small tables | -1% |
+| `-XX:ObjectAlignmentInBytes=64`, which aligns all columns alike | +8% |
+| `-XX:UseAVX=2`; `-XX:MaxVectorSize=32`; `-XX:LoopMaxUnroll=8` | +6%; +1%; +1% |
+| A young generation of 8 MB, which fits the cache | +1% |
+| No vectorization, which bounds what it gains today | +16% |
+| A heap without huge pages | +5% |
+| ZGC, whose heap had none | +10% |
+
+**Wrong guesses.** A step of 187 transactions takes a shard 2.3 ms, and its profile is full of first accesses to operators' objects, but loading those ahead gained nothing. ZGC's 10% did not show in the
+cluster above, where G1's shards were no faster, so the collector stays. For some minutes ZGC seemed to change the output checksum; a warning on standard output had shifted the replies of that process by one turn.
+
+### Why 8 threads scale badly
+
+| Treasury | CPU time per transaction, ns |
+|---|---|
+| 1 shard, 15,000 per step | 3,400 |
+| 1 shard, 9,000 per step | 3,750 |
+| 6 shards, 9,000 per step | 4,200 to 5,400 |
+| 8 shards, 1,500 per step | 13,000 to 15,000 |
+
+These are separate runs on a busy machine. More shards add the exchanges, 700 ns, and each sums fewer rows per key before them, which adds 440 ns to the combines. Each also pays for 217 operators and 250 views
+at every step. The slowest shards of the stages then take a quarter longer than the mean ones. In the auction workload they take half longer, and in the inventory workload two fifths, because one shard has the hot product. A seventh
+of the inventory's time interns text keys, at the router and again after each exchange. TPC-H was not profiled.
+
+### Next
+
+- **Join a small table on every shard.** That removes the serial part of a rate change, and five of the exchange operators. Until then, the left side of that join passes the 4 MB from which it is read from runs, so a change decodes several
+  versions of each row. Keeping it in memory would save an estimated 4 ms of such a step.
+- **Checkpoint slices take 15 to 21% of the shards' time in the replica that writes**, in three profiles of separate machines, and merges of runs are half of that. Their profile is flat too; no method has over a tenth.
+  Another thread would not save that CPU time, but would raise the capacity.
+- No operator has over a tenth of a step, and no method but the prefetch loads over 3.3%. The candidates above remain, and all of them together would not reach 6 cores.
