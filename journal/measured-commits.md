@@ -2,7 +2,7 @@
 
 | Page | Figures | Commit |
 |---|---|---|
-| [performance.md](../docs/performance.md) | View maintenance against differential dataflow | 2bbc5462 without its prefault |
+| [performance.md](../docs/performance.md) | View maintenance against differential dataflow | d9a66115 |
 | | Threads, and other workloads | 3a73ce6 |
 | | The whole cluster | 2e31b79e |
 | | The plots at the peak load and with faults | c394c1f |

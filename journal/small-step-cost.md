@@ -135,6 +135,12 @@ These are separate runs on a busy machine. More shards add the exchanges, 700 ns
 at every step. The slowest shards of the stages then take a quarter longer than the mean ones. In the auction workload they take half longer, and in the inventory workload two fifths, because one shard has the hot product. A seventh
 of the inventory's time interns text keys, at the router and again after each exchange. TPC-H was not profiled.
 
+### Beside the peer at scale 1
+
+[performance.md](../docs/performance.md#view-maintenance-alone) has the runs of d9a66115. The ratio on one thread rose from 2.1 for 2bbc5462 to 4.9, but that compares a Xeon with an EPYC; these four changes explain a few
+percent of it at most. The first run of the peer on 8 threads shared its cores with a starved run of an abandoned series, so its ratio of 3.9 is too high. That series had only a lower niceness, which does nothing
+against other sessions where Linux schedules by session: the peer reached 32,000 transactions/s in it.
+
 ### Next
 
 - **Join a small table on every shard.** That removes the serial part of a rate change, and five of the exchange operators. Until then, the left side of that join passes the 4 MB from which it is read from runs, so a change decodes several
