@@ -60,3 +60,5 @@ Single runs on 8 cores that other work shared, with a pool of two replicas of 2 
 - For cursors through a rebuild, the old state could retract all rows while its views are in error, and the new one insert them: gateways already net withheld changes. Their buffers would bound the view's size. Not tried.
 - R38 and R64 are limits of the default pool's CPU allowance, which other pools do not have. R63 needs the decoded size of the next chunks, which their compressed sizes do not show. R2 and H18 are unchanged.
 - After an `UPDATE` of all 10M rows, a `DELETE` of half and a `TRUNCATE`, a pool with a memory budget of 3 GB answered only after 77 s. Its `DeferredDelta` may have spilled; that was not examined.
+- `benchmarks/pools.sh` has not completed at scale 1. A run of 180 s suspended a default pool's view for `max_operator_heap`, probably after filling its 80 GB disk. A run of 120 s had not ended after 330 s, and its output was lost,
+  so the cause is unknown: the backfill under 420 ticks/s, the pool's restart or the final comparison.

@@ -57,5 +57,7 @@ Wrong guess: that the join chases pointers. Its left side is a `DeltaTable`, whi
 | A position's update is a row of weight 0, so the pairs missed the combine's fast path, which required weights of -1 and 1. | It takes any two opposite weights. |
 | A combine that had stopped summing sent a whole fan-out to its exchange. One long step then exceeded `max_operator_heap`, and suspended a view in a run that had probably filled its disk. | It sums again after 262,144 rows of a timestamp. The failure was not reproduced, so this cause is inferred. |
 
-These were measured only together, and with the consolidation of found rows. The limit is about 10 ns for each position and tick, or 0.06 cores: one row with the difference of the rates, read in sequence and added to a dense array.
+These were measured only together, and with the consolidation of found rows, in one run: a p99 of 481 ms (365 and 560 ms by halves) and a mean step of 58 ms instead of 74. That is no better than the three
+earlier runs, so no gain in latency is shown. The joins still took 0.74 s of each second, against 0.72; their sums fell from 0.52 to under 0.17. The gateways' fan-out took 29 ms for each timestamp, against 6 without ticks,
+since all exposures change in each. The limit is about 10 ns for each position and tick, or 0.06 cores: one row with the difference of the rates, read in sequence and added to a dense array.
 That needs an operator that fuses the join with its sum, and a broadcast of the small table, so that a currency is not on one shard.
