@@ -162,12 +162,12 @@ class WorkerOutageTest {
 
     @Test
     void holdsInputBackWhileResponsiveWorkersStall() {
-        setComputeDelay(Duration.ofSeconds(25));
+        cluster.getWorkers().forEach(node -> node.setFixedComputeDelay(Duration.ofSeconds(25)));
         cluster.runForSeconds(24);
 
         assertThat(cluster.getClient().getAcknowledgedTimestamp())
                 .isLessThan(cluster.simulation.getWallMillis() - 5_000);
-        setComputeDelay(Duration.ZERO);
+        cluster.getWorkers().forEach(node -> node.setFixedComputeDelay(Duration.ZERO));
         cluster.verifyResults();
     }
 

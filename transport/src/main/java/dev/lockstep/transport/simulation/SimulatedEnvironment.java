@@ -89,7 +89,7 @@ public final class SimulatedEnvironment implements Environment {
 
             @Override
             public void execute(Runnable task) {
-                long durationNanos = random.nextLong(2 * node.getComputeDelay().toNanos() + 1);
+                long durationNanos = node.chooseComputeNanos(random);
                 idleAtNanos = Math.max(idleAtNanos, simulation.getNanos()) + durationNanos;
                 runAt(idleAtNanos, () -> {
                     dueTasks.add(task);

@@ -6,6 +6,7 @@ import dev.lockstep.transport.Address;
 import java.time.Duration;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** A simulated machine: an address, a disk and a wall clock, which outlive the processes that run on it. */
@@ -19,6 +20,7 @@ public final class SimulatedNode {
     private @Nullable SimulatedEnvironment process;
     private long wallOffsetMillis;
     private Duration computeDelay = Duration.ofNanos(100_000);
+    private Duration fixedComputeDelay = Duration.ZERO;
 
     SimulatedNode(
             Simulation simulation, Address address, Consumer<SimulatedEnvironment> starter, SplittableRandom random) {
@@ -86,8 +88,13 @@ public final class SimulatedNode {
         computeDelay = delay;
     }
 
-    Duration getComputeDelay() {
-        return computeDelay;
+    /** Adds {@code delay} to the random duration of each task on a compute executor, so that none finishes sooner. */
+    public void setFixedComputeDelay(Duration delay) {
+        fixedComputeDelay = delay;
+    }
+
+    long chooseComputeNanos(RandomGenerator random) {
+        return fixedComputeDelay.toNanos() + random.nextLong(2 * computeDelay.toNanos() + 1);
     }
 
     long getWallMillis() {
