@@ -6,7 +6,9 @@ import dev.lockstep.change.ChangeSegmentBuilder;
 import dev.lockstep.change.ChangeShape;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.core.MemoryAccount;
 import dev.lockstep.gateway.ingest.CommitListener;
+import dev.lockstep.gateway.ingest.IngestMemory;
 import dev.lockstep.gateway.ingest.IngestStream;
 import dev.lockstep.gateway.ingest.ProducerEpochs;
 import dev.lockstep.gateway.ingest.ProducerIds;
@@ -234,6 +236,30 @@ class HttpProducerTest {
 
             assertThat(connection.readRemaining()).contains("timestamp");
         }
+    }
+
+    @Test
+    void doesNotApplyAnAbandonedRequestAfterTheNextInstanceHasOpenedAnEpoch() throws IOException {
+        IngestMemory memory = cluster.gateways.getFirst().getIngest().getMemory();
+        try (MemoryAccount.Reservation otherUploads = memory.openReservation()) {
+            // The upload waits for the growth permit, as it would wait in a paused gateway, until its client has left.
+            IngestMemory.UserShare share = memory.getUserShare(Gateway.SUPERUSER_NAME);
+            otherUploads.setSizeBytes(memory.getLimitBytes() / 2 + 1);
+            assertThat(share.acquireGrowthPermit()).isTrue();
+            try {
+                try (HttpSocket abandoned = new HttpSocket(http)) {
+                    abandoned.sendRequest(createPath(1), " ".repeat(100_000) + createLine(1));
+                    TestCluster.waitUntil(share::hasWaitingUpload);
+                }
+                epochPath = cluster.createHttpClient(1).openEpoch(table, 1);
+            } finally {
+                share.releaseGrowthPermit();
+            }
+        }
+        TestCluster.waitUntil(() -> memory.getUsedBytes() == 0);
+
+        assertThat(http.post(createPath(1), createLine(2)).status()).isEqualTo(200);
+        assertThat(readIds()).containsExactly(2L);
     }
 
     /** Returns the client of a new user without grants, and opens its epoch. */

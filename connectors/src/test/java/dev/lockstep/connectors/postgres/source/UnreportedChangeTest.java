@@ -308,6 +308,24 @@ final class UnreportedChangeTest extends MirrorFixture {
         assertThat(listSlots()).as("slots after a reload with an update").isEqualTo(slots);
     }
 
+    /** With this publication, a reload may cause a snapshot. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "TRUNCATE $t; INSERT INTO $t VALUES (2, %d); UPDATE $t SET amount = amount + 1",
+                "BEGIN; TRUNCATE $t; COMMIT; INSERT INTO $t VALUES (2, %d)"
+            })
+    void followsReloadsAndRewritesUnderAPublicationOfAllTables(String reload) throws Exception {
+        startMirrorOfAllTables(KEYED_TABLE);
+
+        executeUpstream(reload.formatted(10));
+        waitForEquality();
+        executeWhileDisconnected(
+                "VACUUM FULL $t", reload.formatted(20), reload.formatted(30), "INSERT INTO $t VALUES (3, 6)");
+
+        waitForEquality();
+    }
+
     @Test
     void noticesThatATableWasEmptiedWhileItWasUnloggedAndTheSourceDisconnected() throws Exception {
         startMirrorOfAllTables(KEYED_TABLE);
