@@ -1,5 +1,6 @@
 package dev.lockstep.change;
 
+import com.google.common.base.Suppliers;
 import dev.lockstep.change.json.TargetTable;
 import dev.lockstep.core.Column;
 import dev.lockstep.core.ErrorCode;
@@ -44,7 +45,7 @@ public final class ChangeDraft {
     private final long[] columnWords;
     private final long[] changeWords;
     private final Map<List<Role>, Template> updateTemplates = new HashMap<>();
-    private final Supplier<List<Expression>> defaults;
+    private final Supplier<TargetTable> target;
     private final @Nullable Evaluator[] defaultEvaluators;
     private final BitSet timeDependentDefaults = new BitSet();
     private final BitSet deferredColumns = new BitSet();
@@ -52,19 +53,18 @@ public final class ChangeDraft {
     private @Nullable Template lastUpdate;
     private @Nullable Template insert;
     private @Nullable Template delete;
-    private int minInsertWidth;
 
     private record Template(
             ChangeShape shape, int[] wordColumns, @Nullable Role[] roles) {}
 
     /** Creates a draft of a table whose columns default to NULL. */
     public ChangeDraft(TableDefinition table, ChangeSegmentBuilder builder) {
-        this(table, () -> TargetTable.of(table).defaults(), builder);
+        this(table, () -> TargetTable.of(table), builder);
     }
 
-    /** {@code defaults} gives each column's default, and is asked only once an insert omits a column. */
-    public ChangeDraft(TableDefinition table, Supplier<List<Expression>> defaults, ChangeSegmentBuilder builder) {
-        this.defaults = defaults;
+    /** {@code target} is asked only once an insert omits a column. */
+    public ChangeDraft(TableDefinition table, Supplier<TargetTable> target, ChangeSegmentBuilder builder) {
+        this.target = Suppliers.memoize(target::get);
         this.table = table;
         this.builder = builder;
         int columnCount = table.columns().size();
@@ -74,12 +74,6 @@ public final class ChangeDraft {
         defaultEvaluators = new Evaluator[columnCount];
         columnWords = new long[columnCount];
         changeWords = new long[columnCount];
-        minInsertWidth = columnCount;
-    }
-
-    /** Leaves omitted last columns from {@code width} on to the workers, so that a retry has the same content after such a column was added. */
-    public void setMinInsertWidth(int width) {
-        minInsertWidth = width;
     }
 
     public TableDefinition getTable() {
@@ -125,7 +119,7 @@ public final class ChangeDraft {
     public void appendInsert() {
         deferredColumns.clear();
         int width = roles.length;
-        while (width > minInsertWidth && roles[width - 1] == null) {
+        while (width > 0 && roles[width - 1] == null && width > target.get().minInsertWidth()) {
             width--;
         }
         for (int column = 0; column < width; column++) {
@@ -181,7 +175,7 @@ public final class ChangeDraft {
     private void putDefault(int column) {
         Evaluator evaluator = defaultEvaluators[column];
         if (evaluator == null) {
-            Expression value = defaults.get().get(column);
+            Expression value = target.get().defaults().get(column);
             timeDependentDefaults.set(column, Expressions.containsNow(value));
             evaluator = Evaluator.create(Expressions.bindNow(value, 0), builder.getPool());
             defaultEvaluators[column] = evaluator;

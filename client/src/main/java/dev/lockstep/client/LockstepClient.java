@@ -1,13 +1,13 @@
 package dev.lockstep.client;
 
 import dev.lockstep.change.Utf8Text;
+import dev.lockstep.change.json.TargetTable;
 import dev.lockstep.client.connection.Connector;
 import dev.lockstep.client.protocol.Message;
 import dev.lockstep.core.ByteReader;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TableDefinition;
-import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.ExpressionCodec;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -45,7 +45,7 @@ public final class LockstepClient implements AutoCloseable {
     private final Duration requestTimeout;
 
     /** Kept for good, since a transaction may need them on an event loop, which cannot fetch them. */
-    private final Map<TableDefinition, byte[]> defaultsByTable = new ConcurrentHashMap<>();
+    private final Map<TableDefinition, Message.TableDescription> descriptionsByTable = new ConcurrentHashMap<>();
 
     private LockstepClient(ClientConfiguration configuration) {
         connector = new Connector(
@@ -111,7 +111,7 @@ public final class LockstepClient implements AutoCloseable {
     /** Fetches the definition that {@link Transaction} needs. It stays valid until the table is dropped. */
     public TableDefinition getTable(String tableName) {
         Message.TableDescription description = describeTable(tableName);
-        defaultsByTable.put(description.table(), description.defaults());
+        descriptionsByTable.put(description.table(), description);
         return description.table();
     }
 
@@ -132,7 +132,7 @@ public final class LockstepClient implements AutoCloseable {
         connector.checkMayBlock("opening a producer's epoch");
         ProducerChannel channel = openChannel(producerId, null);
         channel.awaitEpoch(requestTimeout);
-        return new Producer(channel, this::getDefaults, defaultsByTable::containsKey, requestTimeout);
+        return new Producer(channel, this::getTargetTable, descriptionsByTable::containsKey, requestTimeout);
     }
 
     /**
@@ -142,8 +142,8 @@ public final class LockstepClient implements AutoCloseable {
     public Producer createProducer(String producerId, long firstSequence) {
         return new Producer(
                 openChannel(producerId, firstSequence),
-                this::getDefaults,
-                defaultsByTable::containsKey,
+                this::getTargetTable,
+                descriptionsByTable::containsKey,
                 requestTimeout);
     }
 
@@ -172,18 +172,20 @@ public final class LockstepClient implements AutoCloseable {
     }
 
     /** Returns the column defaults, and fetches them if {@code table} is from another client. */
-    private List<Expression> getDefaults(TableDefinition table) {
-        byte[] defaults = defaultsByTable.get(table);
-        if (defaults == null) {
-            Message.TableDescription description = describeTable(table.name());
+    private TargetTable getTargetTable(TableDefinition table) {
+        Message.TableDescription description = descriptionsByTable.get(table);
+        if (description == null) {
+            description = describeTable(table.name());
             if (!description.table().equals(table)) {
                 throw LockstepException.format(
                         ErrorCode.UNDEFINED_TABLE, "table \"%s\" with id=%d was dropped", table.name(), table.id());
             }
-            defaults = description.defaults();
-            defaultsByTable.put(table, defaults);
+            descriptionsByTable.put(table, description);
         }
-        return new ByteReader(defaults).readList(ExpressionCodec::read);
+        return new TargetTable(
+                table,
+                new ByteReader(description.defaults()).readList(ExpressionCodec::read),
+                description.minInsertWidth());
     }
 
     private QueryResult toQueryResult(RequestChannel.Reply reply) {

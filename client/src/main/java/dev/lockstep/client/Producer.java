@@ -7,11 +7,11 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lockstep.change.ChangeDraft;
 import dev.lockstep.change.ChangeSegment;
 import dev.lockstep.change.ChangeSegmentBuilder;
+import dev.lockstep.change.json.TargetTable;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.core.ValuePool;
-import dev.lockstep.expression.Expression;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -45,7 +45,7 @@ public final class Producer implements AutoCloseable {
 
     private final ProducerChannel channel;
     private final Duration callbackTimeout;
-    private final Function<TableDefinition, List<Expression>> defaultsByTable;
+    private final Function<TableDefinition, TargetTable> targetsByTable;
     private final Predicate<TableDefinition> isFetched;
     private final ReentrantLock lock = new ReentrantLock();
     private final ChangeSegmentBuilder builder = new ChangeSegmentBuilder();
@@ -70,12 +70,12 @@ public final class Producer implements AutoCloseable {
      */
     Producer(
             ProducerChannel channel,
-            Function<TableDefinition, List<Expression>> defaultsByTable,
+            Function<TableDefinition, TargetTable> targetsByTable,
             Predicate<TableDefinition> isFetched,
             Duration callbackTimeout) {
         this.isFetched = isFetched;
         this.callbackTimeout = callbackTimeout;
-        this.defaultsByTable = defaultsByTable;
+        this.targetsByTable = targetsByTable;
         this.channel = channel;
         channel.getEnd().thenAccept(this::failUnsentCommits);
     }
@@ -153,7 +153,7 @@ public final class Producer implements AutoCloseable {
         }
         draft = drafts.computeIfAbsent(table, _ -> {
             channel.declareTable(table);
-            return new ChangeDraft(table, () -> defaultsByTable.apply(table), builder);
+            return new ChangeDraft(table, () -> targetsByTable.apply(table), builder);
         });
         draftsByTableId.put(table.id(), draft);
         return draft;

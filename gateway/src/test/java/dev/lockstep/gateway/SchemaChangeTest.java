@@ -77,6 +77,36 @@ class SchemaChangeTest {
     }
 
     @Test
+    void recognizesAJavaReplayAfterColumnsWereAdded() {
+        Commit original = replayInsert(1, 3);
+        execute("ALTER TABLE @ ADD tier int NOT NULL DEFAULT 1, ADD seen timestamptz DEFAULT now()");
+        assertThat(replayInsert(1, 3)).isEqualTo(original);
+        Commit second = replayInsert(2, 4);
+        execute("ALTER TABLE @ ADD region text, ALTER tier SET DEFAULT 2");
+        assertThat(replayInsert(2, 4)).isEqualTo(second);
+        replayInsert(3, 5);
+
+        assertThat(query("SELECT id, tier::bigint FROM @ WHERE id > 2 AND seen IS NOT NULL ORDER BY id"))
+                .containsExactly(List.of(3L, 1L), List.of(4L, 1L), List.of(5L, 2L));
+        assertThatThrownBy(() -> replayInsert(3, 6)).hasMessageContaining("different content");
+    }
+
+    /** Writes as a restarted process would, with the table's current definition. */
+    private Commit replayInsert(long sequence, long id) {
+        Producer producer = client.createProducer(name, sequence);
+        try {
+            return producer.beginTransaction()
+                    .insert(client.getTable(name))
+                    .set("id", id)
+                    .set("balance", 30)
+                    .commit()
+                    .join();
+        } finally {
+            producer.abort();
+        }
+    }
+
+    @Test
     void recognizesAnHttpRetryAfterTheTableWasAltered() {
 
         String line =

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.lockstep.change.ChangeDraft;
 import dev.lockstep.change.ChangeDraft.Role;
 import dev.lockstep.change.ChangeSegmentBuilder;
+import dev.lockstep.change.json.TargetTable;
 import dev.lockstep.dataflow.read.ReadPage;
 import dev.lockstep.dataflow.read.ReadRequest;
 import dev.lockstep.expression.Expressions;
@@ -52,7 +53,7 @@ class CatchUpDefaultTest {
 
             CatalogTable table = gateway.getCachedCatalog().getTable("postings");
             ChangeSegmentBuilder builder = new ChangeSegmentBuilder();
-            new ChangeDraft(table.definition(), table::defaults, builder)
+            new ChangeDraft(table.definition(), () -> new TargetTable(table.definition(), table.defaults()), builder)
                     .putValue(Role.VALUE, 0, 1L)
                     .appendInsert();
             long commitTimestamp =

@@ -35,8 +35,7 @@ public final class JsonTable {
     public JsonTable(TargetTable target, ChangeSegmentBuilder builder) {
         this.table = target.definition();
 
-        this.draft = new ChangeDraft(table, target::defaults, builder);
-        draft.setMinInsertWidth(target.minInsertWidth());
+        this.draft = new ChangeDraft(table, () -> target, builder);
         this.pool = builder.getPool();
         this.types = table.columns().stream().map(Column::type).toArray(DataType[]::new);
         for (int index : table.listVisibleColumns()) {

@@ -5,9 +5,10 @@ import dev.lockstep.expression.Expression;
 import java.util.List;
 
 /**
- * A table that JSON changes may write, with the value of each column that an insert omits.
+ * A table that changes may write, with the value of each column that an insert omits.
  *
- * @param minInsertWidth see {@link dev.lockstep.change.ChangeDraft#setMinInsertWidth}
+ * @param minInsertWidth omitted last columns from this index on are left to the workers, so that a retry has the same
+ *     content after such a column was added
  */
 public record TargetTable(TableDefinition definition, List<Expression> defaults, int minInsertWidth) {
     public TargetTable(TableDefinition definition, List<Expression> defaults) {

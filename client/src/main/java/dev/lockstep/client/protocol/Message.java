@@ -47,9 +47,10 @@ public sealed interface Message {
 
     record DescribeTable(long requestId, String tableName) implements Message {}
 
-    /** {@code defaults} is the encoded list of the columns' default expressions. */
+    /** {@code defaults} is the encoded list of the columns' default expressions. An insert may omit the columns from {@code minInsertWidth} on. */
     @SuppressWarnings("ArrayRecordComponent")
-    record TableDescription(long requestId, TableDefinition table, byte[] defaults) implements Message {}
+    record TableDescription(long requestId, TableDefinition table, byte[] defaults, int minInsertWidth)
+            implements Message {}
 
     record GetProducer(long requestId, String producerId) implements Message {}
 

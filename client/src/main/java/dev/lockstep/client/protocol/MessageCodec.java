@@ -128,9 +128,10 @@ public final class MessageCodec {
                 TableDescription.class,
                 (message, out) -> {
                     message.table().writeTo(out.writeVarint(message.requestId()));
-                    out.writeBytes(message.defaults());
+                    out.writeBytes(message.defaults()).writeVarint(message.minInsertWidth());
                 },
-                in -> new TableDescription(in.readVarint(), TableDefinition.readFrom(in), in.readBytes()));
+                in -> new TableDescription(
+                        in.readVarint(), TableDefinition.readFrom(in), in.readBytes(), in.readVarintAsInt()));
         registerType(
                 12,
                 GetProducer.class,

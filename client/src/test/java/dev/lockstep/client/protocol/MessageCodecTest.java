@@ -26,7 +26,7 @@ class MessageCodecTest {
             new Message.Position(-1, new Cursor(3, 2)),
             new Message.Failure(1, ErrorCode.SEQUENCE_GAP, "gap"),
             new Message.DescribeTable(2, "accounts"),
-            new Message.TableDescription(2, new TableDefinition(3, "accounts", COLUMNS, List.of(0)), new byte[] {0}),
+            new Message.TableDescription(2, new TableDefinition(3, "accounts", COLUMNS, List.of(0)), new byte[] {0}, 1),
             new Message.GetProducer(4, "payments"),
             new Message.ProducerState(4, 9),
             new Message.OpenEpoch(4, "payments", 11, -12, 10L),

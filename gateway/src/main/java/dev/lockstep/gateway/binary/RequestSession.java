@@ -183,7 +183,8 @@ final class RequestSession {
                 table,
                 new ByteWriter()
                         .writeList(catalog.getTable(table.id()).defaults(), ExpressionCodec::write)
-                        .toByteArray());
+                        .toByteArray(),
+                catalog.getTable(table.id()).getOriginalColumnCount());
     }
 
     private CompletableFuture<Message> startScript(Message.Execute execute) {
