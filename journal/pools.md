@@ -62,3 +62,4 @@ Single runs on 8 cores that other work shared, with a pool of two replicas of 2 
 - After an `UPDATE` of all 10M rows, a `DELETE` of half and a `TRUNCATE`, a pool with a memory budget of 3 GB answered only after 77 s. Its `DeferredDelta` may have spilled; that was not examined.
 - `benchmarks/pools.sh` has not completed at scale 1. A run of 180 s suspended a default pool's view for `max_operator_heap`, probably after filling its 80 GB disk. A run of 120 s had not ended after 330 s, and its output was lost,
   so the cause is unknown: the backfill under 420 ticks/s, the pool's restart or the final comparison.
+  At scale 0.03 on 8 busy cores it passes, with p99s of 103, 76, 56 and 61 ms for the idle, backfilling, revaluing and stopped pool. That pool was never saturated.
