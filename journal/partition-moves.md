@@ -1,6 +1,6 @@
 # Rescaling by moves of partitions
 
-**This design is [not merged](unmerged-work.md).** The product still rescales with a second layout. The patch in c80258e8 is the first version, with the faults that [the review](#what-a-review-changed) lists.
+**This design is [not merged](unmerged-work.md).** The product still rescales with a second layout.
 
 ## Problem
 
@@ -76,6 +76,10 @@ A donor's profile of three handovers of about 115 MB each, in 536 samples: remov
 | 9c13aa51 | 16 seeds each of limited moves with several pools, and with an archive |
 
 The known-bug tests of H22b, H60 and H67 pass as plain ones. It has had no independent test, and has not run with the changes to pools from b1a7284a on.
+
+The history check with growth under DDL and chaos ran once on ae62ea4d, with 150,378 transactions, and **failed**. Its clients predate the present cursors and producer epochs, which explains their errors.
+It also reported one exited worker, without an error in the end of its log. That worker left the cluster in a drain at about that time, but the cause is not confirmed.
+It reported no wrong result, and no `no_recovery`, with which the second layout had failed. The feeds' longest gaps were 2.0 and 2.1 s in the two growths, and 0.5 s in the drain, all under other faults.
 
 ## Remaining
 

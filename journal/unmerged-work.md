@@ -1,13 +1,9 @@
 # Designs that are written but not merged
 
-These changes have passed neither the full test suite together nor an independent test, so the product does not contain them. Commit c80258e8 stores each as a patch series, with its journal.
-`git show c80258e8:unmerged/NAME.patch | git am` applies one to its base commit.
+The product does not contain these changes, which have had no independent test. A commit stores each as a patch, with its journal. `git log --diff-filter=A -- unmerged/NAME.patch` lists the newest first,
+and `git show COMMIT:unmerged/NAME.patch | git am` applies it to its base commit.
 
-| Name | Base |
-|---|---|
-| `partition-moves` | 4a143f4d |
-| `cold-storage` | 4a143f4d |
-| `snapshots` | 4a143f4d |
-| `pools` | 4a143f4d |
-| `indexes` | c3c3d84e |
-| `index-checks` | 4a143f4d |
+| Name | Stored by | Base |
+|---|---|---|
+| [`partition-moves`](partition-moves.md) | "Store the reviewed partition moves as a patch" | ae62ea4d |
+| `indexes` | c80258e8 | c3c3d84e |
