@@ -4,7 +4,7 @@
 |---|---|---|
 | [performance.md](../docs/performance.md) | View maintenance against differential dataflow | d9a66115 |
 | | Threads, and other workloads | 3a73ce6 |
-| | The whole cluster | 2e31b79e |
+| | The whole cluster | 084dbe18 |
 | | The plots at the peak load and with faults | c394c1f |
 | | Latency against load | 1a5efaf |
 | [writes.md](../docs/writes.md#speed) | Transfers without faults | b3e8a74b against 5d6bf181 |

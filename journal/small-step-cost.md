@@ -141,6 +141,28 @@ of the inventory's time interns text keys, at the router and again after each ex
 percent of it at most. The first run of the peer on 8 threads shared its cores with a starved run of an abandoned series, so its ratio of 3.9 is too high. That series had only a lower niceness, which does nothing
 against other sessions where Linux schedules by session: the peer reached 32,000 transactions/s in it.
 
+### Against earlier builds
+
+`bench --scale 1 --duration 60s` ran alternately on one 32-core machine. Each cell lists three runs in order, and every check held. The comparison spans all changes between the two commits.
+
+| | 2bbc5462 | 084dbe18 |
+|---|---|---|
+| Withheld CPU time, s | 419, 62, 5 | 22, 2, 2 |
+| Server cores | 11.93, 11.11, 11.00 | 9.02, 8.88, 8.64 |
+| of which workers | 7.67, 7.43, 7.42 | 6.12, 6.00, 5.86 |
+| gateways | 2.65, 2.13, 2.11 | 1.81, 1.78, 1.72 |
+| Visible p50, ms | 94, 57, 57 | 52, 54, 50 |
+| Visible p99, ms | 316, 217, 141 | 127, 148, 97 |
+| Maximum, ms | 470, 379, 235 | 277, 231, 149 |
+| Longest stall, ms | 236, 145, 104 | 131, 84, 96 |
+
+The host disturbed the old build's first two runs. Against its third, the new build uses 18 to 21% fewer cores, and its p99 is lower in two runs of three. **The four changes above are not distinguishable here:** 2e31b79e had
+8.5 to 9.2 cores and 117 to 138 ms on another machine. The mean stages of the third run, in ms: batch 13.8, log write 4.1, sequencer queue 5.0, commit 2.7, input 0.9, compute 15.9, output 1.9, seal 2.2, fan-out 5.1. The run with 148 ms had log
+writes of 8.2 ms. At capacity the log writes took 85 ms with 6 shards and 111 with 12, whose steps took only 67 ms, so the one disk is the likely limit there.
+
+`bench --compute-only --scale 0.1 --threads 1 --transaction-count 3000000` ran for e370ec1a and d9a66115 at the same time, at a load average of 110: 205, 185 and 191 against 261, 222 and 264 thousand transactions/s, or 1.2 to 1.4 times
+as many. The cluster was not compared with that commit again.
+
 ### Next
 
 - **Join a small table on every shard.** That removes the serial part of a rate change, and five of the exchange operators. Until then, the left side of that join passes the 4 MB from which it is read from runs, so a change decodes several
