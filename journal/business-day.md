@@ -3,7 +3,7 @@
 **The question that one machine cannot answer.** Do latency, memory and recovery time stay flat through 1 billion transactions at the peak? The day needs about 250 GB of log disks,
 and the recovery of separate machines is bound by their network.
 
-**Result: the goal is missed.** One run of build 2785a883 on the reference cluster with 15 log nodes: 3,360 s at 299,977 transactions/s. The checks of 7 views and 4,672 feeds held.
+**Result: the goal is missed,** also by [the second day](#the-second-day). The first was one run of build 2785a883 on the reference cluster with 15 log nodes: 3,360 s at 299,977 transactions/s. The checks of 7 views and 4,672 feeds held.
 The visible p50 was 189 ms, the p99 4,227 ms, and the longest stall 4.8 s. Until minute 46, the p99 of each 30 s was mostly 250 to 700 ms and at most 2,562; then it was 878 to 12,403 ms. The cause is unknown.
 
 | Minute; highest node | 10 | 20 | 30 | 40 | 45 | 50 | 55 |
@@ -59,3 +59,24 @@ The sizes are from samples every 20 ms over 16 checkpoints. Only the last change
 
 The goal of 8 is out of this design's reach. The input is 14 MB/s. From the one-shard run, checkpoints write about 30 MB/s: 11 for runs and their merges, 14 for keyed state and 5 for the postings themselves.
 Three copies of the input and the checkpoints, and the two replicas' caches, already make 13.5, before the feed history. Two copies and one cache would make 9.4.
+
+## The second day
+
+Build ebe6eecc has the five changes above. It ran 3,340 s at 300,001 transactions/s, and the checks of 2 views, 5,000 feeds and 319,007 rows held. Before minute 44, four of 87 half-minutes had a p99 above 250 ms.
+Then the slowdown returned at the same age as before, for 8 minutes, and ended by itself. The p99 of the whole run was 749 ms.
+
+| Minute; highest node | 12 | 24 | 36 | 44 | 48 | 52 | 56 |
+|---|---|---|---|---|---|---|---|
+| Median compute time of a step, ms | 10 | 25 | 16 | 19 | 24 | 12 | 18 |
+| Resident state, MB | 6,511 | 6,565 | 6,623 | 6,655 | 6,677 | 6,688 | 6,704 |
+
+The expectation was that the merge of the third tier caused it, and that reading ahead would end it. The workers did stay fast this time, and the gateways published within 117 ms at p99,
+but the producers kept changing gateways. One unproven guess is a pause of the load generator's collector. It does not explain the first day's compute times. Next, repeat the day with that collector's log.
+
+The aged cluster then ran 12 more minutes of the peak, in which the worst p99 of 30 s was 1,351 ms and the longest stall 2.9 s.
+
+- `CREATE INDEX ON postings (account_id)` was complete after 141 s, at 6.6 GB. 100 lookups/s of random accounts had a p50 of 1.1 s and a p99 of 1.7 s, against 28 ms on 21 million rows. This was not profiled.
+- `ADD COLUMN` with a default on the 40 million accounts took 531 ms. The load generator's last check then failed, since it compares `SELECT *` with rows that lack the column; the row counts agreed, and the balances are unchecked.
+- The sum of the 2,633,732,272 postings was zero, as it must be.
+
+The fault figures of the manual are from build fd93a5f2, before the five changes.
