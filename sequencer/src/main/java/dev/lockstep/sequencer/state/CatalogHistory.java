@@ -246,9 +246,6 @@ public final class CatalogHistory {
         while (!removedTables.isEmpty() && removedTables.getFirst().timestamp() <= truncatedTimestamp) {
             retainedBytes -= removedTables.removeFirst().value().length;
         }
-        while (getFirstRemovedViewTimestamp() <= truncatedTimestamp) {
-            removedViewBytes -= removedViews.removeFirst().value().length;
-        }
     }
 
     /** {@code page} is the encoding of a page with only this version, if the caller has it. */
@@ -269,7 +266,7 @@ public final class CatalogHistory {
         retainedBytes += table.value().length;
     }
 
-    /** A view above a quarter of the limit is left out, so that it does not evict all others. */
+    /** Definitions outlast their records, as a view's history may. One above a quarter of the limit is left out, so that it does not evict all others. */
     private void retainRemovedView(RemovedCatalogEntry view) {
         if (view.value().length <= MAX_REMOVED_VIEW_BYTES / 4) {
             removedViews.add(view);

@@ -33,7 +33,7 @@ class RemovedViewsTest {
     }
 
     @Test
-    void keepsTheNewestDefinitionsWithinTheLimitUntilTheirRecordsExpire() {
+    void keepsTheNewestDefinitionsWithinTheLimitAfterTheirRecordsExpire() {
         for (int count = 0; count < 5; count++) {
             createAndDropView(1 << 20);
         }
@@ -45,7 +45,7 @@ class RemovedViewsTest {
 
         history.truncateVersions(6);
 
-        assertThat(history.getFirstRemovedViewTimestamp()).isEqualTo(8);
+        assertThat(history.getFirstRemovedViewTimestamp()).isEqualTo(4);
         assertThat(history.listRemovedViews(8))
                 .extracting(RemovedCatalogEntry::timestamp)
                 .containsExactly(10L);
