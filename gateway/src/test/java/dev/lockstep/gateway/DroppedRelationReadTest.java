@@ -106,6 +106,17 @@ class DroppedRelationReadTest {
     }
 
     @Test
+    void refusesAViewWhoseEarlierColumnNamesAreNotKept() {
+        createTable();
+        execute("CREATE MATERIALIZED VIEW @_copy AS SELECT id, /* %s */ rate FROM @".formatted("x".repeat(1 << 20)));
+        long timestamp = execute("INSERT INTO @ VALUES (2, 20)");
+        execute("ALTER TABLE @_copy RENAME rate TO price; ALTER TABLE @_copy RENAME id TO rate");
+
+        assertThatThrownBy(() -> client.query("SELECT max(rate) FROM %s_copy AS OF %d".formatted(name, timestamp)))
+                .hasMessageContaining("got its name after");
+    }
+
+    @Test
     void readsADroppedView() {
         createTable();
         execute("CREATE MATERIALIZED VIEW @_total AS SELECT count(*) FROM @");

@@ -151,16 +151,16 @@ record SnapshotBinder(
         }
     }
 
-    /** The sequencers may have discarded the definition of the view that had a name at the snapshot. */
+    /** The sequencers may have discarded the definition of the view with the names that it had at the snapshot. */
     private void checkViewNames(Snapshot snapshot) {
         for (Grant grant : binder.getLastGrants()) {
-            long version = snapshot.catalog().getRenameVersion(grant.relationId());
+            long version = snapshot.catalog().getNamingVersion(grant.relationId());
             if (version != 0
                     && snapshot.catalog().getRelation(grant.relationId()) instanceof CatalogView view
                     && !waiter.await(backend.isCatalogCommitted(version, snapshot.timestamp()))) {
                 throw LockstepException.format(
                         ErrorCode.UNDEFINED_TABLE,
-                        "view \"%s\" got its name after timestamp=%d",
+                        "view \"%s\" or one of its columns got its name after timestamp=%d",
                         view.name(),
                         snapshot.timestamp());
             }

@@ -9,6 +9,7 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.common.primitives.Longs;
+import dev.lockstep.core.Column;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.Pools;
@@ -82,10 +83,16 @@ public final class Catalog {
      * @param creationVersion that of a view's last rebuild, if it had one
      * @param firstVersion the version that created the relation, or that last replaced its query or that of an input
      * @param renameVersion the version that last changed its name, or 0
+     * @param columnRenameVersion the version that last changed the name of a view's column, or 0
      */
-    public record RelationEntry(CatalogRelation relation, long creationVersion, long firstVersion, long renameVersion) {
+    public record RelationEntry(
+            CatalogRelation relation,
+            long creationVersion,
+            long firstVersion,
+            long renameVersion,
+            long columnRenameVersion) {
         public RelationEntry(CatalogRelation relation, long creationVersion) {
-            this(relation, creationVersion, creationVersion, 0);
+            this(relation, creationVersion, creationVersion, 0, 0);
         }
 
         /** Returns the relation, with the plan of {@code later} if an upgrade, and no replacement, has changed that. */
@@ -103,7 +110,8 @@ public final class Catalog {
                     relation,
                     Math.min(limit, creationVersion),
                     Math.min(limit, firstVersion),
-                    Math.min(limit, renameVersion));
+                    Math.min(limit, renameVersion),
+                    Math.min(limit, columnRenameVersion));
         }
     }
 
@@ -153,6 +161,12 @@ public final class Catalog {
     public long getRenameVersion(int relationId) {
         RelationEntry entry = relations.get(relationId);
         return entry == null ? 0 : entry.renameVersion();
+    }
+
+    /** Returns the version that last renamed a view or one of its columns, or 0. */
+    public long getNamingVersion(int viewId) {
+        RelationEntry entry = relations.get(viewId);
+        return entry == null ? 0 : Math.max(entry.renameVersion(), entry.columnRenameVersion());
     }
 
     /** Returns the version from which on the relation has its definition, or 0 if this catalog lacks it. */
@@ -534,7 +548,8 @@ public final class Catalog {
                             entry.applyCorrections(later),
                             later.creationVersion(),
                             Math.min(entry.firstVersion(), later.firstVersion()),
-                            entry.renameVersion()));
+                            entry.renameVersion(),
+                            entry.columnRenameVersion()));
         }
         builder.unrestored = this;
         return builder.build();
@@ -550,7 +565,11 @@ public final class Catalog {
         Builder builder = copyToBuilder().setVersion(newVersion);
         if (newVersion < version) {
             relations.listValues().stream()
-                    .filter(entry -> Longs.max(entry.creationVersion(), entry.firstVersion(), entry.renameVersion())
+                    .filter(entry -> Longs.max(
+                                    entry.creationVersion(),
+                                    entry.firstVersion(),
+                                    entry.renameVersion(),
+                                    entry.columnRenameVersion())
                             > newVersion)
                     .forEach(entry -> builder.setRelation(entry.relation().id(), entry.limitVersions(newVersion)));
             users.listValues().stream()
@@ -634,14 +653,29 @@ public final class Catalog {
                                     previous.firstVersion(),
                                     relation.name().equals(previous.relation().name())
                                             ? previous.renameVersion()
-                                            : version));
+                                            : version,
+                                    relation instanceof CatalogView
+                                                    && !haveSameColumnNames(relation, previous.relation())
+                                            ? version
+                                            : previous.columnRenameVersion()));
+        }
+
+        private static boolean haveSameColumnNames(CatalogRelation first, CatalogRelation second) {
+            return Lists.transform(first.columns(), Column::name)
+                    .equals(Lists.transform(second.columns(), Column::name));
         }
 
         /** Replaces an existing view by one that may have other rows. */
         public Builder redefineView(CatalogView view) {
             RelationEntry previous = requireNonNull(relations.get(view.id()));
             return setRelation(
-                    view.id(), new RelationEntry(view, previous.creationVersion(), version, previous.renameVersion()));
+                    view.id(),
+                    new RelationEntry(
+                            view,
+                            previous.creationVersion(),
+                            version,
+                            previous.renameVersion(),
+                            previous.columnRenameVersion()));
         }
 
         Builder setPreparedPlan(@Nullable PreparedPlan plan) {
@@ -658,7 +692,8 @@ public final class Catalog {
                             previous.relation(),
                             version,
                             Math.min(version, previous.firstVersion()),
-                            previous.renameVersion()));
+                            previous.renameVersion(),
+                            previous.columnRenameVersion()));
         }
 
         /** Removes a relation and the grants on it. */

@@ -312,8 +312,12 @@ public final class CatalogCodec {
             case CatalogView view -> view.writeTo(writer);
         }
         writer.writeVarint(entry.creationVersion());
-        if (entry.firstVersion() != entry.creationVersion() || entry.renameVersion() != 0) {
-            writer.writeVarint(entry.firstVersion()).writeVarint(entry.renameVersion());
+        if (entry.firstVersion() != entry.creationVersion()
+                || entry.renameVersion() != 0
+                || entry.columnRenameVersion() != 0) {
+            writer.writeVarint(entry.firstVersion())
+                    .writeVarint(entry.renameVersion())
+                    .writeVarint(entry.columnRenameVersion());
         }
     }
 
@@ -326,6 +330,7 @@ public final class CatalogCodec {
                     relation,
                     creationVersion,
                     reader.hasRemaining() ? reader.readVarint() : creationVersion,
+                    reader.hasRemaining() ? reader.readVarint() : 0,
                     reader.hasRemaining() ? reader.readVarint() : 0);
         });
     }
