@@ -4,7 +4,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>dev.lockstep</groupId>
   <artifactId>lockstep</artifactId>
-  <version>0.2.0</version>
+  <version>0.3.0</version>
   <packaging>pom</packaging>
   <name>Lockstep</name>
   <description>A distributed incremental view engine that never shows a half-applied transaction.</description>

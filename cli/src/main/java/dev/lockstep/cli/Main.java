@@ -24,7 +24,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
         name = "lockstep",
         description = "A distributed incremental view engine that never shows a half-applied transaction.",
-        version = "Lockstep 0.2.0",
+        version = "Lockstep 0.3.0",
         mixinStandardHelpOptions = true,
         showDefaultValues = true,
         scope = ScopeType.INHERIT,
