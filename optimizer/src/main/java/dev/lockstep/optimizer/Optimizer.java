@@ -1,5 +1,7 @@
 package dev.lockstep.optimizer;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
@@ -15,6 +17,7 @@ import dev.lockstep.optimizer.relation.Scalars;
 import dev.lockstep.optimizer.rewrite.Normalizer;
 import dev.lockstep.optimizer.rewrite.ViewFamily;
 import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.catalog.CatalogView;
 import dev.lockstep.plan.catalog.ViewGroup;
 import dev.lockstep.plan.logical.LogicalPlan;
 import dev.lockstep.plan.logical.LogicalPlans;
@@ -26,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Turns logical plans into physical plans. It uses no statistics, and its result is a deterministic function of its
@@ -67,10 +71,26 @@ public final class Optimizer {
 
     /** Throws what {@link #attachPlan} would throw if {@code viewId} were the only materialized view of its group. */
     public static void checkView(Catalog catalog, int viewId) {
+        planAlone(catalog, viewId);
+    }
+
+    /** Returns whether two plans of one materialized view, which may differ in the columns that they leave unused, get the same operators. */
+    public static boolean haveSameOperators(Catalog catalog, CatalogView first, CatalogView second) {
+        return Stream.of(first, second)
+                        .map(view -> planAlone(
+                                catalog.buildNextVersion().putRelation(view).build(), view.id()))
+                        .map(plan -> requireNonNull(plan.findSink(first.id())).fingerprint())
+                        .distinct()
+                        .count()
+                == 1;
+    }
+
+    private static PhysicalPlan planAlone(Catalog catalog, int viewId) {
         ViewGroup group = new ViewGroup(CHECKED_GROUP_ID, List.of(viewId), List.of());
-        refuseDeepRecursion(() -> {
-            planViews(catalog, group, EnumSet.allOf(Rule.class), new PhysicalPlanBuilder());
-            return group;
+        PhysicalPlanBuilder builder = new PhysicalPlanBuilder();
+        return refuseDeepRecursion(() -> {
+            planViews(catalog, group, EnumSet.allOf(Rule.class), builder);
+            return builder.build();
         });
     }
 

@@ -2,14 +2,16 @@ package dev.lockstep.query;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Sets;
+import com.google.common.collect.Iterables;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.dataflow.control.FailureCause;
 import dev.lockstep.optimizer.Optimizer;
 import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.plan.catalog.CatalogUser;
 import dev.lockstep.plan.catalog.CatalogView;
+import dev.lockstep.plan.catalog.Dependencies;
 import dev.lockstep.plan.catalog.Grant;
 import dev.lockstep.plan.catalog.Privilege;
 import dev.lockstep.plan.logical.LogicalPlans;
@@ -19,6 +21,7 @@ import dev.lockstep.sql.query.ViewText;
 import dev.lockstep.sql.statement.Statement.ChangeCatalog;
 import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
@@ -33,6 +36,9 @@ public final class ViewRebuilds {
     private static final long REBUILD_POLL_MILLIS = 20;
     private static final long BACKFILL_POLL_MILLIS = 100;
     private static final int MAX_REBUILD_POLL_COUNT = 1500;
+
+    /** The binding revision of the one release in which ADD COLUMN could make a backfill miss and repeat rows. */
+    private static final int UNSTABLE_BACKFILL_REVISION = 4;
 
     private ViewRebuilds() {}
 
@@ -64,21 +70,52 @@ public final class ViewRebuilds {
     /** Returns the next version, in which {@code viewIds} are rebuilt, and so is each view that this release binds or plans with other results. */
     public static Catalog upgradeViews(Catalog base, Set<Integer> viewIds) {
         Catalog.Builder next = base.buildNextVersion();
+        Set<Integer> reboundIds = new HashSet<>();
         Set<Integer> redefinedIds = new TreeSet<>();
         for (CatalogView view : base.getViews()) {
-            CatalogView bound = view;
-            boolean hasRedefinedInput = view.dependencyIds().stream().anyMatch(redefinedIds::contains);
             // A view that was created before this upgrade ran has inlined its inputs' old plans.
-            if (view.hasOldBinding() || hasRedefinedInput) {
-                bound = ViewRebinder.rebindView(next.build(), view);
+            if (view.hasOldBinding() || view.dependencyIds().stream().anyMatch(reboundIds::contains)) {
+                Catalog catalog = next.build();
+                CatalogView bound = ViewRebinder.rebindView(catalog, view);
                 next.putRelation(bound);
-            }
-            if (hasRedefinedInput || !LogicalPlans.areEqual(bound.plan(), view.plan())) {
-                redefinedIds.add(view.id());
+                if (!Collections.disjoint(LogicalPlans.getScannedRelationIds(view.plan()), redefinedIds)
+                        || !haveSameRows(catalog, view, bound)) {
+                    redefinedIds.add(view.id());
+                }
+                if (redefinedIds.contains(view.id()) || !LogicalPlans.areEqual(bound.plan(), view.plan())) {
+                    reboundIds.add(view.id());
+                }
             }
         }
-        Sets.union(redefinedIds, viewIds).forEach(next::resetCreationVersion);
+        Iterables.concat(redefinedIds, viewIds, listUnreliableViewIds(base)).forEach(next::resetCreationVersion);
         return Optimizer.attachPlan(next.build());
+    }
+
+    /** The plans also differ after an ALTER TABLE, such as in the columns that a scan has. */
+    private static boolean haveSameRows(Catalog catalog, CatalogView view, CatalogView bound) {
+        try {
+            return LogicalPlans.areEqual(bound.plan(), view.plan())
+                    || (view.materialized()
+                            && bound.columns().equals(view.columns())
+                            && Optimizer.haveSameOperators(catalog, view, bound));
+        } catch (RuntimeException _) {
+            // The stored plan may have any defect of the earlier binder.
+            return false;
+        }
+    }
+
+    /** Returns the views of each table without a primary key whose added columns may have disturbed a backfill. All of them can share its state. */
+    private static List<Integer> listUnreliableViewIds(Catalog catalog) {
+        List<Integer> tableIds = catalog.getViews().stream()
+                .filter(view -> view.bindingRevision() == UNSTABLE_BACKFILL_REVISION)
+                .flatMap(view -> view.dependencyIds().stream())
+                .filter(id -> catalog.findRelation(id) instanceof CatalogTable table
+                        && !table.definition().hasPrimaryKey()
+                        && !table.evolution().initialValues().isEmpty())
+                .toList();
+        return Dependencies.findDependents(catalog, tableIds).stream()
+                .filter(id -> catalog.findRelation(id) instanceof CatalogView view && view.materialized())
+                .toList();
     }
 
     /** Returns {@code change}, a bound REFRESH, if its view is suspended, and otherwise a statement without effect. */

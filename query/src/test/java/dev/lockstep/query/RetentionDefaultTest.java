@@ -2,7 +2,9 @@ package dev.lockstep.query;
 
 import static dev.lockstep.query.Scripts.runScript;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -48,6 +50,27 @@ final class RetentionDefaultTest {
 
             assertThat(runScript(session, "SELECT id FROM created; SELECT id FROM altered"))
                     .containsExactly("1", "2");
+        }
+    }
+
+    @Test
+    void refusesADefaultInAnotherZoneThanTheRetentions() {
+        try (EmbeddedBackend backend = new EmbeddedBackend(1)) {
+            SqlSession session = backend.openSession();
+            runScript(session, """
+                    SET TIME ZONE 'Asia/Tokyo';
+                    CREATE TABLE t (id integer, at timestamp DEFAULT now()) WITH (retention = '4 hours', retention_column = at)""");
+            String setDefault = "ALTER TABLE t ALTER at SET DEFAULT (now() AT TIME ZONE 'UTC');";
+
+            assertThatThrownBy(() -> runScript(session, setDefault)).hasMessageContaining("RESET the retention");
+            runScript(session, "ALTER TABLE t ALTER at SET DEFAULT (now() AT TIME ZONE 'Japan')");
+            runScript(
+                    session,
+                    "ALTER TABLE t RESET (retention, retention_column);" + setDefault
+                            + "ALTER TABLE t SET (retention = '4 hours', retention_column = at)");
+            runScript(session, "INSERT INTO t (id) VALUES (1)");
+
+            assertThat(runScript(session, "SELECT id FROM t")).containsExactly("1");
         }
     }
 }

@@ -294,6 +294,26 @@ final class ViewUpgradeTest {
         assertThat(runScript(session, "TABLE v")).containsExactly("28");
     }
 
+    @Test
+    void rebuildsTheViewsOfATableWithoutAKeyThatHasAnAddedColumn() {
+        runScript(session, """
+                CREATE TABLE widened (id integer); CREATE TABLE unchanged (id integer); CREATE VIEW plain AS TABLE widened;
+                CREATE MATERIALIZED VIEW direct AS SELECT id FROM widened; CREATE MATERIALIZED VIEW indirect AS SELECT id FROM plain;
+                CREATE MATERIALIZED VIEW keyed AS SELECT id FROM t; CREATE MATERIALIZED VIEW keyless AS SELECT id FROM unchanged""");
+        runScript(session, "ALTER TABLE widened ADD note text; ALTER TABLE t ADD note text");
+        storeOldView("direct", "SELECT id FROM widened", 4);
+        storeOldView("keyed", "SELECT id FROM t", 4);
+        storeOldView("keyless", "SELECT id FROM unchanged", 4);
+
+        upgradeViews();
+
+        Catalog catalog = backend.getCachedCatalog();
+        assertThat(catalog.getViews())
+                .filteredOn(view -> catalog.getCreationVersion(view.id()) == catalog.getVersion())
+                .extracting(CatalogView::name)
+                .containsExactlyInAnyOrder("direct", "indirect");
+    }
+
     private void storeOldView(String name, String queryText) {
         storeOldView(name, queryText, 2);
     }

@@ -35,7 +35,7 @@ public final class LockstepDatabase implements SqlDatabase {
     private boolean isRunningAction;
     private String timeZone = "UTC";
 
-    LockstepDatabase(ShardConfiguration configuration) {
+    public LockstepDatabase(ShardConfiguration configuration) {
         this.configuration = configuration;
         backend = new EmbeddedBackend(new LocalEngine(configuration, false), START_TIME.toEpochMilli());
         backend.setOutputListener(this::handleStep);
@@ -93,7 +93,7 @@ public final class LockstepDatabase implements SqlDatabase {
     }
 
     /** Reads a view, which fails unless its published deltas lead from the previous read to this one. */
-    QueryResult readView(String name) {
+    public QueryResult readView(String name) {
         QueryResult result = query("SELECT * FROM " + name);
         if (result instanceof Succeeded contents
                 && !feedChecker.matchesDeltas(backend.getCachedCatalog().getMaterializedView(name), contents)) {

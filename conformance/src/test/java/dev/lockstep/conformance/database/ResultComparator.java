@@ -19,14 +19,14 @@ import java.util.stream.IntStream;
  * Compares Lockstep's result with PostgreSQL's. Column types and values must be equal, except that a numeric's trailing
  * zeros may be ignored and doubles may differ by the rounding of a sum in another order.
  */
-final class ResultComparator {
+public final class ResultComparator {
     private static final double DOUBLE_TOLERANCE = 1e-12;
     private static final int REPORTED_ROW_COUNT = 5;
 
     private ResultComparator() {}
 
     /** Describes the difference, if there is one. Any two runtime errors match, since either may be met first. */
-    static Optional<String> findDifference(QueryResult expected, QueryResult actual, boolean comparesScales) {
+    public static Optional<String> findDifference(QueryResult expected, QueryResult actual, boolean comparesScales) {
         if (expected instanceof Succeeded expectedRows && actual instanceof Succeeded actualRows) {
             return findRowDifference(expectedRows, actualRows, comparesScales);
         } else if (expected instanceof Failed expectedError

@@ -202,7 +202,7 @@ public final class ViewComparison implements AutoCloseable {
     }
 
     /** Compares the column names, the rows and their order of an ad hoc SELECT. */
-    private void compareAdHocQuery(String query) {
+    public void compareAdHocQuery(String query) {
         QueryResult expected = queryExpectedResult(query);
         QueryResult actual = lockstep.query(query);
         compareResults(query, expected, actual, "ad hoc");

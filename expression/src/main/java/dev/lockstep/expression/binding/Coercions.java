@@ -248,9 +248,8 @@ public final class Coercions {
     }
 
     private static Expression convertToArray(Expression operand, DataType target) {
-        if (operand instanceof Literal(String text, DataType _)
-                && !target.getElementType().equals(DataType.TIMESTAMPTZ)) {
-            return new Literal(ArrayText.normalizeArray(text, target.getElementType(), SqlTimeZone.UTC), target);
+        if (operand instanceof Literal(String text, DataType source)) {
+            return convertConstantArray(text, source.isArray() ? source.getElementType() : DataType.UNKNOWN, target);
         } else if (operand instanceof Literal || operand instanceof Parameter || haveSameText(operand.type(), target)) {
             return relabel(operand, target);
         }
@@ -259,6 +258,21 @@ public final class Coercions {
                 "a cast from %s to %s is supported only for constants",
                 operand.type(),
                 target);
+    }
+
+    /** Converts each element, unless parsing it has that result in every time zone. */
+    private static Expression convertConstantArray(String text, DataType sourceElement, DataType target) {
+        DataType element = target.getElementType();
+        boolean isParsed = sourceElement.isText() || (sourceElement.isInteger() && element.isInteger());
+        if (isParsed && !element.equals(DataType.TIMESTAMPTZ)) {
+            return new Literal(ArrayText.normalizeArray(text, element, SqlTimeZone.UTC), target);
+        }
+        return ArrayConstruction.createArray(
+                ArrayText.parseElements(text).stream()
+                        .map(value -> convert(new Literal(value, DataType.UNKNOWN), sourceElement))
+                        .map(value -> coerce(value, element, CoercionContext.EXPLICIT))
+                        .toList(),
+                element);
     }
 
     /** Returns whether an array keeps its text format when it becomes one of type {@code target}. */

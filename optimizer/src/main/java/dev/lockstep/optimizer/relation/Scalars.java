@@ -165,8 +165,12 @@ public final class Scalars {
         return Expressions.not(Expressions.isNull(operand));
     }
 
+    public static Expression createIsTrue(Expression predicate) {
+        return new Expression.Coalesce(List.of(predicate, Expressions.FALSE), DataType.BOOLEAN);
+    }
+
     public static Expression createIsNotTrue(Expression predicate) {
-        return Expressions.not(new Expression.Coalesce(List.of(predicate, Expressions.FALSE), DataType.BOOLEAN));
+        return Expressions.not(createIsTrue(predicate));
     }
 
     public static <T, R> List<R> mapAll(Collection<T> elements, Function<? super T, ? extends R> mapper) {

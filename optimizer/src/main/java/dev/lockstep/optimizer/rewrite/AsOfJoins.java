@@ -13,6 +13,7 @@ import dev.lockstep.plan.logical.AggregateFunction;
 import dev.lockstep.plan.logical.JoinKind;
 import dev.lockstep.plan.logical.LogicalPlan;
 import dev.lockstep.plan.logical.SortKey;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -108,22 +109,41 @@ final class AsOfJoins {
                 || !hasJoinedLeftSide(graph, source)) {
             return false;
         }
-        graph.getPredicates().removeAll(filters);
-        graph.getLeaves()
-                .set(
-                        source,
-                        new JoinGraph.Leaf(
-                                leaf.plan(),
-                                JoinKind.AS_OF,
-                                Stream.concat(
-                                                Stream.of(comparison.get()),
-                                                condition.stream()
-                                                        .filter(conjunct -> !Expressions.listOrientations(conjunct)
-                                                                .contains(comparison.get())))
-                                        .toList()));
-        if (leaf.kind() == JoinKind.INNER) {
-            graph.getPredicates().add(Scalars.createIsNotNull(key.expression()));
+        List<Expression> conjuncts = new ArrayList<>(condition);
+        conjuncts.removeIf(conjunct -> Expressions.listOrientations(conjunct).contains(comparison.get()));
+        conjuncts.addFirst(comparison.get());
+        if (leaf.kind() == JoinKind.INNER && !tryMoveFilters(graph, source, key, conjuncts)) {
+            return false;
         }
+        graph.getLeaves().set(source, new JoinGraph.Leaf(leaf.plan(), JoinKind.AS_OF, conjuncts));
+        return true;
+    }
+
+    /**
+     * Replaces the predicates of the inner leaf {@code source}, which {@code condition} has, by one that rejects the rows that an as-of
+     * join pads. That join raises its errors at once, so a condition that can fail also gets all else that can drop a row.
+     */
+    private static boolean tryMoveFilters(JoinGraph graph, int source, SortKey key, List<Expression> condition) {
+        Optional<Expression> matchTest = Stream.concat(
+                        Stream.of(Scalars.createIsNotNull(key.expression())),
+                        condition.stream().filter(conjunct -> !Expressions.isFallible(conjunct)))
+                .filter(test -> JoinGraph.rejectsPaddedRows(test, source))
+                .findFirst();
+        List<Expression> otherPredicates = graph.getPredicates().stream()
+                .filter(conjunct -> !Scalars.getSources(conjunct).get(source))
+                .toList();
+        if (matchTest.isEmpty()) {
+            return false;
+        }
+        if (condition.stream().anyMatch(Expressions::isFallible)) {
+            if (otherPredicates.stream().anyMatch(Expressions::containsNow)
+                    || graph.getLeaves().stream().anyMatch(leaf -> !leaf.kind().hasRightColumns())) {
+                return false;
+            }
+            condition.addAll(otherPredicates);
+        }
+        graph.getPredicates().retainAll(otherPredicates);
+        graph.getPredicates().add(matchTest.get());
         return true;
     }
 

@@ -49,6 +49,11 @@ final class Barriers {
         return barriers;
     }
 
+    /** Returns whether the rows of {@code plan} can depend on which of its columns are read. */
+    static boolean breaksTies(LogicalPlan plan) {
+        return LogicalPlans.listNodes(plan).stream().anyMatch(LogicalPlans::breaksTies);
+    }
+
     static boolean isStateless(LogicalPlan plan) {
         return switch (plan) {
             case LogicalPlan.Project project -> isStateless(project.input());

@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Splits a join whose only equalities are under an OR into one join for each disjunct. A pair belongs to the first disjunct
  * that it satisfies, and a left row has no match if it has none for any disjunct.
+ *
+ * <p>One disjunct can hide the error of another. If any can fail, only their conjuncts that cannot fail assign the pairs to
+ * the branches, and each branch evaluates the whole disjunction.
  */
 final class DisjunctiveJoins {
     private static final int MAX_DISJUNCT_COUNT = 8;
@@ -21,28 +24,28 @@ final class DisjunctiveJoins {
     /** Each branch plans all leaves again, which several splits in one query compound. */
     private int remainingBranchCount = 32;
 
-    /** Returns a plan with the rows of {@code graph} in which one disjunction is split, or null if it has none to split. */
+    /**
+     * Returns a plan with the rows of {@code graph} in which one disjunction is split, or null if it has none to split.
+     *
+     * @param leafSharer runs before a split, and makes all copies of each leaf of {@code graph} yield the same rows
+     */
     @Nullable
-    LogicalPlan trySplit(JoinGraph graph) {
-        List<JoinGraph> branches = remainingBranchCount > 0 ? listBranches(graph) : List.of();
-        remainingBranchCount -= branches.size();
-        return switch (branches.size()) {
-            case 0 -> null;
-            case 1 -> branches.getFirst().toPlan();
-            default -> new LogicalPlan.UnionAll(Scalars.mapAll(branches, JoinGraph::toPlan));
-        };
-    }
-
-    private static List<JoinGraph> listBranches(JoinGraph graph) {
-        for (int source = 0; source < graph.getLeaves().size(); source++) {
+    LogicalPlan trySplit(JoinGraph graph, Runnable leafSharer) {
+        for (int source = 0;
+                remainingBranchCount > 0 && source < graph.getLeaves().size();
+                source++) {
             List<Expression> conjuncts = graph.getConjuncts(source);
             for (Expression conjunct : conjuncts) {
                 if (conjunct instanceof Or disjunction && suppliesKeys(disjunction, conjuncts, source)) {
-                    return splitDisjunction(graph, source, disjunction);
+                    leafSharer.run();
+                    List<LogicalPlan> branches =
+                            Scalars.mapAll(splitDisjunction(graph, source, disjunction), JoinGraph::toPlan);
+                    remainingBranchCount -= branches.size();
+                    return branches.size() == 1 ? branches.getFirst() : new LogicalPlan.UnionAll(branches);
                 }
             }
         }
-        return List.of();
+        return null;
     }
 
     /** A key that can fail would raise its error even for a pair that another disjunct accepts. */
@@ -65,10 +68,13 @@ final class DisjunctiveJoins {
 
     private static List<JoinGraph> splitDisjunction(JoinGraph graph, int source, Or disjunction) {
         JoinGraph.Leaf leaf = graph.getLeaves().get(source);
-        List<Expression> disjuncts = disjunction.operands();
-        List<Expression> rest = leaf.condition().stream()
-                .filter(conjunct -> !conjunct.equals(disjunction))
-                .toList();
+        List<Expression> disjuncts = Scalars.mapAll(disjunction.operands(), DisjunctiveJoins::removeFallibleConjuncts);
+        List<Expression> rest = new ArrayList<>(leaf.condition());
+        rest.removeIf(disjunction::equals);
+        if (Expressions.isFallible(disjunction)) {
+            // In this form it is not split again.
+            rest.add(Scalars.createIsTrue(disjunction));
+        }
         List<JoinGraph> branches = new ArrayList<>();
         for (int index = 0; index < disjuncts.size() && leaf.kind() != JoinKind.ANTI; index++) {
             JoinGraph branch = graph.copy();
@@ -85,8 +91,7 @@ final class DisjunctiveJoins {
         }
         // An as-of join is split as a left join; the operator above it still selects the nearest match.
         if (leaf.kind() != JoinKind.INNER && leaf.kind() != JoinKind.SEMI) {
-            JoinGraph unmatched = graph.mapColumns(column ->
-                    Scalars.getSource(column) == source ? new Expression.Literal(null, column.type()) : column);
+            JoinGraph unmatched = graph.padLeaf(source);
             replaceLeaf(
                     unmatched,
                     source,
@@ -97,6 +102,14 @@ final class DisjunctiveJoins {
             branches.add(unmatched);
         }
         return branches;
+    }
+
+    private static Expression removeFallibleConjuncts(Expression disjunct) {
+        return Expressions.isFallible(disjunct)
+                ? Expressions.and(Conjuncts.split(disjunct).stream()
+                        .filter(conjunct -> !Expressions.isFallible(conjunct))
+                        .toList())
+                : disjunct;
     }
 
     /** Joins leaf {@code source} on {@code disjunct}, and adds an anti join with a copy of it for each of {@code excluded}. */

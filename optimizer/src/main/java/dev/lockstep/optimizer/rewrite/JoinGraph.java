@@ -51,7 +51,7 @@ final class JoinGraph {
     }
 
     /** Returns a copy in whose expressions {@code mapper} has replaced each column. */
-    JoinGraph mapColumns(Function<ColumnReference, Expression> mapper) {
+    private JoinGraph mapColumns(Function<ColumnReference, Expression> mapper) {
         return new JoinGraph(this, expression -> Scalars.mapColumns(expression, mapper));
     }
 
@@ -132,20 +132,43 @@ final class JoinGraph {
             Leaf leaf = leaves.get(index);
             if (leaf.kind() == JoinKind.LEFT
                     && leaf.condition().stream().anyMatch(Expressions::isFallible)
-                    && rejectsPaddedRows(index)) {
+                    && hasPredicateAgainstPadding(index)) {
                 predicates.addAll(leaf.condition());
                 leaves.set(index, new Leaf(leaf.plan(), JoinKind.INNER, new ArrayList<>()));
             }
         }
     }
 
-    private boolean rejectsPaddedRows(int source) {
-        return predicates.stream()
-                .filter(predicate -> Scalars.getSources(predicate).get(source))
-                .map(predicate -> ConstantFolder.fold(Scalars.mapColumns(
-                        predicate,
-                        column -> Scalars.getSource(column) == source ? new Literal(null, column.type()) : column)))
-                .anyMatch(result -> result instanceof Literal && !result.equals(Expressions.TRUE));
+    private boolean hasPredicateAgainstPadding(int source) {
+        return predicates.stream().anyMatch(predicate -> rejectsPaddedRows(predicate, source));
+    }
+
+    /** Returns whether {@code predicate} is false or NULL for each row in which all columns of {@code source} are NULL. */
+    static boolean rejectsPaddedRows(Expression predicate, int source) {
+        return Scalars.getSources(predicate).get(source)
+                && ConstantFolder.fold(padColumns(predicate, source)) instanceof Literal result
+                && !result.equals(Expressions.TRUE);
+    }
+
+    private static Expression padColumns(Expression expression, int source) {
+        return Scalars.mapColumns(
+                expression, column -> Scalars.getSource(column) == source ? new Literal(null, column.type()) : column);
+    }
+
+    /**
+     * Returns a copy in which all columns of {@code source} are NULL. An as-of join that reads one may lose the comparison that defines
+     * its positions, so it becomes a left join; the operator above it still selects the nearest match.
+     */
+    JoinGraph padLeaf(int source) {
+        JoinGraph padded = new JoinGraph(this, expression -> padColumns(expression, source));
+        for (int index = 0; index < leaves.size(); index++) {
+            Leaf leaf = padded.leaves.get(index);
+            if (leaf.kind() == JoinKind.AS_OF
+                    && !leaf.condition().equals(leaves.get(index).condition())) {
+                padded.leaves.set(index, new Leaf(leaf.plan(), JoinKind.LEFT, leaf.condition()));
+            }
+        }
+        return padded;
     }
 
     /** Returns whether the leaf that has {@code column} evaluates an expression that can fail. */

@@ -69,14 +69,11 @@ public final class Normalizer {
             List<Expression> outputs,
             List<Expression> summands,
             long rowLimit) {
-        JoinGraph graph = ScalarSubqueries.mergeLeaves(
-                flatten(plan, predicates), Scalars.concatenate(outputs, summands), barriers);
+        List<Expression> results = Scalars.concatenate(outputs, summands);
+        JoinGraph graph = ScalarSubqueries.mergeLeaves(flatten(plan, predicates, results), results, barriers);
         RangeExistence.convertLeaves(graph);
-        // In a view, a further equality costs sharing, and pays only where it can keep a row from failing.
-        Conjuncts.propagateConstants(
-                graph.getPredicates(), column -> storedRelations.filtersScans() || graph.isInFallibleLeaf(column));
-        List<PlannedLeaf> leaves =
-                planLeaves(graph, Scalars.mapAll(Scalars.concatenate(outputs, summands), graph::inline), rowLimit);
+        propagateConstants(graph);
+        List<PlannedLeaf> leaves = planLeaves(graph, Scalars.mapAll(results, graph::inline), rowLimit);
         UnaryOperator<Expression> prune = expression -> Scalars.mapColumns(expression, column -> {
             int source = Scalars.getSource(column);
             PlannedLeaf leaf = leaves.get(source);
@@ -97,19 +94,54 @@ public final class Normalizer {
                 builder.getChain(), expression -> builder.translate(prune.apply(graph.inline(expression))));
     }
 
-    private JoinGraph flatten(LogicalPlan plan, List<Expression> predicates) {
+    private JoinGraph flatten(LogicalPlan plan, List<Expression> predicates, List<Expression> outputs) {
         JoinGraph graph = new JoinGraph(plan, barriers);
         predicates.forEach(predicate -> graph.getPredicates().addAll(Conjuncts.split(graph.inline(predicate))));
         graph.reduceOuterJoins();
-        LogicalPlan split = disjunctiveJoins.trySplit(graph);
-        return split == null ? graph : flatten(split, List.of());
+        LogicalPlan split = disjunctiveJoins.trySplit(graph, () -> shareTiedLeaves(graph, outputs));
+        return split == null ? graph : flatten(split, List.of(), outputs);
+    }
+
+    /** In a view, a further equality costs sharing, and pays only where it can keep a row from failing. */
+    private void propagateConstants(JoinGraph graph) {
+        Conjuncts.propagateConstants(
+                graph.getPredicates(), column -> storedRelations.filtersScans() || graph.isInFallibleLeaf(column));
+    }
+
+    /**
+     * Makes each leaf that breaks ties a barrier, with the predicates and columns that {@link #planLeaves} would give it. A copy with
+     * other columns could choose other rows.
+     */
+    private void shareTiedLeaves(JoinGraph graph, List<Expression> outputs) {
+        List<JoinGraph.Leaf> leaves = graph.getLeaves();
+        List<Integer> indexes = Scalars.listIndexes(leaves.size()).stream()
+                .filter(index -> !barriers.contains(leaves.get(index).plan())
+                        && Barriers.breaksTies(leaves.get(index).plan()))
+                .toList();
+        if (!indexes.isEmpty()) {
+            propagateConstants(graph);
+        }
+        for (int index : indexes) {
+            JoinGraph.Leaf leaf = leaves.get(index);
+            LogicalPlan shared =
+                    new LogicalPlan.Filter(leaf.plan(), Expressions.and(extractPushedPredicates(graph, index)));
+            barriers.add(shared);
+            requiredColumns.addColumns(
+                    shared, Scalars.getColumns(listExpressions(graph, Scalars.mapAll(outputs, graph::inline)), index));
+            leaves.set(index, new JoinGraph.Leaf(shared, leaf.kind(), leaf.condition()));
+        }
+    }
+
+    private static List<Expression> listExpressions(JoinGraph graph, List<Expression> outputs) {
+        List<Expression> expressions = new ArrayList<>(Scalars.concatenate(outputs, graph.getPredicates()));
+        graph.getLeaves().forEach(leaf -> expressions.addAll(leaf.condition()));
+        return expressions;
     }
 
     private List<PlannedLeaf> planLeaves(JoinGraph graph, List<Expression> outputs, long rowLimit) {
         List<Integer> indexes = Scalars.listIndexes(graph.getLeaves().size());
         List<List<Expression>> pushed = Scalars.mapAll(indexes, index -> extractPushedPredicates(graph, index));
-        List<Expression> used = new ArrayList<>(Scalars.concatenate(outputs, graph.getPredicates()));
-        graph.getLeaves().forEach(leaf -> used.addAll(leaf.condition()));
+        List<Expression> used = listExpressions(graph, outputs);
         long leafLimit = indexes.size() == 1 && graph.getPredicates().isEmpty() ? rowLimit : LogicalPlan.TopK.UNLIMITED;
         return Scalars.mapAll(
                 indexes,

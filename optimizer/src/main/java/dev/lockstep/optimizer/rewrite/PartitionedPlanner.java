@@ -120,9 +120,7 @@ final class PartitionedPlanner {
                         .stream()
                         .distinct()
                         .toList();
-        boolean breaksTies = LogicalPlans.listNodes(window.input()).stream()
-                .anyMatch(node -> node instanceof LogicalPlan.TopK || node instanceof LogicalPlan.Window);
-        if (keys.isEmpty() || breaksTies) {
+        if (keys.isEmpty() || Barriers.breaksTies(window.input())) {
             return window.input();
         }
         boolean isDense = window.calls().getFirst().function() == WindowFunction.DENSE_RANK;

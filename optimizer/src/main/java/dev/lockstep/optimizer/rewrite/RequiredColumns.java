@@ -31,6 +31,11 @@ final class RequiredColumns {
         return getColumns(node).stream().boxed().toList();
     }
 
+    /** Records the columns of a node that a rewrite has created. */
+    void addColumns(LogicalPlan node, List<Integer> columns) {
+        columns.forEach(getColumns(node)::set);
+    }
+
     private BitSet getColumns(LogicalPlan node) {
         return columnsByNode.computeIfAbsent(node, _ -> new BitSet());
     }
@@ -42,7 +47,7 @@ final class RequiredColumns {
                 ? outputColumns.stream().mapToObj(project.expressions()::get).toList()
                 : LogicalPlans.getExpressions(node);
         expressions.forEach(expression -> columns.or(Expressions.getReferencedColumns(expression)));
-        if (node instanceof LogicalPlan.TopK || node instanceof LogicalPlan.Window) {
+        if (LogicalPlans.breaksTies(node)) {
             // Ties are broken on the whole row.
             columns.set(0, node.getInputs().getFirst().getColumnCount());
         } else if (node instanceof LogicalPlan.Recursion recursion) {

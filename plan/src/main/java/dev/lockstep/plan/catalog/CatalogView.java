@@ -39,7 +39,7 @@ public record CatalogView(
         @Nullable SqlTimeZone zone)
         implements CatalogRelation {
     /** Grows with each release in which the binder or the optimizer corrects the plan of a query. */
-    public static final int BINDING_REVISION = 4;
+    public static final int BINDING_REVISION = 5;
 
     public static final Duration DEFAULT_HISTORY_RETENTION = Duration.ofMinutes(10);
 

@@ -158,4 +158,9 @@ public final class LogicalPlans {
     private static <T> List<T> mapAll(List<T> elements, UnaryOperator<T> mapper) {
         return elements.stream().map(mapper).toList();
     }
+
+    /** Returns whether the root of {@code node} chooses among tied rows, by the columns that are read of it. */
+    public static boolean breaksTies(LogicalPlan node) {
+        return node instanceof LogicalPlan.TopK || node instanceof LogicalPlan.Window;
+    }
 }

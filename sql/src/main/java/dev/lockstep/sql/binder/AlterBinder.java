@@ -219,7 +219,9 @@ final class AlterBinder {
     private void setDefault(CatalogTable table, Alteration.SetDefault set) {
         int index = getColumnIndex(table, set.columnName());
         Column column = table.columns().get(index);
-        putTable(table.withColumn(index, column, TableBinder.bindDefault(set.value(), column, context)));
+        Expression defaultValue = TableBinder.bindDefault(set.value(), column, context);
+        TableBinder.checkRetentionZone(table, index, defaultValue);
+        putTable(table.withColumn(index, column, defaultValue));
     }
 
     private void setNullable(CatalogTable table, Alteration.SetNullable set) {

@@ -162,6 +162,25 @@ final class TableBinder {
         return new TableRetention(columnIndex, period, kind == TypeKind.TIMESTAMP ? zone : null);
     }
 
+    /** Throws if column {@code index} would get its default in another zone than the one in which the retention reads it. */
+    static void checkRetentionZone(CatalogTable table, int index, Expression defaultValue) {
+        TableRetention retention = table.retention();
+        if (retention == null || retention.columnIndex() != index) {
+            return;
+        }
+        SqlTimeZone zone = Objects.requireNonNullElse(retention.zone(), SqlTimeZone.UTC);
+        SqlTimeZone namedZone = findNamedZone(defaultValue).orElse(zone);
+        if (!namedZone.rules().equals(zone.rules())) {
+            throw LockstepException.format(
+                    ErrorCode.INVALID_TABLE_DEFINITION,
+                    "the default of retention_column \"%s\" is in time zone %s, but the retention reads that column in %s; "
+                            + "RESET the retention, convert the stored rows, set the default, and SET the retention again",
+                    table.columns().get(index).name(),
+                    namedZone.name(),
+                    zone.name());
+        }
+    }
+
     /** Returns the zone in which a default such as {@code now() AT TIME ZONE 'UTC'} gives its local time. */
     private static Optional<SqlTimeZone> findNamedZone(Expression value) {
         if (SessionZones.isInstant(value)) {

@@ -9,6 +9,7 @@ import dev.lockstep.expression.Expression.Literal;
 import dev.lockstep.expression.Expression.When;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.expression.ScalarFunction;
+import dev.lockstep.expression.binding.ArrayConstruction;
 import dev.lockstep.expression.binding.Calls;
 import dev.lockstep.expression.binding.CoercionContext;
 import dev.lockstep.expression.binding.Coercions;
@@ -110,14 +111,14 @@ final class Aggregates {
                                 guardOperand(coerceArgument(1, DataType.TEXT), filter)),
                         DataType.TEXT);
             case "array_agg" ->
-                ArrayExpressions.encloseElements(
+                ArrayConstruction.encloseElements(
                         primitives.create(
                                 AggregateFunction.STRING_AGG,
                                 List.of(
-                                        applyFilter(ArrayExpressions.formatElement(countedValue)),
+                                        applyFilter(ArrayConstruction.formatElement(countedValue)),
                                         new Literal(",", DataType.TEXT)),
                                 DataType.TEXT),
-                        value.type());
+                        ArrayExpressions.checkElementType(value.type()));
             default -> computeDispersion(countedValue);
         };
     }

@@ -10,6 +10,7 @@ import dev.lockstep.expression.Expression.Literal;
 import dev.lockstep.expression.Expression.When;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.expression.ScalarFunction;
+import dev.lockstep.expression.binding.ArrayConstruction;
 import dev.lockstep.expression.binding.Calls;
 import dev.lockstep.expression.binding.CoercionContext;
 import dev.lockstep.expression.binding.Coercions;
@@ -60,23 +61,15 @@ final class ArrayExpressions {
             throw new LockstepException(ErrorCode.DATATYPE_MISMATCH, "an empty array needs a cast to its type");
         }
         List<Expression> unified = Coercions.unify(elements, "ARRAY");
-        return encloseElements(joinElements(unified), unified.getFirst().type());
+        return ArrayConstruction.createArray(
+                unified, checkElementType(unified.getFirst().type()));
     }
 
-    /** Returns an element as it stands in its array's text. */
-    static Expression formatElement(Expression element) {
-        if (element.type().derived() != null && !element.type().equals(CatalogTypes.OID)) {
-            throw SqlErrors.createUnsupported("an array of " + element.type());
+    static DataType checkElementType(DataType type) {
+        if (type.derived() != null && !type.equals(CatalogTypes.OID)) {
+            throw SqlErrors.createUnsupported("an array of " + type);
         }
-        return Calls.bindCoalesce(List.of(
-                Calls.bind(ScalarFunction.QUOTE_ELEMENT, formatValue(element)), createText(ArrayText.NULL_ELEMENT)));
-    }
-
-    /** Returns the array of formatted elements that are separated by commas. */
-    static Expression encloseElements(Expression elementsText, DataType elementType) {
-        return Coercions.relabel(
-                concatenate(concatenate(createText("{"), elementsText), createText("}")),
-                DataType.arrayOf(elementType));
+        return type;
     }
 
     static Expression getElement(Expression array, Expression subscript) {
@@ -111,7 +104,7 @@ final class ArrayExpressions {
         }
         Expression isMember = Calls.bindCase(
                 List.of(new When(Calls.bind(ScalarFunction.EQUAL, text, createText("{}")), Expressions.FALSE)),
-                Calls.bind(ScalarFunction.HAS_ELEMENT, text, formatValue(value)));
+                Calls.bind(ScalarFunction.HAS_ELEMENT, text, ArrayConstruction.formatValue(value)));
         return isAll ? Expressions.not(isMember) : isMember;
     }
 
@@ -164,31 +157,13 @@ final class ArrayExpressions {
         return Calls.bindCoalesce(Plans.concatenate(List.of(both), arrays));
     }
 
-    /** Halves the list, which keeps the expression shallow. */
-    private static Expression joinElements(List<Expression> elements) {
-        int middle = elements.size() / 2;
-        return middle == 0
-                ? formatElement(elements.getFirst())
-                : concatenate(
-                        concatenate(joinElements(elements.subList(0, middle)), createText(",")),
-                        joinElements(elements.subList(middle, elements.size())));
-    }
-
-    /** The output format of a boolean is the first letter of its cast to text. */
-    static Expression formatValue(Expression value) {
-        Expression text = Coercions.coerce(value, DataType.TEXT, CoercionContext.EXPLICIT);
-        return value.type().equals(DataType.BOOLEAN)
-                ? Calls.bind(ScalarFunction.LEFT, text, new Literal(1L, DataType.INTEGER))
-                : text;
-    }
-
     private static Expression toText(Expression array) {
         if (!array.type().isArray()) {
             throw LockstepException.format(ErrorCode.DATATYPE_MISMATCH, "type %s is not an array", array.type());
         }
         Expression text = Coercions.relabel(array, DataType.TEXT);
         return isVector(array)
-                ? toText(encloseElements(
+                ? toText(ArrayConstruction.encloseElements(
                         Calls.bind(ScalarFunction.REPLACE, text, createText(" "), createText(",")), DataType.TEXT))
                 : text;
     }
@@ -196,10 +171,6 @@ final class ArrayExpressions {
     /** The catalogs' vectors are separated by spaces, and their subscripts start at 0. */
     private static boolean isVector(Expression array) {
         return array.type().equals(CatalogTypes.INT2VECTOR) || array.type().equals(CatalogTypes.OIDVECTOR);
-    }
-
-    private static Expression concatenate(Expression left, Expression right) {
-        return Calls.bind(ScalarFunction.CONCATENATE, left, right);
     }
 
     private static Literal createText(String text) {

@@ -270,7 +270,7 @@ public final class BindingContext {
 
     /** Returns whether a copy of {@code node} could break ties differently than another reference to it does. */
     boolean breaksSharedTies(LogicalPlan node) {
-        return (node instanceof LogicalPlan.TopK || node instanceof LogicalPlan.Window) && sharedNodes.contains(node);
+        return LogicalPlans.breaksTies(node) && sharedNodes.contains(node);
     }
 
     /** Returns the nodes of {@code plan} that belong to no plain view and to no WITH query that has been read. */

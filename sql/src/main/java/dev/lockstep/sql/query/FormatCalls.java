@@ -6,6 +6,7 @@ import dev.lockstep.core.LockstepException;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.Failure;
 import dev.lockstep.expression.Expression.Literal;
+import dev.lockstep.expression.binding.ArrayConstruction;
 import dev.lockstep.expression.binding.Calls;
 import dev.lockstep.sql.SqlErrors;
 import java.util.ArrayList;
@@ -43,7 +44,7 @@ final class FormatCalls {
         if (!values.hasNext()) {
             throw new LockstepException(ErrorCode.INVALID_PARAMETER_VALUE, "too few arguments for format()");
         }
-        Expression text = ArrayExpressions.formatValue(calls.formatDerivedValue(values.next()));
+        Expression text = ArrayConstruction.formatValue(calls.formatDerivedValue(values.next()));
         return switch (specifier) {
             case "%s" -> text;
             case "%I" ->

@@ -5,6 +5,8 @@ import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.Literal;
+import dev.lockstep.expression.binding.CoercionContext;
+import dev.lockstep.expression.binding.Coercions;
 import dev.lockstep.plan.logical.LogicalPlan;
 import dev.lockstep.plan.logical.SortKey;
 import dev.lockstep.sql.SqlErrors;
@@ -146,11 +148,12 @@ final class SetReturningCalls {
     /** Parses {@code array} once, whereas a subscript would parse it for each element. */
     private static BoundQuery unnestConstant(Literal array, String columnName) {
         List<List<Expression>> rows = new ArrayList<>();
+        DataType type = array.type().getElementType();
         for (Expression element : ArrayExpressions.listElements(array)) {
-            rows.add(List.of(element, Plans.createBigint(rows.size())));
+            rows.add(List.of(
+                    Coercions.coerce(element, type, CoercionContext.IMPLICIT), Plans.createBigint(rows.size())));
         }
-        LogicalPlan plan =
-                new LogicalPlan.ConstantRows(rows, List.of(array.type().getElementType(), DataType.BIGINT));
+        LogicalPlan plan = new LogicalPlan.ConstantRows(rows, List.of(type, DataType.BIGINT));
         List<Expression> columns = Plans.getColumns(plan);
         return new BoundQuery(
                 plan,

@@ -109,6 +109,7 @@ final class SystemCallBinder {
                     Calls.bindCoalesce(List.of(oid, new Failure(code, target))));
         }
         if (target.equals(DataType.arrayOf(DataType.TIMESTAMPTZ))
+                && !scope.context().defersZone()
                 && operand instanceof Literal(String text, DataType _)) {
             return new Literal(
                     ArrayText.normalizeArray(

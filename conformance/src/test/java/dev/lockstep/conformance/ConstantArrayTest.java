@@ -1,0 +1,40 @@
+package dev.lockstep.conformance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lockstep.conformance.database.ViewComparison;
+import org.junit.jupiter.api.Test;
+
+/** Arrays are values of ad hoc queries, so no script can have these. */
+class ConstantArrayTest {
+    private static final String QUERIES = """
+            SELECT unnest(ARRAY[10.00, 2.50, 19.99])
+            SELECT sum(n) FROM unnest('{1.5, NULL, 2, 1e30}'::numeric[]) n
+            SELECT unnest('{1.5, 2}'::float8[])
+            SELECT unnest('{ab, c}'::varchar[])
+            SELECT id FROM events GROUP BY id HAVING array_agg(at) = '{"2024-01-01 10:00+00"}'
+            SELECT id FROM events WHERE ARRAY[at, NULL] IN ('{2024-01-01 19:00, NULL}', '{}')
+            SELECT count(*) FROM (SELECT ARRAY[at] FROM events UNION SELECT '{2024-01-01T10:00Z}') arrays
+            SELECT id FROM events WHERE ARRAY[at] || '{2024-01-02 19:00}' = ARRAY[at, at]
+            SELECT '{t}'::bool[]::text[]::text, '{0.1}'::real[]::float8[]::text, '{1.5, NULL}'::numeric[]::int[]::text, '{}'::date[]::text[]::text
+            SELECT '{2024-01-01}'::date[]::timestamp[]::text, '{2024-01-01 23:00Z}'::timestamptz[]::date[]::text
+            SELECT * FROM recursive_times""";
+
+    @Test
+    void agreesWithPostgres() {
+        try (ViewComparison comparison = new ViewComparison(1)) {
+            comparison.execute("""
+                    CREATE TABLE events (id integer, at timestamptz);
+                    INSERT INTO events VALUES (1, '2024-01-01 10:00+00'), (2, '2024-01-02 10:00+00');
+                    CREATE VIEW recursive_times AS WITH RECURSIVE r (n) AS (SELECT 1 UNION SELECT n FROM r)
+                    SELECT array_to_string('{2024-01-01 10:00}'::timestamptz[], ',') FROM r""");
+            comparison.setTimeZone("Asia/Tokyo");
+
+            QUERIES.lines().forEach(comparison::compareAdHocQuery);
+
+            assertThat(comparison.getMismatches()).isEmpty();
+            assertThat(comparison.getNonemptyQueryCount())
+                    .isEqualTo(QUERIES.lines().count());
+        }
+    }
+}
