@@ -3,6 +3,7 @@ package dev.lockstep.backup;
 import dev.lockstep.backup.archive.Archive;
 import dev.lockstep.backup.archive.Threads;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.sequencer.ArchiveBinding;
 import dev.lockstep.sequencer.ArchiveStatus;
 import dev.lockstep.sequencer.Standby;
 import dev.lockstep.sequencer.protocol.ArchiveProtocol;
@@ -33,7 +34,11 @@ public final class ArchiveAgent {
     private final Executor executor;
     private final Executor baseExecutor;
     private final Threads baseThreads;
+    private @Nullable Archive location;
+
+    /** Null until the location has been compared with the sequencers' binding, which each failure repeats. */
     private @Nullable Archive archive;
+
     private @Nullable ArchiveFollower follower;
     private @Nullable Archiver archiver;
     private volatile Supplier<ArchiveStatus> progress;
@@ -77,8 +82,8 @@ public final class ArchiveAgent {
 
     /** Returns the time from the start of this step to that of the next. */
     private Duration advanceArchive() {
-        if (archive == null) {
-            archive = cluster.openArchive(settings.location());
+        if (location == null) {
+            location = cluster.openArchive(settings.location());
         }
         ClusterState state = cluster.fetchState();
         Standby standby = state.history().standby();
@@ -86,11 +91,15 @@ public final class ArchiveAgent {
             discardPosition();
             return STEP_INTERVAL;
         }
+        boolean hasChangedRole = (standby != null) == (follower == null);
+        if (archive == null || hasChangedRole || !archive.getBinding().equals(state.archive())) {
+            discardPosition();
+            archive = new ArchiveBinder(cluster, location, settings.abandonedId()).bindArchive(state);
+        }
         if (standby != null) {
             return followArchive(state, archive);
         }
-        follower = null;
-        if (archiver == null) {
+        if (archiver == null || !archiver.getBinding().equals(archive.getBinding())) {
             archiver = new Archiver(cluster, archive, settings, baseExecutor, baseThreads);
         }
         progress = archiver::getStatus;
@@ -99,10 +108,11 @@ public final class ArchiveAgent {
 
     private Duration followArchive(ClusterState state, Archive followed) {
         if (follower == null) {
-            discardPosition();
+
             new Switchover(cluster, followed).closeArchive(state);
             follower = new ArchiveFollower(cluster, followed, false);
         }
+        followed.checkIdentity();
         boolean isAtEnd = follower.importRecords(false);
         progress = describeProgress(follower.findArchivedTimestamp());
         return isAtEnd ? ClusterConnection.POLL_INTERVAL : Duration.ZERO;
@@ -110,6 +120,7 @@ public final class ArchiveAgent {
 
     private void discardPosition() {
         progress = describeProgress(0);
+        archive = null;
         follower = null;
         if (archiver != null) {
             archiver.discardPosition();
@@ -117,6 +128,9 @@ public final class ArchiveAgent {
     }
 
     private Supplier<ArchiveStatus> describeProgress(long archivedTimestamp) {
-        return () -> new ArchiveStatus(settings.location().formatLocation(), archivedTimestamp, null, null);
+        ArchiveBinding binding = archive != null
+                ? archive.getBinding()
+                : new ArchiveBinding(settings.location().formatLocation(), 0);
+        return () -> new ArchiveStatus(binding, archivedTimestamp, null, null);
     }
 }

@@ -1,6 +1,7 @@
 package dev.lockstep.backup;
 
 import dev.lockstep.backup.archive.Archive;
+import dev.lockstep.backup.archive.Base;
 import dev.lockstep.backup.archive.LogSegment;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
@@ -40,10 +41,14 @@ final class ArchiveFollower {
             RestorePoint.read(archive, null).installIn(cluster);
         }
         ClusterState state = cluster.fetchState();
+        Base base = archive.findBase(state.latestTimestamp());
         lastSegment = archive.findSegment(
-                state.latestTimestamp(),
-                archive.findBase(state.latestTimestamp()).firstSegmentNumber(),
-                archive.getSegments().findLastNumber());
+                state.latestTimestamp(), base.firstSegmentNumber(), archive.findLastSegmentNumber(base));
+        if (lastSegment.endTimestamp() < state.latestTimestamp()
+                && lastSegment.number() < archive.getSegments().findLastNumber()) {
+            throw createGapError(
+                    state.latestTimestamp(), archive.findBase(Long.MAX_VALUE).timestamp());
+        }
         checkContinuity(lastSegment, state);
         pendingSegments.add(lastSegment);
     }
@@ -177,12 +182,16 @@ final class ArchiveFollower {
 
     private void checkNoGap(long timestamp, LogSegment segment) {
         if (timestamp < segment.startTimestamp()) {
-            throw LockstepException.format(
-                    ErrorCode.TIMESTAMP_COMPACTED,
-                    "%s lacks the timestamps after this standby's, from %d to %d; create a new standby",
-                    archive,
-                    timestamp + 1,
-                    segment.startTimestamp());
+            throw createGapError(timestamp, segment.startTimestamp());
         }
+    }
+
+    private LockstepException createGapError(long timestamp, long endTimestamp) {
+        return LockstepException.format(
+                ErrorCode.TIMESTAMP_COMPACTED,
+                "%s lacks the timestamps after this standby's, from %d to %d; create a new standby",
+                archive,
+                timestamp + 1,
+                endTimestamp);
     }
 }

@@ -1,14 +1,20 @@
 package dev.lockstep.backup;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import dev.lockstep.backup.archive.Archive;
 import dev.lockstep.backup.archive.Base;
 import dev.lockstep.backup.archive.LogSegment;
+import dev.lockstep.backup.archive.PackIndex;
 import dev.lockstep.core.LockstepException;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** Reads and checks every object that a restore to any timestamp of an archive needs, without a cluster. */
 public final class ArchiveVerifier {
@@ -27,17 +33,22 @@ public final class ArchiveVerifier {
     /** Returns the restorable ranges in ascending order, or throws an error that names a damaged object. */
     public static List<RestorableRange> verifyArchive(Archive archive) {
         ArchiveVerifier verifier = new ArchiveVerifier(archive);
-        List<Long> baseNumbers = archive.listBaseNumbers();
+        archive.findIdentity();
+        Base newest = archive.findBase(Long.MAX_VALUE);
         long lastSegmentNumber = archive.getSegments().findLastNumber();
-        for (long number = baseNumbers.getFirst(); number <= baseNumbers.getLast(); number++) {
+        for (long number = -1; number < newest.number(); ) {
+            NavigableSet<Long> numbers = listRequiredBaseNumbers(archive);
             try {
-                verifier.verifyBase(archive.getBases().readObject(number), lastSegmentNumber);
+                for (long next : numbers.subSet(number, false, newest.number(), true)) {
+                    verifier.verifyBase(archive.getBases().readObject(next), numbers.lower(next), lastSegmentNumber);
+                    number = next;
+                }
+                break;
             } catch (LockstepException failure) {
-                // The retention may have deleted the base meanwhile.
-                if (archive.listBaseNumbers().getFirst() <= number) {
+                // The retention may have deleted a base and its log meanwhile.
+                if (listRequiredBaseNumbers(archive).containsAll(numbers)) {
                     throw failure;
                 }
-                verifier.ranges.clear();
             }
         }
         RestorePoint.read(archive, null);
@@ -51,13 +62,27 @@ public final class ArchiveVerifier {
         archive.readPacks(inputPacks, _ -> {});
     }
 
-    private void verifyBase(Base base, long lastSegmentNumber) {
-        archive.checkLink(base, archive.getSegments().readObject(base.segmentNumber()));
-        Set<String> packs = new LinkedHashSet<>(base.listPackNames());
+    private static NavigableSet<Long> listRequiredBaseNumbers(Archive archive) {
+        NavigableSet<Long> numbers = new TreeSet<>(archive.listBaseNumbers());
+        numbers.addAll(archive.findBase(Long.MAX_VALUE).getRetention().backups().keySet());
+        return numbers;
+    }
+
+    private void verifyBase(Base base, @Nullable Long previousNumber, long lastSegmentNumber) {
+        // The retention leaves a hole among the bases only after a backup.
+        if (previousNumber != null && !base.getRetention().backups().containsKey(previousNumber)) {
+            LongStream.range(previousNumber + 1, base.number()).forEach(archive.getBases()::readObject);
+        }
+        long firstSegmentNumber = RestorePoint.findFirstSegmentNumber(archive, base);
+        Set<String> packs = new LinkedHashSet<>(Lists.transform(base.statePacks(), PackIndex::name));
         archive.readPacks(Sets.difference(packs, verifiedPacks), _ -> {});
         verifiedPacks = packs;
+        if (firstSegmentNumber < base.firstSegmentNumber()) {
+            verifyLog(archive, base, firstSegmentNumber, base.firstSegmentNumber());
+        }
         if (ranges.isEmpty() || base.segmentNumber() > verifiedSegmentNumber) {
-            LogSegment last = archive.findSegmentBeforeGap(base, Long.MAX_VALUE, lastSegmentNumber);
+            LogSegment last = archive.findSegmentBeforeGap(
+                    base, Long.MAX_VALUE, Math.min(lastSegmentNumber, archive.findLastSegmentNumber(base)));
             verifyLog(archive, base, Math.max(base.firstSegmentNumber(), verifiedSegmentNumber), last.number());
             verifiedSegmentNumber = last.number();
             ranges.add(new RestorableRange(base.timestamp(), last.endTimestamp()));

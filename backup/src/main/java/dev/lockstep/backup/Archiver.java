@@ -8,6 +8,7 @@ import dev.lockstep.backup.archive.LogSegment;
 import dev.lockstep.backup.archive.Threads;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.sequencer.ArchiveBinding;
 import dev.lockstep.sequencer.ArchiveStatus;
 import dev.lockstep.sequencer.protocol.ArchiveProtocol;
 import java.time.Duration;
@@ -23,7 +24,7 @@ final class Archiver {
     private static final Duration SEGMENT_INTERVAL = Duration.ofSeconds(1);
     private static final Duration SYNCHRONOUS_SEGMENT_INTERVAL = Duration.ofMillis(100);
     private static final long BASE_RETRY_DELAY_MILLIS = 2_000;
-    private static final long BASE_CHECK_INTERVAL_MILLIS = 500;
+
     private static final long LOG_TIMEOUT_MILLIS = 60_000;
 
     /** About 1 GB, so a day of bases at the default interval verifies about 300 GB. */
@@ -37,10 +38,14 @@ final class Archiver {
     private final BaseWriter baseWriter;
     private @Nullable SegmentAppender log;
     private CompletableFuture<?> baseTask = completedFuture(true);
-    private long nextBaseCheckMillis = Long.MIN_VALUE;
+
     private volatile long nextBaseMillis = Long.MIN_VALUE;
     private volatile @Nullable LogSegment lastSegment;
     private volatile @Nullable Base lastBase;
+
+    /** The newest timestamp that can be restored while the last gap is newer than the last base. */
+    private volatile long timestampBeforeGap;
+
     private volatile @Nullable String baseError;
 
     Archiver(
@@ -57,15 +62,23 @@ final class Archiver {
         this.baseWriter = new BaseWriter(cluster, baseArchive, VERIFIED_PACKS_PER_BASE);
     }
 
+    ArchiveBinding getBinding() {
+        return archive.getBinding();
+    }
+
     /** Appends the next segment, starts a base if one is due, and returns the interval until the next one. */
     Duration advanceArchive(ArchiveProtocol.ClusterState state) {
-        checkBaseExists();
         if (log == null) {
             lastBase = archive.getBases().findLastObject().orElse(null);
             log = new SegmentAppender(cluster, archive, state.history().incarnationId());
         }
         boolean isCaughtUp = log.appendRecords();
         LogSegment segment = log.getLastSegment();
+        Base base = lastBase;
+        if (segment != null && base != null && !isRestorable(segment, base)) {
+            timestampBeforeGap = archive.findSegmentBeforeGap(base, Long.MAX_VALUE, segment.number())
+                    .endTimestamp();
+        }
         lastSegment = segment;
         if (segment != null && baseTask.isDone() && isBaseDue(segment, state)) {
             baseTask = CompletableFuture.runAsync(
@@ -89,29 +102,13 @@ final class Archiver {
         Base base = lastBase;
         long archivedTimestamp = 0;
         if (segment != null && base != null) {
-            archivedTimestamp = isRestorable(segment, base)
-                    ? segment.endTimestamp()
-                    : segment.lastGap().startTimestamp();
+            archivedTimestamp = isRestorable(segment, base) ? segment.endTimestamp() : timestampBeforeGap;
         }
         return new ArchiveStatus(
-                settings.location().formatLocation(),
+                archive.getBinding(),
                 archivedTimestamp,
                 segment == null || segment.lastGap().startTimestamp() == 0 ? null : segment.lastGap(),
                 baseError);
-    }
-
-    /** Writes still succeed in a location that was emptied or unmounted, but its segments could not be restored. */
-    private void checkBaseExists() {
-        if (lastBase == null || cluster.getMonotonicMillis() < nextBaseCheckMillis) {
-            return;
-        }
-        if (!archive.getBases().hasRecentObject()) {
-            throw LockstepException.format(
-                    ErrorCode.DATA_CORRUPTED,
-                    "%s has lost all its bases; mount it again, or empty it and restart the log nodes",
-                    archive);
-        }
-        nextBaseCheckMillis = cluster.getMonotonicMillis() + BASE_CHECK_INTERVAL_MILLIS;
     }
 
     private static boolean isRestorable(LogSegment segment, Base base) {
@@ -124,6 +121,8 @@ final class Archiver {
                 && (base == null
                         || baseError != null
                         || !isRestorable(segment, base)
+                        || base.getRetention().continuousMillis()
+                                != settings.retention().toMillis()
                         || base.namedSnapshotHash() != state.namedSnapshotHash()
                         || state.uptimeMillis() - base.uptimeMillis()
                                 >= settings.baseInterval().toMillis()
@@ -132,7 +131,11 @@ final class Archiver {
 
     private void writeBase(LogSegment recent, long incarnationId) {
         try {
-            Base base = baseWriter.writeBase(recent, timestamp -> awaitSegment(timestamp, incarnationId));
+            Base base = baseWriter.writeBase(
+                    recent,
+                    timestamp -> awaitSegment(timestamp, incarnationId),
+                    (inherited, _, _, _) ->
+                            inherited.withContinuousMillis(settings.retention().toMillis()));
             lastBase = base;
             baseError = null;
             deleteExpiredObjects(base);
@@ -146,8 +149,8 @@ final class Archiver {
     /** A store that forbids deletion is still a complete archive. */
     private void deleteExpiredObjects(Base newest) {
         try {
-            baseArchive.deleteObjectsBefore(baseArchive.findBase(
-                    newest.timestamp() - settings.retention().toMillis()));
+            baseArchive.deleteExpiredObjects(
+                    newest, newest.timestamp() - settings.retention().toMillis());
         } catch (LockstepException failure) {
             LOGGER.warn("Expired objects remain until the next base: {}", failure.getMessage());
         }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.backup.archive.Archive;
 import dev.lockstep.backup.archive.Base;
+import dev.lockstep.backup.archive.LogSegment;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.sequencer.protocol.ArchiveProtocol.ClusterState;
@@ -15,19 +16,17 @@ public final class Backup {
     private static final long SEAL_TIMEOUT_MILLIS = 5_000;
 
     private final ClusterConnection cluster;
-    private final Archive archive;
-    private final BaseWriter baseWriter;
+    private final Archive location;
 
-    public Backup(ClusterConnection cluster, Archive archive) {
+    public Backup(ClusterConnection cluster, Archive location) {
         this.cluster = cluster;
-        this.archive = archive;
-        this.baseWriter = new BaseWriter(cluster, archive, Integer.MAX_VALUE);
+        this.location = location;
     }
 
     /**
      * Returns the newest restorable timestamp, which includes all that was acknowledged before the call.
      *
-     * @param retention unless null, what is needed only for restores to before this interval is deleted
+     * @param retention unless null, what is needed only for restores to before this interval is deleted, unless a continuous archive retains it
      */
     public long writeBackup(@Nullable Duration retention) {
         ClusterState state = cluster.fetchState();
@@ -35,16 +34,17 @@ public final class Backup {
             throw new LockstepException(
                     ErrorCode.INVALID_REQUEST, "this cluster is a standby or is being restored; back up its primary");
         }
+        Archive archive = location.withCurrentId();
+        BaseWriter baseWriter = new BaseWriter(cluster, archive, Integer.MAX_VALUE);
         archive.getSegments().findLastNumber();
         return cluster.repeatUntilAvailable(() -> {
             SegmentAppender log =
                     new SegmentAppender(cluster, archive, state.history().incarnationId());
-            Base base = baseWriter.writeBase(log.appendThrough(state.latestTimestamp()), log::appendThrough);
-            long deadlineMillis = cluster.getMonotonicMillis() + SEAL_TIMEOUT_MILLIS;
-            while (log.appendThrough(base.timestamp()).excerpt().sealedTimestamp() < base.timestamp()
-                    && cluster.getMonotonicMillis() < deadlineMillis) {
-                cluster.sleep(ClusterConnection.POLL_INTERVAL);
-            }
+            Base base = baseWriter.writeBase(
+                    log.appendThrough(state.latestTimestamp()),
+                    timestamp -> appendThroughSeal(log, timestamp),
+                    (inherited, number, timestamp, last) -> inherited.withBackup(
+                            number, last.number(), findFirstRetainedNumber(archive, number, timestamp, retention)));
             cluster.releaseInput();
             ArchiveVerifier.verifyLog(
                     archive,
@@ -52,9 +52,36 @@ public final class Backup {
                     base.firstSegmentNumber(),
                     requireNonNull(log.getLastSegment()).number());
             if (retention != null) {
-                archive.deleteObjectsBefore(archive.findBase(base.timestamp() - retention.toMillis()));
+                archive.deleteExpiredObjects(
+                        base,
+                        base.timestamp()
+                                - Math.max(
+                                        retention.toMillis(),
+                                        base.getRetention().continuousMillis()));
             }
             return log.getEndTimestamp();
         });
+    }
+
+    /** Gives up on the seal after a timeout, since the workers may be down. */
+    private LogSegment appendThroughSeal(SegmentAppender log, long timestamp) {
+        long deadlineMillis = cluster.getMonotonicMillis() + SEAL_TIMEOUT_MILLIS;
+        LogSegment last = log.appendThrough(timestamp);
+        while (last.excerpt().sealedTimestamp() < timestamp && cluster.getMonotonicMillis() < deadlineMillis) {
+            cluster.sleep(ClusterConnection.POLL_INTERVAL);
+            last = log.appendThrough(timestamp);
+        }
+        return last;
+    }
+
+    /** Returns the number of the oldest base that {@code retention} keeps once the base with {@code number} and {@code timestamp} exists. */
+    private static long findFirstRetainedNumber(
+            Archive archive, long number, long timestamp, @Nullable Duration retention) {
+        if (retention == null || number == 0) {
+            return 0;
+        }
+        return retention.isZero()
+                ? number
+                : archive.findBase(timestamp - retention.toMillis()).number();
     }
 }

@@ -1,11 +1,14 @@
 package dev.lockstep.backup;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import dev.lockstep.backup.archive.Archive;
+import dev.lockstep.backup.archive.ArchiveIdentity;
 import dev.lockstep.backup.archive.Base;
 import dev.lockstep.backup.archive.Blob;
 import dev.lockstep.backup.archive.LogSegment;
 import dev.lockstep.backup.archive.PackIndex;
+import dev.lockstep.backup.archive.Retention;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.log.BlobId;
@@ -37,6 +40,11 @@ final class BaseWriter {
     /** A failure loses at most the packs of this many blobs. */
     private static final int BATCH_BLOB_COUNT = 1_024;
 
+    /** Derives the retention of a new base from that of its predecessor. */
+    interface RetentionEditor {
+        Retention editRetention(Retention inherited, long baseNumber, long baseTimestamp, LogSegment lastSegment);
+    }
+
     private final ClusterConnection cluster;
     private final Archive archive;
     private final RandomGenerator random;
@@ -63,12 +71,12 @@ final class BaseWriter {
     }
 
     /**
-     * Copies the cluster's current state.
+     * Copies the cluster's current state. The base is created only if the archive has all objects that its restore reads.
      *
      * @param recent a segment that this cluster has appended
      * @param logAwaiter blocks until this cluster has archived a timestamp, and returns its last segment
      */
-    Base writeBase(LogSegment recent, LongFunction<LogSegment> logAwaiter) {
+    Base writeBase(LogSegment recent, LongFunction<LogSegment> logAwaiter, RetentionEditor retentionEditor) {
         Optional<Base> previous = archive.getBases().findLastObject();
         previous.ifPresent(base -> archive.checkLink(base, recent));
         long nextNumber = previous.map(base -> base.number() + 1).orElse(0L);
@@ -77,13 +85,25 @@ final class BaseWriter {
             writtenPacks.clear();
             previous.ifPresent(base -> writtenPacks.addAll(base.statePacks()));
         }
+        // The retention may delete older segments at any time, but a former standby can refer to their input.
+        long oldestNumber = previous.map(Base::firstSegmentNumber).orElse(0L);
+        long truncatedTimestamp = cluster.fetchState().truncatedTimestamp();
+        long logStartTimestamp = previous.isEmpty()
+                ? 0
+                : archive.findSegment(truncatedTimestamp + 1, oldestNumber, Math.max(oldestNumber, recent.number()))
+                        .startTimestamp();
         SnapshotHeader header;
         List<PackIndex> snapshotPacks;
         try {
+            if (truncatedTimestamp < logStartTimestamp) {
+                cluster.retainStateInput();
+            }
             SnapshotPage firstPage = leaseSnapshot();
             header = firstPage.header();
             snapshotPacks = archive.writePacks(Archive.STATE_DIRECTORY, number, readChunks(firstPage), random);
-            copyBlobs(cluster.listBlobs(header.lease()));
+            SequencedSet<BlobId> blobs = cluster.listBlobs(header.lease());
+            blobs.addAll(listInputBlobs(header.truncatedTimestamp(), logStartTimestamp));
+            copyBlobs(blobs);
         } finally {
             cluster.releaseState();
         }
@@ -93,7 +113,6 @@ final class BaseWriter {
             throw new LockstepException(
                     ErrorCode.UNAVAILABLE, "the input of the new base expired before it was archived");
         }
-        long oldestNumber = previous.map(Base::firstSegmentNumber).orElse(0L);
         LogSegment segment = archive.findSegment(header.timestamp(), oldestNumber, last.number());
         Base base = new Base(
                 number,
@@ -107,13 +126,45 @@ final class BaseWriter {
                 listPoolLineages(recent.excerpt()),
                 snapshotPacks.stream().map(PackIndex::name).toList(),
                 List.copyOf(writtenPacks),
-                header.namedSnapshotHash());
+                header.namedSnapshotHash(),
+                retentionEditor.editRetention(
+                        previous.map(this::inheritRetention).orElse(Retention.NONE), number, header.timestamp(), last));
+        archive.getSegments().checkPresence(base.firstSegmentNumber(), last.number());
+        if (!archive.listStatePacks(number).containsAll(base.listPackNames())) {
+            throw LockstepException.format(
+                    ErrorCode.UNAVAILABLE, "%s has lost packs of the new base meanwhile", archive);
+        }
         if (previous.map(Base::timestamp).orElse(0L) > base.timestamp()
                 || !archive.getBases().createObject(number, base)) {
             throw LockstepException.format(
                     ErrorCode.UNAVAILABLE, "another process has added a base to %s meanwhile", archive);
         }
         return base;
+    }
+
+    /** A base of release 0.2.0 does not say who wrote it, so it counts as a backup unless the cluster had a continuous archive here. */
+    private Retention inheritRetention(Base previous) {
+        if (previous.retention() != null
+                || archive.findIdentity()
+                        .filter(ArchiveIdentity::adoptsContinuousBases)
+                        .isPresent()) {
+            return previous.getRetention();
+        }
+        long lastSegmentNumber = archive.findSegmentBeforeGap(
+                        previous, Long.MAX_VALUE, archive.getSegments().findLastNumber())
+                .number();
+        return new Retention(0, Maps.toMap(archive.listBaseNumbers(), _ -> lastSegmentNumber));
+    }
+
+    /** Returns at least the input after {@code afterTimestamp} through {@code endTimestamp}. */
+    private List<BlobId> listInputBlobs(long afterTimestamp, long endTimestamp) {
+        List<BlobId> blobs = new ArrayList<>();
+        for (long timestamp = afterTimestamp; timestamp < endTimestamp; ) {
+            LogExcerpt excerpt = cluster.exportRecords(timestamp, null);
+            blobs.addAll(excerpt.listInputBlobs());
+            timestamp = excerpt.records().getLast().getTimestamp();
+        }
+        return blobs;
     }
 
     /** Returns the first page. The lease is refused if a checkpoint has been released since the snapshot was taken. */

@@ -14,8 +14,10 @@ import dev.lockstep.core.Pools;
 import dev.lockstep.dataflow.output.OutputChecksum;
 import dev.lockstep.log.BlobId;
 import dev.lockstep.log.BlobKind;
+import dev.lockstep.sequencer.ArchiveBinding;
 import dev.lockstep.sequencer.ArchiveStatus;
 import dev.lockstep.sequencer.ClusterStatus;
+import dev.lockstep.sequencer.LogExcerpt;
 import dev.lockstep.sequencer.SequencerClient;
 import dev.lockstep.sequencer.WorkerState;
 import dev.lockstep.sequencer.protocol.ArchiveProtocol;
@@ -130,7 +132,12 @@ public final class ClusterConnection {
     }
 
     Map<String, WorkerState> fetchWorkerStates() {
-        return callLeader(ArchiveProtocol.EXPORT_RECORDS, Long.MAX_VALUE).workerStates();
+        return exportRecords(Long.MAX_VALUE, null).workerStates();
+    }
+
+    /** Returns the first records after {@code timestamp}, for a segment of {@code target} unless that is null. */
+    LogExcerpt exportRecords(long timestamp, @Nullable ArchiveBinding target) {
+        return callLeader(ArchiveProtocol.EXPORT_RECORDS, new ArchiveProtocol.ExportRequest(timestamp, target));
     }
 
     Topology fetchTopology(String pool) {
@@ -164,6 +171,13 @@ public final class ClusterConnection {
                 new Command.RetainInput(ArchiveProtocol.formatLeaseName(owner, "input"), timestamp));
     }
 
+    /** Leases all records and input that exist now, until {@link #releaseState}. */
+    void retainStateInput() {
+        callLeader(
+                ArchiveProtocol.RETAIN_INPUT,
+                new Command.RetainInput(ArchiveProtocol.formatLeaseName(owner, "state-input"), 0));
+    }
+
     /** Returns whether the cluster still had all that {@code lease} retains. */
     boolean retainState(Lease lease) {
         return updateLeases(
@@ -175,7 +189,9 @@ public final class ClusterConnection {
     }
 
     void releaseState() {
-        updateLeases(LeaseUpdate.forRemoval(List.of(ArchiveProtocol.formatLeaseName(owner, "state"))));
+        updateLeases(LeaseUpdate.forRemoval(List.of(
+                ArchiveProtocol.formatLeaseName(owner, "state"),
+                ArchiveProtocol.formatLeaseName(owner, "state-input"))));
     }
 
     /** Returns the blobs that {@code lease} reaches. */

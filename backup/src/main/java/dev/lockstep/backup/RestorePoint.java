@@ -14,6 +14,7 @@ import dev.lockstep.log.BlobId;
 import dev.lockstep.log.BlobKind;
 import dev.lockstep.sequencer.LogExcerpt;
 import dev.lockstep.sequencer.Standby;
+import dev.lockstep.sequencer.TimestampRecord;
 import dev.lockstep.sequencer.protocol.ArchiveProtocol;
 import dev.lockstep.sequencer.state.Command;
 import dev.lockstep.sequencer.state.LogSummary;
@@ -27,6 +28,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The sequencers' state at one archived timestamp, and the packs that it needs. It is computed from the archive alone. */
@@ -61,20 +63,25 @@ public final class RestorePoint {
                     archive,
                     base.timestamp());
         }
-        long lastNumber = archive.getSegments().findLastNumber();
+        long lastNumber = archive.findLastSegmentNumber(base);
         LogSegment target = archive.findSegmentBeforeGap(base, timestamp, lastNumber);
         if (requestedTimestamp != null && timestamp > target.endTimestamp()) {
             throw LockstepException.format(
                     ErrorCode.INVALID_PARAMETER_VALUE,
                     "timestamp=%d is %s %s; the last restorable timestamp before it is %d",
                     timestamp,
-                    target.number() == lastNumber ? "beyond the end of" : "in a gap of",
+                    target.number() == archive.getSegments().findLastNumber() ? "beyond the end of" : "in a gap of",
                     archive,
                     target.endTimestamp());
         }
         RestorePoint point = new RestorePoint(archive, base);
         point.replayLog(Math.min(timestamp, target.endTimestamp()), target, lastNumber);
         return point;
+    }
+
+    /** Reads the snapshot of {@code base}, and returns the oldest segment whose input its restore needs. */
+    static long findFirstSegmentNumber(Archive archive, Base base) {
+        return new RestorePoint(archive, base).findFirstSegmentNumber();
     }
 
     public long getTimestamp() {
@@ -107,12 +114,16 @@ public final class RestorePoint {
     void installIn(ClusterConnection cluster) {
         cluster.reserveUptime(state.getUptimeMillis());
         BlobRanges historyBlobs = state.getLeases().getLeasedBlobs();
+        Set<BlobId> missingInput = listInputBlobs();
         cluster.uploadPacks(
                 archive,
                 base.statePacks().stream().map(PackIndex::name).toList(),
                 blob -> Optional.of(
-                        blob.hasWriter() && historyBlobs.contains(blob) ? BlobKind.HISTORY : BlobKind.CHECKPOINT));
-        Set<BlobId> missingInput = listInputBlobs();
+                        missingInput.remove(blob)
+                                ? BlobKind.INPUT
+                                : blob.hasWriter() && historyBlobs.contains(blob)
+                                        ? BlobKind.HISTORY
+                                        : BlobKind.CHECKPOINT));
         cluster.uploadPacks(
                 archive, inputPacks, blob -> Optional.of(BlobKind.INPUT).filter(_ -> missingInput.remove(blob)));
         checkState(missingInput.isEmpty(), "%s lacks blobCount=%s of the input", archive, missingInput.size());
@@ -130,7 +141,7 @@ public final class RestorePoint {
 
     private void replayLog(long timestamp, LogSegment target, long lastNumber) {
         PoolHistory pools = new PoolHistory(timestamp);
-        archive.readSegments(base, base.firstSegmentNumber(), target.number(), segment -> {
+        archive.readSegments(base, findFirstSegmentNumber(), target.number(), segment -> {
             inputPacks.addAll(segment.inputPacks());
             pools.addExcerpt(segment.excerpt());
             if (segment.endTimestamp() > base.timestamp()) {
@@ -146,6 +157,27 @@ public final class RestorePoint {
             segment = next;
         }
         pools.resetPools(state);
+    }
+
+    /** After a promotion, release 0.2.0 wrote bases whose input begins before their first segment. */
+    private long findFirstSegmentNumber() {
+        LogSegment first = archive.getSegments().readObject(base.firstSegmentNumber());
+        Set<BlobId> storedBlobs = base.statePacks().stream()
+                .flatMap(pack -> pack.blobs().stream())
+                .collect(Collectors.toSet());
+        for (long timestamp = state.getTruncatedTimestamp(); timestamp < first.startTimestamp(); ) {
+            for (TimestampRecord record : state.readRecords(timestamp, Integer.MAX_VALUE)) {
+                timestamp = record.timestamp();
+                if (!record.entries().stream()
+                        .flatMap(entry -> entry.chunks().stream())
+                        .allMatch(chunk -> storedBlobs.contains(chunk.blob()))) {
+                    while (timestamp <= first.startTimestamp()) {
+                        first = archive.getSegments().readObject(first.number() - 1);
+                    }
+                }
+            }
+        }
+        return first.number();
     }
 
     private static boolean hasSeal(LogSegment segment, long timestamp) {

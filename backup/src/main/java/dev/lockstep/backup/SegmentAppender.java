@@ -9,7 +9,6 @@ import dev.lockstep.log.BlobId;
 import dev.lockstep.sequencer.ArchiveStatus;
 import dev.lockstep.sequencer.ClusterHistory;
 import dev.lockstep.sequencer.LogExcerpt;
-import dev.lockstep.sequencer.protocol.ArchiveProtocol;
 import dev.lockstep.sequencer.protocol.ArchiveProtocol.ClusterState;
 import java.util.Iterator;
 import java.util.List;
@@ -68,20 +67,24 @@ final class SegmentAppender {
         if (cluster.getMonotonicMillis() - lastSegmentMillis > MAX_IDLE_MILLIS) {
             loadLastSegment();
         }
-        ClusterState state = cluster.fetchState();
-        checkOwnership(state.history(), state.latestTimestamp());
+        checkOwnership();
         cluster.retainInput(getEndTimestamp());
         long startTimestamp = Math.max(getEndTimestamp(), cluster.fetchState().truncatedTimestamp());
-        LogExcerpt excerpt = cluster.callLeader(ArchiveProtocol.EXPORT_RECORDS, startTimestamp);
+        LogExcerpt excerpt = cluster.exportRecords(startTimestamp, archive.getBinding());
         if (!excerpt.records().isEmpty()) {
             checkOwnership(excerpt.history(), excerpt.latestTimestamp());
             if (!appendSegment(createSegment(excerpt))) {
                 loadLastSegment();
-                state = cluster.fetchState();
-                checkOwnership(state.history(), state.latestTimestamp());
+                checkOwnership();
             }
         }
         return getEndTimestamp() >= excerpt.latestTimestamp();
+    }
+
+    /** Throws unless the archive is empty, or its log is a prefix of the cluster's. */
+    void checkOwnership() {
+        ClusterState state = cluster.fetchState();
+        checkOwnership(state.history(), state.latestTimestamp());
     }
 
     private LogSegment createSegment(LogExcerpt excerpt) {
@@ -126,6 +129,7 @@ final class SegmentAppender {
     private void loadLastSegment() {
         lastSegmentMillis = cluster.getMonotonicMillis();
         lastSegment = archive.getSegments().findLastObject().orElse(null);
+        archive.checkIdentity();
     }
 
     private void checkOwnership(ClusterHistory history, long latestTimestamp) {

@@ -22,6 +22,12 @@ import org.jspecify.annotations.Nullable;
 public record Switchover(ClusterConnection cluster, Archive archive) {
     private static final long STATUS_TIMEOUT_MILLIS = 10_000;
 
+    public Switchover {
+        if (archive.getBinding().archiveId() == 0) {
+            archive = archive.withCurrentId();
+        }
+    }
+
     /** Uses the archive that the log nodes of {@code cluster} report, which a new leader learns within seconds. */
     public static Switchover open(ClusterConnection cluster) {
         long deadlineMillis = cluster.getMonotonicMillis() + STATUS_TIMEOUT_MILLIS;
@@ -100,10 +106,7 @@ public record Switchover(ClusterConnection cluster, Archive archive) {
                 new SegmentAppender(cluster, archive, incarnationId).appendAllRecords();
             } else {
                 appendMarker(
-                        last,
-                        LogSegment.Kind.CLOSING,
-                        incarnationId,
-                        cluster.callLeader(ArchiveProtocol.EXPORT_RECORDS, last.endTimestamp()));
+                        last, LogSegment.Kind.CLOSING, incarnationId, cluster.exportRecords(last.endTimestamp(), null));
             }
         }
         cluster.releaseInput();
@@ -112,11 +115,15 @@ public record Switchover(ClusterConnection cluster, Archive archive) {
     private LogSegment fenceArchive(long incarnationId, @Nullable Long discardAfterTimestamp) {
         LogSegment last = readLastSegment();
         for (; last.incarnationId() != incarnationId; last = readLastSegment()) {
-            if (last.kind() != LogSegment.Kind.CLOSING && !last.excerpt().isSynchronous()) {
+            // Release 0.2.0 also marked the segments of backups as synchronous, and their locations have no id.
+            boolean isSynchronous =
+                    last.excerpt().isSynchronous() && archive.getBinding().archiveId() != 0;
+            if (last.kind() != LogSegment.Kind.CLOSING && !isSynchronous) {
                 checkDiscard(discardAfterTimestamp, last.endTimestamp());
             }
             appendMarker(last, LogSegment.Kind.FENCE, incarnationId, last.excerpt());
         }
+        archive.checkIdentity();
         return last;
     }
 

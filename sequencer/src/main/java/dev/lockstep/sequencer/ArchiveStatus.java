@@ -10,15 +10,19 @@ import org.jspecify.annotations.Nullable;
  * @param error why the last attempt has failed
  */
 public record ArchiveStatus(
-        String location,
+        ArchiveBinding binding,
         long archivedTimestamp,
         @Nullable Gap gap,
         @Nullable String error) {
     /** The archive lacks the timestamps after {@code startTimestamp} through {@code endTimestamp}. */
     public record Gap(long startTimestamp, long endTimestamp) {}
 
+    public String location() {
+        return binding.location();
+    }
+
     /** Keeps the present error if {@code newError} is null. */
     public ArchiveStatus withError(@Nullable String newError) {
-        return newError == null ? this : new ArchiveStatus(location, archivedTimestamp, gap, newError);
+        return newError == null ? this : new ArchiveStatus(binding, archivedTimestamp, gap, newError);
     }
 }

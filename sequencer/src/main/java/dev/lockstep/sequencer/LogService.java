@@ -6,7 +6,9 @@ import com.google.common.primitives.Longs;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.log.GarbageFence;
 import dev.lockstep.log.node.LogNode;
+import dev.lockstep.sequencer.protocol.ArchiveProtocol;
 import dev.lockstep.sequencer.protocol.SequencerProtocol.FenceResponse;
+import dev.lockstep.sequencer.state.Command;
 import dev.lockstep.storage.LogObjectStore;
 import dev.lockstep.storage.cold.ColdStorage;
 import dev.lockstep.storage.cold.ColdStorageSettings;
@@ -138,10 +140,17 @@ public final class LogService {
     private CompletableFuture<Void> updateLeases(FenceResponse fence) {
         if (coldSettings != null && fence.firstTimestamp() != 0) {
             if (coldStorage == null) {
-                coldStorage = new ColdStorage(environment, coldSettings, node, collector, fence.firstTimestamp());
+                coldStorage = new ColdStorage(
+                        environment,
+                        coldSettings,
+                        node,
+                        collector,
+                        fence.firstTimestamp(),
+                        claim -> client.callInBackground(
+                                ArchiveProtocol.REGISTER_COLD_CLAIM, new Command.RegisterColdClaim(claim)));
                 node.setColdTier(coldStorage);
             }
-            coldStorage.setOwner(fence.coldOwnerId(), fence.leasesUptimeMillis());
+            coldStorage.setOwner(fence.coldOwnerId(), fence.leasesUptimeMillis(), fence.coldClaim());
         }
         return collector
                 .updateLeases(fence.leases(), fence.leasesUptimeMillis())

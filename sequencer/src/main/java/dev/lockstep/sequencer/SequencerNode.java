@@ -444,7 +444,11 @@ public final class SequencerNode {
         });
         serve(
                 ArchiveProtocol.EXPORT_RECORDS,
-                (_, afterTimestamp) -> completedFuture(state.exportRecords(afterTimestamp, hasSynchronousArchive)));
+                (_, request) -> completedFuture(state.exportRecords(
+                        request.afterTimestamp(),
+                        hasSynchronousArchive
+                                && request.target() != null
+                                && request.target().equals(state.getArchiveBinding()))));
         serve(
                 ArchiveProtocol.EXPORT_SNAPSHOT,
                 (leader, request) -> completedFuture(leader.getArchiveExport().readSnapshot(request)));
@@ -462,6 +466,8 @@ public final class SequencerNode {
         serveCommand(ArchiveProtocol.RETAIN_INPUT);
         serveCommand(ArchiveProtocol.IMPORT_SNAPSHOT);
         serveCommand(ArchiveProtocol.RESERVE_UPTIME);
+        serveCommand(ArchiveProtocol.BIND_ARCHIVE);
+        serveCommand(ArchiveProtocol.REGISTER_COLD_CLAIM);
     }
 
     private double getArchiveLagSeconds() {

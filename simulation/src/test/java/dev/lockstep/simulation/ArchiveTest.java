@@ -4,83 +4,28 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Lists;
-import dev.lockstep.backup.ArchiveVerifier;
 import dev.lockstep.backup.Backup;
-import dev.lockstep.backup.Restore;
 import dev.lockstep.backup.RestorePoint;
 import dev.lockstep.backup.SealCheck;
-import dev.lockstep.backup.Switchover;
 import dev.lockstep.backup.archive.Base;
-import dev.lockstep.backup.archive.LogSegment;
-import dev.lockstep.backup.archive.ObjectSeries;
 import dev.lockstep.core.LockstepException;
-import dev.lockstep.core.Pools;
 import dev.lockstep.sequencer.ArchiveStatus;
-import dev.lockstep.sequencer.ClusterStatus;
 import dev.lockstep.sequencer.NodeRole;
-import dev.lockstep.sequencer.SequencerClient;
-import dev.lockstep.sequencer.SequencerNode;
-import dev.lockstep.sequencer.Standby;
-import dev.lockstep.sequencer.protocol.ArchiveProtocol;
 import dev.lockstep.simulation.cluster.BackupTools;
-import dev.lockstep.simulation.cluster.EnvironmentDecorator;
 import dev.lockstep.simulation.cluster.SimulatedArchiveStore;
 import dev.lockstep.simulation.cluster.SimulatedCluster;
 import dev.lockstep.simulation.engine.EngineCluster;
-import dev.lockstep.simulation.engine.EngineShape;
-import dev.lockstep.simulation.engine.EngineWorkload;
-import dev.lockstep.transport.rpc.Messenger;
 import dev.lockstep.transport.simulation.SimulatedNode;
-import dev.lockstep.transport.simulation.Simulation;
-import dev.lockstep.worker.StorageOptions;
-import dev.lockstep.worker.coordinator.CoordinatorConfiguration;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.UnaryOperator;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Single failures of an archive, of its writers and of its objects, on a small cluster under load. */
-class ArchiveTest {
-    private static final Duration TIMEOUT = Duration.ofMinutes(2);
-    private static final Duration LOG_RETENTION = Duration.ofSeconds(4);
-    private static final Duration ARCHIVE_RETENTION = Duration.ofDays(1);
-
-    private final Simulation simulation = new Simulation(1);
-    private final SimulatedArchiveStore store = new SimulatedArchiveStore(simulation);
-    private final EngineShape shape = new EngineShape(
-            new SimulatedCluster.Settings(1, 3, Duration.ofMillis(200), LOG_RETENTION, 100),
-            CoordinatorConfiguration.DEFAULT.withReplicaCount(1).withCheckpointInterval(Duration.ofSeconds(2)),
-            1,
-            1,
-            1,
-            64 << 20,
-            EngineShape.Resizing.NONE,
-            new StorageOptions(1_024, Long.MAX_VALUE));
-    private boolean isSynchronous;
-    private final EngineWorkload workload = new EngineWorkload(
-            simulation, EnvironmentDecorator.NONE, shape, new SimulatedCluster.Site("", null, () -> isSynchronous));
-    private final SimulatedCluster cluster = workload.getCluster();
-    private final BackupTools tools = new BackupTools(cluster, store);
-
-    @BeforeEach
-    void startCluster() {
-        simulation.allowBlockingTasks();
-        simulation.runFor(Duration.ofSeconds(10));
-    }
-
-    @AfterEach
-    void stopCluster() {
-        cluster.close();
-    }
-
+class ArchiveTest extends ArchiveFixture {
     @Test
     void namesEachMissingTruncatedCorruptOrForeignObject() {
         SimulatedArchiveStore otherStore = new SimulatedArchiveStore(simulation);
@@ -289,104 +234,5 @@ class ArchiveTest {
         assertThat(isArchiveSynchronous()).isFalse();
         long timestamp = simulation.getWallMillis();
         simulation.runUntil(() -> workload.getSeenTimestamp() > timestamp, TIMEOUT);
-    }
-
-    private void restartSequencer(boolean withSynchronousArchive) {
-        isSynchronous = withSynchronousArchive;
-        SimulatedNode sequencer = cluster.getNodes(NodeRole.SEQUENCER).getFirst();
-        sequencer.kill();
-        sequencer.start();
-        simulation.runFor(Duration.ofSeconds(10));
-    }
-
-    private boolean isArchiveSynchronous() {
-        return tools.openArchive()
-                .getSegments()
-                .findLastObject()
-                .orElseThrow()
-                .excerpt()
-                .isSynchronous();
-    }
-
-    /** Returns a standby that has followed the archive, and whose agents are dead. */
-    private BackupTools startPausedStandby() {
-        BackupTools standby = new BackupTools(
-                workload.getEngine()
-                        .startSuccessor(shape, new SimulatedCluster.Site("standby-", Standby.FOLLOWING))
-                        .getCluster(),
-                store);
-        List<SimulatedNode> agents = standby.startAgents(ARCHIVE_RETENTION, Duration.ofHours(1));
-        simulation.runFor(Duration.ofSeconds(12));
-        agents.forEach(SimulatedNode::kill);
-        simulation.runFor(Duration.ofSeconds(1));
-        return standby;
-    }
-
-    private static void promoteStandby(BackupTools standby, Long discardAfterTimestamp) {
-        standby.runCommand((connection, archive) -> new Switchover(connection, archive)
-                .promoteStandby(discardAfterTimestamp, false, UnaryOperator.identity()));
-    }
-
-    private static long promoteWithoutArchive(BackupTools standby, long discardAfterTimestamp) {
-        return standby.runCommand((connection, _) ->
-                Switchover.promoteWithoutArchive(connection, discardAfterTimestamp, UnaryOperator.identity()));
-    }
-
-    /** Replaces {@code segment} by an intact object whose records have no transactions. */
-    private void removeInput(LogSegment segment) {
-        segment.excerpt().records().forEach(logged -> logged.record().entries().clear());
-        ObjectSeries<LogSegment> segments = tools.openArchive().getSegments();
-        store.getObjects().remove(segments.formatName(segment.number()));
-        segments.createObject(segment.number(), segment);
-    }
-
-    /** Returns a timestamp after the call whose input only an archive's lease can retain. */
-    private long waitUntilWorkersReleaseInput() {
-        long timestamp = simulation.getWallMillis() + 1_000;
-        SequencerNode sequencer = cluster.getSequencers().getFirst();
-        simulation.runUntil(
-                () -> sequencer.getWorkerState(Pools.DEFAULT).replayFloorTimestamp() > timestamp,
-                TIMEOUT.multipliedBy(2));
-        simulation.runFor(LOG_RETENTION.multipliedBy(2));
-        return timestamp;
-    }
-
-    private void waitUntilArchived() {
-        long timestamp = simulation.getWallMillis();
-        Scenario.waitUntil(
-                simulation, Invariant.RECOVERY, "the archive", () -> tools.findArchivedTimestamp() > timestamp);
-    }
-
-    private Set<String> listArchiveLeases() {
-        return cluster.getSequencers()
-                .getFirst()
-                .getLeases()
-                .findLeases(ArchiveProtocol.LEASE_PREFIX)
-                .keySet();
-    }
-
-    private ClusterStatus fetchStatus() {
-        List<SequencerClient> clients = new ArrayList<>();
-        cluster.addTool(
-                machine -> clients.add(new SequencerClient(new Messenger(machine), cluster.getSequencerAddresses())));
-        return simulation.runUntilComplete(clients.getFirst().getClusterStatus(), TIMEOUT);
-    }
-
-    private List<ArchiveVerifier.RestorableRange> verifyArchive() {
-        return ArchiveVerifier.verifyArchive(tools.openArchive());
-    }
-
-    private static void writeBackup(BackupTools source, Duration retention) {
-        source.runCommand((connection, archive) -> new Backup(connection, archive).writeBackup(retention));
-    }
-
-    private EngineCluster startEmptyCluster() {
-        return workload.getEngine().startSuccessor(shape, new SimulatedCluster.Site("restored-", Standby.RESTORING));
-    }
-
-    private Restore.Result restoreCluster(EngineCluster target, Long timestamp) {
-        return new BackupTools(target.getCluster(), store)
-                .runCommand((connection, archive) -> new Restore(connection, RestorePoint.read(archive, timestamp))
-                        .restoreCluster(false, UnaryOperator.identity()));
     }
 }

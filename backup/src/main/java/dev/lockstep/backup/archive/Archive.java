@@ -6,11 +6,11 @@ import dev.lockstep.core.ByteWriter;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.log.BlobId;
+import dev.lockstep.sequencer.ArchiveBinding;
 import dev.lockstep.storage.archive.ArchiveLocation;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.List;
@@ -20,7 +20,8 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
-import java.util.function.LongPredicate;
+import java.util.function.LongFunction;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -35,6 +36,7 @@ import java.util.stream.Stream;
  * base/N          a {@link Base}
  * state/N-RANDOM  a pack that was written for base N
  * head/log, head/base  see {@link ObjectSeries}
+ * head/identity   an {@link ArchiveIdentity}
  * </pre>
  *
  * <p>A pack is a sequence of {@code | blob stamp (8 bytes) | unique id (8) | varint length | data |}.
@@ -47,10 +49,12 @@ public final class Archive {
 
     private final ChecksummedStore store;
     private final Threads threads;
+    private final String location;
     private final ObjectSeries<LogSegment> segments;
     private final ObjectSeries<Base> bases;
 
-    private Archive(ChecksummedStore store, Threads threads) {
+    private Archive(ChecksummedStore store, String location, Threads threads) {
+        this.location = location;
         this.store = store;
         this.threads = threads;
         this.segments = new ObjectSeries<>(store, "log", LogSegment.class);
@@ -59,7 +63,10 @@ public final class Archive {
 
     public static Archive open(ArchiveLocation location, Threads threads) {
         try {
-            return new Archive(new ChecksummedStore(location.openStore(), location.toString()), threads);
+            return new Archive(
+                    new ChecksummedStore(location.openStore(), location.toString(), 0),
+                    location.formatLocation(),
+                    threads);
         } catch (IOException failure) {
             throw LockstepException.format(
                     ErrorCode.UNAVAILABLE, "cannot open archive %s: %s", location, failure.getMessage());
@@ -68,7 +75,31 @@ public final class Archive {
 
     /** Returns this archive for a task whose transfers must not queue behind those of others. */
     public Archive withThreads(Threads otherThreads) {
-        return new Archive(store, otherThreads);
+        return new Archive(store, location, otherThreads);
+    }
+
+    /** Returns this archive with the id that its location has now, if any. Its writes and deletions fail once the location lacks that id. */
+    public Archive withCurrentId() {
+        long archiveId = findIdentity().map(ArchiveIdentity::id).orElse(0L);
+        return new Archive(new ChecksummedStore(store.store(), store.location(), archiveId), location, threads);
+    }
+
+    public ArchiveBinding getBinding() {
+        return new ArchiveBinding(location, store.archiveId());
+    }
+
+    /** Throws unless the location still has the id of {@link #getBinding}. */
+    public void checkIdentity() {
+        store.checkIdentity();
+    }
+
+    public Optional<ArchiveIdentity> findIdentity() {
+        return store.findIdentity();
+    }
+
+    /** Does nothing if the location has an identity. */
+    public void createIdentity(ArchiveIdentity identity) {
+        store.createObject(ArchiveIdentity.OBJECT_NAME, List.of(ArchiveIdentity.CODEC.encode(identity)));
     }
 
     public ObjectSeries<LogSegment> getSegments() {
@@ -87,30 +118,63 @@ public final class Archive {
         return bases.listNumbers();
     }
 
-    /** Returns the newest base that is not after {@code timestamp}, or else the oldest. */
+    /** Returns the newest intact base that is not after {@code timestamp}, or else the oldest. {@link Long#MAX_VALUE} requires the newest. */
     public Base findBase(long timestamp) {
         List<Long> numbers = listBaseNumbers();
-        long laterIndex = searchFirst(
-                1,
-                numbers.size(),
-                index -> bases.readObject(numbers.get((int) index)).timestamp() > timestamp);
+        long laterIndex = timestamp == Long.MAX_VALUE
+                ? numbers.size()
+                : searchFirst(
+                        1,
+                        numbers.size(),
+                        index -> bases.findIntactObject(numbers.get((int) index)),
+                        base -> base.timestamp() > timestamp);
         return bases.readObject(numbers.get((int) laterIndex - 1));
     }
 
     /** Returns the first segment in an inclusive range that ends at or after {@code timestamp}, or else the last. */
     public LogSegment findSegment(long timestamp, long firstNumber, long lastNumber) {
-        return segments.readObject(searchFirst(
-                firstNumber, lastNumber, number -> segments.readObject(number).endTimestamp() >= timestamp));
+        long number = searchFirst(
+                firstNumber, lastNumber, segments::findIntactObject, segment -> segment.endTimestamp() >= timestamp);
+        // Damaged segments do not matter if their successor starts before the timestamp.
+        return LongStream.rangeClosed(number, lastNumber)
+                .mapToObj(segments::findIntactObject)
+                .flatMap(Optional::stream)
+                .findFirst()
+                .filter(segment -> segment.startTimestamp() < timestamp)
+                .orElseGet(() -> segments.readObject(number));
+    }
+
+    /** Returns the number of the last segment that the retention has left after {@code base} without an interruption. */
+    public long findLastSegmentNumber(Base base) {
+        List<Long> numbers = bases.listNumbers(base.number(), ObjectSeries.NUMBER_LIMIT);
+        for (int index = 1; index < numbers.size(); index++) {
+            long previous = numbers.get(index - 1);
+            if (numbers.get(index) != previous + 1) {
+                Optional<Long> backupEnd = numbers.stream()
+                        .skip(index)
+                        .flatMap(number -> bases.findIntactObject(number).stream())
+                        .findFirst()
+                        .map(later -> later.getRetention().backups().get(previous));
+                if (backupEnd.isPresent()) {
+                    return backupEnd.get();
+                }
+            }
+        }
+        return segments.findLastNumber();
     }
 
     /** Returns the first segment from that of {@code base} that reaches {@code timestamp}, or else the last before a gap or the end. */
     public LogSegment findSegmentBeforeGap(Base base, long timestamp, long lastNumber) {
-        long endNumber = searchFirst(base.segmentNumber() + 1, lastNumber + 1, number -> {
-            LogSegment segment = segments.readObject(number);
+        long endNumber = searchFirst(base.segmentNumber() + 1, lastNumber + 1, segments::findIntactObject, segment -> {
             checkLink(base, segment);
             return segment.startTimestamp() >= timestamp || segment.lastGap().endTimestamp() > base.timestamp();
         });
-        return segments.readObject(endNumber - 1);
+        LogSegment found = segments.readObject(endNumber - 1);
+        if (found.endTimestamp() < timestamp && endNumber <= lastNumber) {
+            // Only an intact segment proves a gap.
+            segments.readObject(endNumber);
+        }
+        return found;
     }
 
     /** Passes the segments in an inclusive range to {@code receiver}, and checks that they are one chain that {@code base} belongs to. */
@@ -186,14 +250,27 @@ public final class Archive {
         return listPacks(STATE_DIRECTORY, lastNumber + 1).collect(Collectors.toSet());
     }
 
-    /** Deletes what only bases before {@code oldest} need, and the packs that interrupted writers left before it. */
-    public void deleteObjectsBefore(Base oldest) {
-        bases.listNumbers(0, oldest.number()).forEach(number -> store.deleteObject(bases.formatName(number)));
-        Set<String> usedPacks = new HashSet<>(oldest.listPackNames());
-        Stream<String> names = Streams.concat(
-                segments.listNumbers(0, oldest.firstSegmentNumber()).stream().map(segments::formatName),
-                listPacks(INPUT_DIRECTORY, oldest.firstSegmentNumber()),
-                listPacks(STATE_DIRECTORY, oldest.number() + 1).filter(name -> !usedPacks.contains(name)));
+    /** Deletes what neither the backups of {@code newest} nor a restore to {@code timestamp} or later need, and the packs that interrupted writers left before that. */
+    public void deleteExpiredObjects(Base newest, long timestamp) {
+        Base found = findBase(timestamp);
+        // A later base may be a backup that newest does not list.
+        Base oldest = found.number() < newest.number() ? found : newest;
+        RetainedObjects retained = new RetainedObjects(bases, newest.getRetention(), oldest);
+        List<String> baseNames = bases.listNumbers(0, oldest.number()).stream()
+                .filter(number -> !retained.hasBase(number))
+                .map(bases::formatName)
+                .toList();
+        List<String> names = Streams.concat(
+                        segments.listNumbers(0, oldest.firstSegmentNumber()).stream()
+                                .filter(number -> !retained.hasSegment(number))
+                                .map(segments::formatName),
+                        listPacks(INPUT_DIRECTORY, oldest.firstSegmentNumber())
+                                .filter(name -> !retained.hasSegment(parsePackNumber(name))),
+                        listPacks(STATE_DIRECTORY, oldest.number() + 1)
+                                .filter(name -> !retained.hasStatePack(name, parsePackNumber(name))))
+                .toList();
+        checkIdentity();
+        baseNames.forEach(store::deleteObject);
         threads.transferAll(names.iterator(), store::deleteObject, _ -> {});
     }
 
@@ -206,6 +283,10 @@ public final class Archive {
         return store.listFileNames(directory, "", ObjectSeries.formatNumber(endNumber)).stream()
                 .filter(fileName -> fileName.matches("\\d+-\\p{XDigit}{16}"))
                 .map(fileName -> directory + "/" + fileName);
+    }
+
+    private static long parsePackNumber(String name) {
+        return Long.parseLong(name.substring(name.indexOf('/') + 1, name.indexOf('-')));
     }
 
     private static List<Blob> takePack(Iterator<Blob> blobs) {
@@ -259,15 +340,24 @@ public final class Archive {
         return store.createDamageError(name, "and object %s belong to different archives".formatted(otherName));
     }
 
-    /** Returns the first number from {@code start} for which the monotonic {@code condition} holds, or else {@code end}. */
-    private static long searchFirst(long start, long end, LongPredicate condition) {
+    /**
+     * Returns the first number from {@code start} for which the monotonic {@code condition} holds, or else {@code end}. A damaged object
+     * counts like the next intact one.
+     */
+    private static <T> long searchFirst(
+            long start, long end, LongFunction<Optional<T>> reader, Predicate<T> condition) {
         long low = start;
         for (long high = end; low < high; ) {
             long middle = (low + high) >>> 1;
-            if (condition.test(middle)) {
+            long number = middle;
+            Optional<T> object = reader.apply(number);
+            while (object.isEmpty() && ++number < high) {
+                object = reader.apply(number);
+            }
+            if (object.map(condition::test).orElse(true)) {
                 high = middle;
             } else {
-                low = middle + 1;
+                low = number + 1;
             }
         }
         return low;

@@ -19,9 +19,11 @@ import java.util.zip.CRC32C;
  * <pre>
  * payload | format version (4 bytes) | CRC32C of the object's name and the preceding bytes (4)
  * </pre>
+ *
+ * @param archiveId unless 0, a write fails if the location lacks this id afterward
  */
-record ChecksummedStore(ArchiveStore store, String location) {
-    private static final int FORMAT_VERSION = 1;
+record ChecksummedStore(ArchiveStore store, String location, long archiveId) {
+    private static final int FORMAT_VERSION = 2;
     private static final int TRAILER_BYTES = 2 * Integer.BYTES;
 
     private interface Operation<T> {
@@ -29,7 +31,9 @@ record ChecksummedStore(ArchiveStore store, String location) {
     }
 
     boolean createObject(String name, List<byte[]> pieces) {
-        return accessObject(name, () -> store.createObject(name, encodeObject(name, pieces)));
+        boolean isCreated = accessObject(name, () -> store.createObject(name, encodeObject(name, pieces)));
+        checkIdentity();
+        return isCreated;
     }
 
     void replaceObject(String name, List<byte[]> pieces) {
@@ -37,6 +41,22 @@ record ChecksummedStore(ArchiveStore store, String location) {
             store.replaceObject(name, encodeObject(name, pieces));
             return true;
         });
+        checkIdentity();
+    }
+
+    Optional<ArchiveIdentity> findIdentity() {
+        return findObject(ArchiveIdentity.OBJECT_NAME)
+                .map(payload -> ArchiveIdentity.CODEC.decode(payload.readRaw(payload.getRemaining())));
+    }
+
+    void checkIdentity() {
+        if (archiveId != 0 && findIdentity().map(ArchiveIdentity::id).orElse(0L) != archiveId) {
+            throw LockstepException.format(
+                    ErrorCode.UNAVAILABLE,
+                    "%s has lost the archive with id=%016x; mount it again",
+                    location,
+                    archiveId);
+        }
     }
 
     ByteReader readObject(String name) {
@@ -77,7 +97,7 @@ record ChecksummedStore(ArchiveStore store, String location) {
         if (payloadBytes < 0 || object.getInt(bytes.length - Integer.BYTES) != computeChecksum(name, bytes)) {
             throw createDamageError(name, "is corrupt, truncated or replaced: its checksum does not match");
         }
-        if (object.getInt(payloadBytes) != FORMAT_VERSION) {
+        if (object.getInt(payloadBytes) > FORMAT_VERSION) {
             throw createDamageError(
                     name, "has formatVersion=%d, which needs a later release".formatted(object.getInt(payloadBytes)));
         }

@@ -4,6 +4,8 @@ import com.google.common.base.Strings;
 import com.google.common.primitives.Longs;
 import dev.lockstep.core.ByteReader;
 import dev.lockstep.core.ByteWriter;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
 import dev.lockstep.transport.rpc.StoredCodec;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -12,7 +14,9 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
 import java.util.zip.DeflaterInputStream;
 import java.util.zip.InflaterInputStream;
 
@@ -22,7 +26,7 @@ import java.util.zip.InflaterInputStream;
  */
 public final class ObjectSeries<T> {
     private static final int DIGIT_COUNT = 12;
-    private static final long NUMBER_LIMIT = 999_999_999_999L;
+    static final long NUMBER_LIMIT = 999_999_999_999L;
 
     private final ChecksummedStore store;
     private final String directory;
@@ -46,6 +50,18 @@ public final class ObjectSeries<T> {
         return decodeObject(store.readObject(formatName(number)));
     }
 
+    /** Returns nothing if the object is missing or corrupt. */
+    Optional<T> findIntactObject(long number) {
+        try {
+            return findObject(number);
+        } catch (LockstepException failure) {
+            if (failure.getCode() != ErrorCode.DATA_CORRUPTED) {
+                throw failure;
+            }
+            return Optional.empty();
+        }
+    }
+
     Optional<T> findObject(long number) {
         return store.findObject(formatName(number)).map(this::decodeObject);
     }
@@ -66,11 +82,6 @@ public final class ObjectSeries<T> {
         return isCreated;
     }
 
-    /** Returns whether any object from the head's number on exists. A head that was written after the series' loss does not count. */
-    public boolean hasRecentObject() {
-        return !listNumbers(findHeadNumber(), NUMBER_LIMIT).isEmpty();
-    }
-
     /** Returns -1 if the series is empty. */
     public long findLastNumber() {
         long headNumber = findHeadNumber();
@@ -89,6 +100,14 @@ public final class ObjectSeries<T> {
     /** Returns the numbers of all objects, in ascending order. */
     public List<Long> listNumbers() {
         return listNumbers(0, NUMBER_LIMIT);
+    }
+
+    /** Throws an error that names the first missing object of an inclusive range. */
+    public void checkPresence(long firstNumber, long lastNumber) {
+        Set<Long> numbers = Set.copyOf(listNumbers(firstNumber, lastNumber + 1));
+        LongStream.rangeClosed(firstNumber, lastNumber)
+                .filter(number -> !numbers.contains(number))
+                .forEach(this::readObject);
     }
 
     List<Long> listNumbers(long firstNumber, long endNumber) {

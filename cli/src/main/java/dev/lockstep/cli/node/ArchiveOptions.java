@@ -8,6 +8,7 @@ import dev.lockstep.server.RoleSettings;
 import dev.lockstep.storage.archive.ArchiveLocation;
 import dev.lockstep.storage.cold.ColdStorageSettings;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -36,6 +37,13 @@ final class ArchiveOptions {
             showDefaultValue = Visibility.NEVER,
             description = "Log: the time between archived checkpoints, which a restore replays at most. Default: 5m.")
     private Duration baseInterval = Duration.ofMinutes(5);
+
+    @Option(
+            names = "--abandon-archive",
+            paramLabel = "ID",
+            description =
+                    "Log: give up the earlier archive that the status names by this id, and continue in the present location.")
+    private @Nullable String abandonedId;
 
     /**
      * Off by default, because the location then has the only copy of old rows, and statements that scan them depend on it. Turn it on if the
@@ -94,6 +102,10 @@ final class ArchiveOptions {
     }
 
     RoleSettings.Log createLogSettings() {
+        checkArgument(
+                abandonedId == null || abandonedId.matches("\\p{XDigit}{1,16}"),
+                "abandon-archive=%s is not a hexadecimal id",
+                abandonedId);
         List<ArchiveLocation> locations = Stream.of(location, primaryLocation)
                 .filter(Objects::nonNull)
                 .map(ArchiveLocation::parseLocation)
@@ -105,7 +117,13 @@ final class ArchiveOptions {
                 locations);
 
         return new RoleSettings.Log(
-                locations.isEmpty() ? null : new ArchiveSettings(locations.getFirst(), retention, baseInterval),
+                locations.isEmpty()
+                        ? null
+                        : new ArchiveSettings(
+                                locations.getFirst(),
+                                retention,
+                                baseInterval,
+                                abandonedId == null ? null : HexFormat.fromHexDigitsToLong(abandonedId)),
                 coldLocation == null
                         ? null
                         : new ColdStorageSettings(ArchiveLocation.parseLocation(coldLocation), coldAge));

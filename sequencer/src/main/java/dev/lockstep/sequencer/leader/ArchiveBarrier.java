@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * In the synchronous mode, delays whatever reveals a timestamp to a client until that timestamp is archived.
  *
  * <p>Invariant: while the archive's last segment says that the cluster is synchronous, every leader waits, whatever its own
- * configuration. So the mode is committed before a segment says so, and ends only after a later segment has denied it.
+ * configuration. So the mode is committed before a segment says so, and ends only after a later segment has denied it. Only the
+ * {@linkplain SequencerState#getArchiveBinding bound} archive gets such segments, and only its progress counts.
  */
 public final class ArchiveBarrier {
     /** No client waits longer for one response. */
@@ -56,7 +57,9 @@ public final class ArchiveBarrier {
     }
 
     public void recordProgress(@Nullable ArchiveStatus status) {
-        if (status != null && status.archivedTimestamp() > archivedTimestamp) {
+        if (status != null
+                && status.binding().equals(state.getArchiveBinding())
+                && status.archivedTimestamp() > archivedTimestamp) {
             archivedTimestamp = Math.min(status.archivedTimestamp(), state.getLatestTimestamp());
             List<Waiter> released = waiters.stream()
                     .filter(waiter -> waiter.timestamp <= archivedTimestamp)

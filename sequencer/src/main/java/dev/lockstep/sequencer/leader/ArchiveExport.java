@@ -91,7 +91,8 @@ public final class ArchiveExport {
                 state.getTruncatedTimestamp(),
                 state.getLatestTimestamp(),
                 state.getUptimeMillis(),
-                state.getLeases().hashSnapshots());
+                state.getLeases().hashSnapshots(),
+                state.getArchiveBinding());
     }
 
     public SnapshotPage readSnapshot(SnapshotRequest request) {
@@ -163,9 +164,10 @@ public final class ArchiveExport {
     private ArchiveStatus mergeStatus(ArchiveStatus reported) {
         if (reported.archivedTimestamp() == 0
                 && status != null
-                && status.location().equals(reported.location())) {
+                && status.location().equals(reported.location())
+                && status.binding().equals(state.getArchiveBinding())) {
             return new ArchiveStatus(
-                    reported.location(),
+                    status.binding(),
                     status.archivedTimestamp(),
                     status.gap(),
                     reported.error() != null ? reported.error() : status.error());

@@ -1,6 +1,7 @@
 package dev.lockstep.sequencer.protocol;
 
 import dev.lockstep.log.LogView;
+import dev.lockstep.sequencer.ArchiveBinding;
 import dev.lockstep.sequencer.ArchiveStatus;
 import dev.lockstep.sequencer.CatalogUpdate;
 import dev.lockstep.sequencer.ClusterHistory;
@@ -37,7 +38,12 @@ public final class ArchiveProtocol {
             long truncatedTimestamp,
             long latestTimestamp,
             long uptimeMillis,
-            long namedSnapshotHash) {}
+            long namedSnapshotHash,
+            @Nullable ArchiveBinding archive) {}
+
+    /** Asks for the records after a timestamp, which the sender will write to {@code target}, if that is not null. */
+    public record ExportRequest(
+            long afterTimestamp, @Nullable ArchiveBinding target) {}
 
     /** Asks for the chunks from {@code firstIndex} of the snapshot with {@code snapshotId}. Index 0 takes a new snapshot. */
     public record SnapshotRequest(String owner, long snapshotId, int firstIndex) {}
@@ -67,8 +73,8 @@ public final class ArchiveProtocol {
             RpcType.of(701, Lane.LIVE, Command.RetainInput.class, Boolean.class);
 
     /** Returns the first records after a timestamp, or fails with {@code TIMESTAMP_COMPACTED}. */
-    public static final RpcType<Long, LogExcerpt> EXPORT_RECORDS =
-            RpcType.of(702, Lane.BULK, Long.class, LogExcerpt.class);
+    public static final RpcType<ExportRequest, LogExcerpt> EXPORT_RECORDS =
+            RpcType.of(702, Lane.BULK, ExportRequest.class, LogExcerpt.class);
 
     public static final RpcType<SnapshotRequest, SnapshotPage> EXPORT_SNAPSHOT =
             RpcType.of(703, Lane.BULK, SnapshotRequest.class, SnapshotPage.class);
@@ -86,6 +92,10 @@ public final class ArchiveProtocol {
             RpcType.of(709, Lane.LIVE, Command.ImportPoolState.class, Boolean.class);
     public static final RpcType<Command.BeginStandby, Boolean> DEMOTE =
             RpcType.of(710, Lane.LIVE, Command.BeginStandby.class, Boolean.class);
+    public static final RpcType<Command.BindArchive, Boolean> BIND_ARCHIVE =
+            RpcType.of(711, Lane.LIVE, Command.BindArchive.class, Boolean.class);
+    public static final RpcType<Command.RegisterColdClaim, Boolean> REGISTER_COLD_CLAIM =
+            RpcType.of(712, Lane.LIVE, Command.RegisterColdClaim.class, Boolean.class);
 
     private static final int MAX_PAGE_BYTES = 1 << 20;
 

@@ -138,7 +138,8 @@ public final class SequencerProtocol {
             List<Lease> leases,
             long leasesUptimeMillis,
             long replayFloorUptimeMillis,
-            @Tag(440) long coldOwnerId) {}
+            @Tag(440) long coldOwnerId,
+            @Tag(660) @Nullable String coldClaim) {}
 
     /**
      * The newest timestamp that the sender has completed, and the newest whose successor it is ready for.

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 final class RaftFileFormat {
-    static final int VERSION = 8;
+    static final int VERSION = 9;
     private static final int OLDEST_VERSION = 4;
 
     static final int PREFIX_BYTES = 8;

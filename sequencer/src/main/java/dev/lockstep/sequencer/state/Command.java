@@ -2,6 +2,7 @@ package dev.lockstep.sequencer.state;
 
 import dev.lockstep.log.BlobId;
 import dev.lockstep.log.LogView;
+import dev.lockstep.sequencer.ArchiveBinding;
 import dev.lockstep.sequencer.ClusterHistory;
 import dev.lockstep.sequencer.LogExcerpt;
 import dev.lockstep.sequencer.PoolStep;
@@ -202,4 +203,17 @@ public sealed interface Command {
     /** See {@link dev.lockstep.sequencer.leader.ArchiveBarrier}. */
     @Tag(337)
     record SetSynchronous(boolean isSynchronous) implements Command {}
+
+    /**
+     * Replaces the binding of the continuous archive if it is {@code expected}.
+     *
+     * @param abandonsArchive whether the operator has given up the expected archive, which the synchronous mode requires
+     */
+    @Tag(660)
+    record BindArchive(@Nullable ArchiveBinding expected, ArchiveBinding next, boolean abandonsArchive)
+            implements Command {}
+
+    /** Sets the name of the claim by which log nodes recognize the cluster's cold storage, unless there is one. */
+    @Tag(661)
+    record RegisterColdClaim(String fileName) implements Command {}
 }

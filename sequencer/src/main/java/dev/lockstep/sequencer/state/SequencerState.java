@@ -3,11 +3,11 @@ package dev.lockstep.sequencer.state;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Maps;
 import dev.lockstep.core.ErrorCode;
-import dev.lockstep.core.Hashing;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.Pools;
 import dev.lockstep.log.BlobId;
 import dev.lockstep.log.LogView;
+import dev.lockstep.sequencer.ArchiveBinding;
 import dev.lockstep.sequencer.ClusterHistory;
 import dev.lockstep.sequencer.EntryOutcome;
 import dev.lockstep.sequencer.InputEntry;
@@ -44,6 +44,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
@@ -81,6 +82,7 @@ public final class SequencerState implements ReplicatedStateMachine {
     private SessionTable sessions = new SessionTable(new LinkedHashMap<>());
     private CatalogHistory catalogs = new CatalogHistory();
     private ArchiveState archive = new ArchiveState();
+    private ExternalStorage storage = ExternalStorage.NONE;
 
     public LogSummary getLogSummary() {
         return logSummary;
@@ -187,8 +189,17 @@ public final class SequencerState implements ReplicatedStateMachine {
                 isAwaitingImport() ? 0 : getUptimeMillis(),
                 records.getUptimeMillisAfter(getWorkerState().replayFloorTimestamp())
                         .orElse(getUptimeMillis()),
-                // A standby has the epochs of its primary.
-                Hashing.combine(history.incarnationId(), history.getEpochId()));
+                storage.coldOwnerId(),
+                storage.coldClaim());
+    }
+
+    /** Returns null if the cluster has never had a continuous archive. */
+    public @Nullable ArchiveBinding getArchiveBinding() {
+        // Since the binding precedes this lease, only an earlier release leaves one without it.
+        String leasePrefix = ArchiveProtocol.formatLeaseName(ArchiveProtocol.CONTINUOUS_OWNER, "");
+        return storage.archive() == null && !leases.findLeases(leasePrefix).isEmpty()
+                ? ArchiveBinding.UNIDENTIFIED
+                : storage.archive();
     }
 
     /** Returns up to {@code maxCount} records after {@code afterTimestamp}, and fewer if they are large. */
@@ -214,7 +225,7 @@ public final class SequencerState implements ReplicatedStateMachine {
         return result;
     }
 
-    /** Returns the first records after {@code afterTimestamp}, with a bounded size of input. {@code staysSynchronous} is the leader's configuration. */
+    /** Returns the first records after {@code afterTimestamp}, with a bounded size of input. {@code staysSynchronous} is whether the leader is configured to wait for their archive. */
     public LogExcerpt exportRecords(long afterTimestamp, boolean staysSynchronous) {
         List<LogExcerpt.LoggedRecord> exported = new ArrayList<>();
         Iterator<TimestampRecord> following =
@@ -348,6 +359,8 @@ public final class SequencerState implements ReplicatedStateMachine {
             case Command.ImportPoolState update -> importPoolState(update);
             case Command.ReserveUptime _ -> history.isStandby();
             case Command.SetSynchronous mode -> archive.setSynchronous(mode.isSynchronous(), getLatestTimestamp());
+            case Command.BindArchive binding -> bindArchive(binding);
+            case Command.RegisterColdClaim(String fileName) -> registerColdClaim(fileName);
             case Command.Promote promotion -> promoteCluster(promotion, previous.latestTimestamp());
         };
     }
@@ -373,6 +386,7 @@ public final class SequencerState implements ReplicatedStateMachine {
                 sessions.getSessions()));
         parts.add(new SnapshotPart.History(history));
         parts.add(archive.takeSnapshot());
+        parts.add(new SnapshotPart.Storage(storage));
         parts.add(new SnapshotPart.PoolPage(pools.getRegisters()));
         parts.add(new SnapshotPart.Leases(leases.takeSnapshot()));
         parts.add(new SnapshotPart.NodePage(List.copyOf(knownNodes.values())));
@@ -404,6 +418,7 @@ public final class SequencerState implements ReplicatedStateMachine {
                 case SnapshotPart.PoolPage page -> pools = new PoolRegisters(page.registers());
                 case SnapshotPart.History part -> history = part.history();
                 case SnapshotPart.Archive part -> archive.installSnapshot(part);
+                case SnapshotPart.Storage part -> storage = part.storage();
             }
         }
     }
@@ -435,6 +450,7 @@ public final class SequencerState implements ReplicatedStateMachine {
         producers = new ProducerTable();
         catalogs = new CatalogHistory();
         archive = new ArchiveState();
+        storage = ExternalStorage.NONE;
         knownNodes.clear();
     }
 
@@ -497,23 +513,47 @@ public final class SequencerState implements ReplicatedStateMachine {
         return leases.applyUpdate(LeaseUpdate.forAddition(name, lease, BlobRanges.EMPTY), getTruncatedTimestamp());
     }
 
+    /** Clients may have seen timestamps that the next archive lacks, so it is synchronous only from here on. */
+    private boolean bindArchive(Command.BindArchive binding) {
+        ArchiveBinding current = getArchiveBinding();
+        boolean isSynchronous = isSynchronous();
+        if (Objects.equals(current, binding.expected())
+                && (!isSynchronous || current == null || current.archiveId() == 0 || binding.abandonsArchive())) {
+            storage = storage.withArchive(binding.next());
+            archive.setSynchronous(false, 0);
+            archive.setSynchronous(isSynchronous, getLatestTimestamp());
+        }
+        return binding.next().equals(storage.archive());
+    }
+
+    private boolean registerColdClaim(String fileName) {
+        if (storage.coldClaim() == null) {
+            storage = storage.withColdClaim(fileName);
+        }
+        return true;
+    }
+
     private boolean beginStandby(Command.BeginStandby start) {
         if (!history.isStandby() && history.incarnationId() == start.expectedIncarnationId()) {
             history = history.withStandby(start.standby(), start.incarnationId());
+            // A new standby begins without an epoch.
+            storage = storage.coldOwnerId() == 0 ? storage.withColdOwner(start.incarnationId()) : storage;
         }
         return history.isStandby();
     }
 
-    /** The cluster keeps its own nodes and mode. The leases of the other cluster's processes end. */
+    /** The cluster keeps its own nodes, mode and external storage. The leases of the other cluster's processes end. */
     private boolean importSnapshot(Command.ImportSnapshot page) {
         boolean isStaged = archive.stageChunks(page);
         if (isStaged && page.summary() != null) {
             ClusterHistory ownHistory = history;
             LogSummary ownSummary = logSummary;
+            ExternalStorage ownStorage = storage;
             List<KnownNode> ownNodes = List.copyOf(knownNodes.values());
             installSnapshot(archive.takeSnapshot().stagedChunks());
             history = ownHistory.withImportedEpochs(history, getLatestTimestamp());
             archive.setSynchronous(false, 0);
+            storage = ownStorage;
             logSummary = logSummary.withNodesOf(ownSummary);
             knownNodes.clear();
             updateNodes(ownNodes, List.of());
@@ -631,6 +671,7 @@ public final class SequencerState implements ReplicatedStateMachine {
     }
 
     private boolean beginEpoch(Command.BeginEpoch epoch) {
+        storage = storage.withColdOwner(epoch.epochId());
         if (history.isStandby()) {
             // A standby issues no timestamps, so it has only the epochs of its primary.
             history = history.withStandby(

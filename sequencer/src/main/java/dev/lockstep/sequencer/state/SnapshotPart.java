@@ -95,4 +95,8 @@ sealed interface SnapshotPart {
             List<byte[]> stagedChunks,
             @Nullable Long synchronousAfterTimestamp)
             implements SnapshotPart {}
+
+    /** See {@link dev.lockstep.sequencer.state.ExternalStorage}. */
+    @Tag(660)
+    record Storage(ExternalStorage storage) implements SnapshotPart {}
 }

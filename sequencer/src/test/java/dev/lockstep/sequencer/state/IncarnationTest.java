@@ -3,10 +3,12 @@ package dev.lockstep.sequencer.state;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Lists;
 import dev.lockstep.core.CatalogDifference;
 import dev.lockstep.core.Cursor;
 import dev.lockstep.log.BlobId;
 import dev.lockstep.log.BlobSlice;
+import dev.lockstep.sequencer.ArchiveBinding;
 import dev.lockstep.sequencer.BarrierTimestamp;
 import dev.lockstep.sequencer.ClusterHistory;
 import dev.lockstep.sequencer.InputEntry;
@@ -123,6 +125,34 @@ class IncarnationTest {
         assertThat(standby.getCatalogs().findBarrier(1)).isEqualTo(new BarrierTimestamp(timestamp, true));
         assertThat(standby.getCatalogs().takeSnapshot())
                 .containsExactlyElementsOf(state.getCatalogs().takeSnapshot());
+    }
+
+    @Test
+    void ownsColdObjectsUnderNewIdAfterEachStartOrRestore() {
+        List<Long> ownerIds = Lists.newArrayList(0L, state.getGarbageFence().coldOwnerId());
+        restartCluster(true);
+        ownerIds.add(state.getGarbageFence().coldOwnerId());
+        applyCommand(new Command.RegisterColdClaim("original"));
+        applyCommand(new Command.BindArchive(null, new ArchiveBinding("archive", 1), false));
+        SequencerState original = state;
+
+        for (long incarnationId : List.of(98L, 99L)) {
+            state = new SequencerState();
+            applyCommand(new Command.BeginStandby(0, incarnationId, Standby.FOLLOWING));
+            applyCommand(new Command.ImportSnapshot(1, 0, original.takeSnapshot(), original.getLogSummary()));
+            ownerIds.add(state.getGarbageFence().coldOwnerId());
+            applyCommand(new Command.BeginEpoch(-incarnationId, 0, false));
+            long timestamp = state.getLatestTimestamp();
+            applyCommand(new Command.Promote(
+                    incarnationId,
+                    timestamp,
+                    new Command.CommitTimestamp(timestamp + 1, List.of(), null, false, 600_000, new byte[0], 1L, 0)));
+            ownerIds.add(state.getGarbageFence().coldOwnerId());
+        }
+
+        assertThat(ownerIds).doesNotHaveDuplicates();
+        assertThat(state.getGarbageFence().coldClaim()).isNull();
+        assertThat(state.getArchiveBinding()).isNull();
     }
 
     /** Begins an epoch, and passes the state through a snapshot. */

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Runs the blocking code of the {@code backup} module against a simulated cluster, on machines of its own. */
 public record BackupTools(SimulatedCluster cluster, SimulatedArchiveStore store) {
@@ -22,10 +23,14 @@ public record BackupTools(SimulatedCluster cluster, SimulatedArchiveStore store)
 
     /** Starts two agents, of which the cluster elects one. */
     public List<SimulatedNode> startAgents(Duration retention, Duration baseInterval) {
+        return startAgents(retention, baseInterval, null);
+    }
+
+    public List<SimulatedNode> startAgents(Duration retention, Duration baseInterval, @Nullable Long abandonedId) {
         return Stream.generate(() -> cluster.addTool(machine -> new ArchiveAgent(
                         new Messenger(machine),
                         cluster.getSequencerAddresses(),
-                        new ArchiveSettings(store.getLocation(machine), retention, baseInterval))))
+                        new ArchiveSettings(store.getLocation(machine), retention, baseInterval, abandonedId))))
                 .limit(2)
                 .toList();
     }

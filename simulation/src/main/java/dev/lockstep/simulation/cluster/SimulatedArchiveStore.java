@@ -20,11 +20,19 @@ import org.jspecify.annotations.Nullable;
 /** An archive's server. A request takes time, and a failed one may have taken effect. */
 public final class SimulatedArchiveStore {
     private final NavigableMap<String, byte[]> objects = new ConcurrentSkipListMap<>();
+    private final NavigableMap<String, byte[]> mountPointObjects = new ConcurrentSkipListMap<>();
     private final Simulation simulation;
+    private final String locationName;
+    private Predicate<Address> isUnmountedOn = _ -> false;
     private double failureProbability;
     private Predicate<Address> isUnreachableFrom = _ -> false;
 
     public SimulatedArchiveStore(Simulation simulation) {
+        this(simulation, "simulated");
+    }
+
+    public SimulatedArchiveStore(Simulation simulation, String locationName) {
+        this.locationName = locationName;
         this.simulation = simulation;
     }
 
@@ -39,6 +47,11 @@ public final class SimulatedArchiveStore {
 
     public void setUnreachableFrom(Predicate<Address> isCutOff) {
         isUnreachableFrom = isCutOff;
+    }
+
+    /** Lets the requests of some machines succeed in a mount point, which is empty at first and which the others do not see. */
+    public void setUnmountedOn(Predicate<Address> isUnmounted) {
+        isUnmountedOn = isUnmounted;
     }
 
     /** Returns the location for a simulated process, or with null one that answers at once. */
@@ -60,22 +73,22 @@ public final class SimulatedArchiveStore {
 
         @Override
         public String formatLocation() {
-            return "simulated";
+            return locationName;
         }
 
         @Override
         public boolean createObject(String name, byte[] bytes) throws IOException {
-            return sendRequest(() -> objects.putIfAbsent(name, bytes) == null);
+            return sendRequest(() -> selectObjects().putIfAbsent(name, bytes) == null);
         }
 
         @Override
         public void replaceObject(String name, byte[] bytes) throws IOException {
-            sendRequest(() -> objects.put(name, bytes) == null);
+            sendRequest(() -> selectObjects().put(name, bytes) == null);
         }
 
         @Override
         public Optional<byte[]> readObject(String name) throws IOException {
-            return sendRequest(() -> Optional.ofNullable(objects.get(name)));
+            return sendRequest(() -> Optional.ofNullable(selectObjects().get(name)));
         }
 
         @Override
@@ -83,19 +96,28 @@ public final class SimulatedArchiveStore {
                 throws IOException {
             String prefix = directory + "/";
             return sendRequest(() ->
-                    objects.subMap(prefix + afterFileName, false, prefix + beforeFileName, false).keySet().stream()
+                    selectObjects()
+                            .subMap(prefix + afterFileName, false, prefix + beforeFileName, false)
+                            .keySet()
+                            .stream()
                             .map(name -> name.substring(prefix.length()))
                             .toList());
         }
 
         @Override
         public void deleteObject(String name) throws IOException {
-            sendRequest(() -> objects.remove(name) == null);
+            sendRequest(() -> selectObjects().remove(name) == null);
         }
 
         @Override
         public String toString() {
             return formatLocation();
+        }
+
+        private NavigableMap<String, byte[]> selectObjects() {
+            return client != null && isUnmountedOn.test(client.getNetwork().getLocalAddress())
+                    ? mountPointObjects
+                    : objects;
         }
 
         private <T> T sendRequest(Supplier<T> request) throws IOException {

@@ -6,34 +6,55 @@ import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.storage.archive.ArchiveLocation;
 import dev.lockstep.transport.Environment;
-import dev.lockstep.transport.Lane;
 import java.time.Duration;
-import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes a log node's {@linkplain ColdClaims claims}, and probes the location. The node stores the name of its first claim, since writes
+ * Writes a log node's {@linkplain ColdClaims claims}, and probes the location. The sequencers store the name of the first claim, since writes
  * also succeed in a location that is unmounted or mistyped, where others could not read them. Call it on the event loop.
  */
 final class ColdRegistration {
+    /** Up to release 0.2.0, each log node stored its own first claim, in the name of an empty file. */
     private static final String FILE_PREFIX = "cold-storage-";
+
     private static final Duration PROBE_INTERVAL = Duration.ofSeconds(1);
     private static final long PROBE_TIMEOUT_MILLIS = 2_000;
 
     private final Environment environment;
     private final ArchiveLocation location;
     private final ColdRequests requests;
+    private final Function<String, CompletableFuture<?>> claimRegistrar;
     private @Nullable String firstClaim;
+    private boolean isRegistered;
     private @Nullable String probeError;
     private long probeDeadlineMillis = Long.MAX_VALUE;
 
-    ColdRegistration(Environment environment, ArchiveLocation location, long clusterId) {
+    ColdRegistration(
+            Environment environment,
+            ArchiveLocation location,
+            long clusterId,
+            Function<String, CompletableFuture<?>> claimRegistrar) {
+        this.claimRegistrar = claimRegistrar;
         this.environment = environment;
         this.location = location;
         this.requests = new ColdRequests(environment, location, clusterId, "cold-claim", 1);
         environment.getScheduler().execute(this::probeLocation);
+    }
+
+    void setRegisteredClaim(@Nullable String claim) {
+        if (claim != null) {
+            firstClaim = claim;
+            isRegistered = true;
+        }
+    }
+
+    /** Returns whether the first claim is the one that all log nodes check. */
+    boolean isRegistered() {
+        return isRegistered;
     }
 
     /** Returns why this node cannot read the location. */
@@ -55,11 +76,12 @@ final class ColdRegistration {
                         return requests.submitUpdate(objects -> objects.writeClaim(claim))
                                 .thenCompose(_ -> fetchClaims(ownerId, uptimeMillis));
                     }
-                    return firstClaim != null
+                    String ownClaim = ColdClaims.formatClaim(
+                            ownerId, claims.uptimeMillisByOwner().getOrDefault(ownerId, 0L));
+                    return isRegistered
                             ? completedFuture(claims)
-                            : storeFirstClaim(ColdClaims.formatClaim(
-                                            ownerId,
-                                            claims.uptimeMillisByOwner().getOrDefault(ownerId, 0L)))
+                            : claimRegistrar
+                                    .apply(Objects.requireNonNullElse(firstClaim, ownClaim))
                                     .thenApply(_ -> claims);
                 });
     }
@@ -70,15 +92,8 @@ final class ColdRegistration {
                 : environment
                         .getDisk()
                         .listFiles(FILE_PREFIX)
-                        .thenAccept(files ->
-                                files.forEach(file -> firstClaim = file.name().substring(FILE_PREFIX.length())));
-    }
-
-    private CompletableFuture<?> storeFirstClaim(String claim) {
-        return environment
-                .getDisk()
-                .replace(FILE_PREFIX + claim, List.of(), Lane.BULK)
-                .thenRun(() -> firstClaim = claim);
+                        .thenAccept(files -> files.forEach(file -> firstClaim = Objects.requireNonNullElse(
+                                firstClaim, file.name().substring(FILE_PREFIX.length()))));
     }
 
     private void probeLocation() {
@@ -107,8 +122,9 @@ final class ColdRegistration {
         if (!hasFirstClaim) {
             throw LockstepException.format(
                     ErrorCode.DATA_CORRUPTED,
-                    "cold storage %s lacks this cluster's objects; mount it again, or copy them from the former location",
-                    location);
+                    "cold storage %s lacks this cluster's objects, such as claim=%s; mount it again, or copy them from the former location",
+                    location,
+                    firstClaim);
         }
     }
 }

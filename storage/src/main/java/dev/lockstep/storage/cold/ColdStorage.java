@@ -1,5 +1,6 @@
 package dev.lockstep.storage.cold;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.cache.Cache;
@@ -28,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -83,25 +85,29 @@ public final class ColdStorage implements ColdTier {
     private long sweptPartitionCount;
     private @Nullable String error;
 
+    /** @param claimRegistrar proposes to the sequencers the claim by which all log nodes recognize the location */
     public ColdStorage(
             Environment environment,
             ColdStorageSettings settings,
             LogNode node,
             GarbageCollector collector,
-            long clusterId) {
+            long clusterId,
+            Function<String, CompletableFuture<?>> claimRegistrar) {
         this.environment = environment;
         this.settings = settings;
         this.node = node;
         this.collector = collector;
         this.clusterId = clusterId;
-        this.registration = new ColdRegistration(environment, settings.location(), clusterId);
+        this.registration = new ColdRegistration(environment, settings.location(), clusterId, claimRegistrar);
         this.reads = new ColdRequests(environment, settings.location(), clusterId, "cold-read", READ_THREAD_COUNT);
         this.sweeps = new ColdRequests(environment, settings.location(), clusterId, "cold-sweep", SWEEP_THREAD_COUNT);
         environment.getScheduler().execute(this::sweepPartition);
     }
 
     /** Must follow the constructor at once, and precede the collector's update with the leases of that owner. */
-    public void setOwner(long newOwnerId, long newUptimeMillis) {
+    public void setOwner(long newOwnerId, long newUptimeMillis, @Nullable String registeredClaim) {
+        checkArgument(newOwnerId != 0, "coldOwnerId=0 may be that of another cluster");
+        registration.setRegisteredClaim(registeredClaim);
         ownerId = newOwnerId;
         uptimeMillis = newUptimeMillis;
     }
@@ -225,13 +231,17 @@ public final class ColdStorage implements ColdTier {
                                 .thenCompose(listed -> {
                                     claims = listed;
                                     return runTasks(
-                                            listed.ownerId() == ownerId
+                                            listed.ownerId() == ownerId && registration.isRegistered()
                                                     ? listTasks(partition, keys)
                                                     : new ArrayList<>());
                                 })),
                 _ -> {
                     error = null;
-                    environment.getScheduler().schedule(pause, this::sweepPartition);
+                    // The first pass over the partitions has no pauses, and begins once the location is registered.
+                    sweptPartitionCount = registration.isRegistered() ? sweptPartitionCount : 0;
+                    environment
+                            .getScheduler()
+                            .schedule(registration.isRegistered() ? pause : RETRY_DELAY, this::sweepPartition);
                 },
                 failure -> {
                     if (error == null) {

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class Handshake {
     static final int MAX_FRAME_BYTES = 1_024;
 
-    private static final int PROTOCOL_VERSION = 3;
+    private static final int PROTOCOL_VERSION = 4;
     private static final int NONCE_BYTES = 32;
     private static final RecordCodec<Hello> CODEC = RecordCodec.of(Hello.class);
     private static final SecureRandom RANDOM = new SecureRandom();

@@ -1,0 +1,76 @@
+package dev.lockstep.backup;
+
+import dev.lockstep.backup.archive.Archive;
+import dev.lockstep.backup.archive.ArchiveIdentity;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.sequencer.ArchiveBinding;
+import dev.lockstep.sequencer.protocol.ArchiveProtocol;
+import dev.lockstep.sequencer.protocol.ArchiveProtocol.ClusterState;
+import dev.lockstep.sequencer.state.Command;
+import org.jspecify.annotations.Nullable;
+
+/** Decides whether a location may be a cluster's continuous archive, and stores that in both. */
+record ArchiveBinder(
+        ClusterConnection cluster,
+        Archive location,
+        @Nullable Long abandonedId) {
+    /** Returns the archive with the id that the sequencers store. A standby writes no id, since it may only be able to read. */
+    Archive bindArchive(ClusterState state) {
+        ArchiveBinding bound = state.archive();
+        Archive archive = location.withCurrentId();
+        boolean needsId =
+                archive.getBinding().archiveId() == 0 && !state.history().isStandby();
+        if (!needsId && archive.getBinding().equals(bound)) {
+            return archive;
+        }
+        boolean isAbandoned = bound != null && abandonedId != null && bound.archiveId() == abandonedId;
+        if (bound != null && !isAbandoned && isLost(bound, archive)) {
+            throw createRefusal(
+                    bound,
+                    "%s has lost this cluster's archive; mount it again"
+                            .formatted(archive.getBinding().location()));
+        }
+        if (state.history().isStandby()) {
+            archive.listBaseNumbers();
+        } else {
+            new SegmentAppender(cluster, archive, state.history().incarnationId()).checkOwnership();
+        }
+        if (needsId) {
+            archive.createIdentity(new ArchiveIdentity(
+                    cluster.createRandom().nextLong(1, Long.MAX_VALUE), ArchiveBinding.UNIDENTIFIED.equals(bound)));
+            archive = location.withCurrentId();
+        }
+        ArchiveBinding next = archive.getBinding();
+        if ((needsId && next.archiveId() == 0)
+                || !cluster.callLeader(
+                        ArchiveProtocol.BIND_ARCHIVE, new Command.BindArchive(bound, next, isAbandoned))) {
+            if (bound == null || !bound.equals(cluster.fetchState().archive())) {
+                throw LockstepException.format(
+                        ErrorCode.UNAVAILABLE, "%s or the cluster's archive changed meanwhile", archive);
+            }
+            throw createRefusal(
+                    bound,
+                    "a standby of %s relies on the synchronous mode; turn archive-synchronous off before changing the location"
+                            .formatted(bound.location()));
+        }
+        return archive;
+    }
+
+    /** An archive without an id is recognized by its log. */
+    private static boolean isLost(ArchiveBinding bound, Archive archive) {
+        ArchiveBinding found = archive.getBinding();
+        return (bound.equals(ArchiveBinding.UNIDENTIFIED) || bound.location().equals(found.location()))
+                && (bound.archiveId() == 0
+                        ? archive.getSegments().findLastNumber() < 0
+                        : bound.archiveId() != found.archiveId());
+    }
+
+    private static LockstepException createRefusal(ArchiveBinding bound, String problem) {
+        return LockstepException.format(
+                ErrorCode.HISTORY_MISMATCH,
+                "%s, or give it up by starting the log nodes with abandon-archive=%016x",
+                problem,
+                bound.archiveId());
+    }
+}

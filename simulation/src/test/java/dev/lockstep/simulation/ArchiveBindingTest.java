@@ -1,0 +1,151 @@
+package dev.lockstep.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lockstep.backup.SealCheck;
+import dev.lockstep.sequencer.LogService;
+import dev.lockstep.sequencer.NodeRole;
+import dev.lockstep.sequencer.NodeStatus;
+import dev.lockstep.simulation.cluster.BackupTools;
+import dev.lockstep.simulation.cluster.SimulatedArchiveStore;
+import dev.lockstep.transport.Address;
+import dev.lockstep.transport.simulation.SimulatedNode;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A write counts only in the archive or cold storage whose id the sequencers store. */
+class ArchiveBindingTest extends ArchiveFixture {
+    private static final Duration BASE_INTERVAL = Duration.ofHours(1);
+
+    private final SimulatedArchiveStore otherStore = new SimulatedArchiveStore(simulation, "other");
+    private final BackupTools otherTools = new BackupTools(cluster, otherStore);
+
+    @Test
+    void refusesEmptyMountPointAfterRestartAndContinuesWithoutGap() {
+        List<SimulatedNode> agents = tools.startAgents(ARCHIVE_RETENTION, BASE_INTERVAL);
+        waitUntilArchived();
+        agents.forEach(SimulatedNode::kill);
+        store.setUnmountedOn(_ -> true);
+        agents.forEach(SimulatedNode::start);
+
+        simulation.runFor(Duration.ofSeconds(10));
+
+        assertThat(fetchStatus().archive().error()).contains("has lost this cluster's archive");
+        assertThat(fetchStatus().archive().archivedTimestamp()).isLessThanOrEqualTo(tools.findArchivedTimestamp());
+        store.setUnmountedOn(_ -> false);
+        waitUntilArchived();
+        assertThat(verifyArchive()).hasSize(1);
+    }
+
+    @Test
+    void beginsNewArchiveInEmptiedLocationOnlyOnceAbandoned() {
+        List<SimulatedNode> agents = tools.startAgents(ARCHIVE_RETENTION, BASE_INTERVAL);
+        waitUntilArchived();
+        long archiveId = getArchiveId();
+        store.getObjects().clear();
+        simulation.runFor(Duration.ofSeconds(3));
+        assertThat(fetchStatus().archive().error()).endsWith("abandon-archive=%016x".formatted(archiveId));
+        agents.forEach(SimulatedNode::kill);
+        store.getObjects().clear();
+
+        tools.startAgents(ARCHIVE_RETENTION, BASE_INTERVAL, archiveId);
+
+        waitUntilArchived();
+        assertThat(verifyArchive()).hasSize(1);
+        store.setUnmountedOn(_ -> true);
+        simulation.runFor(Duration.ofSeconds(3));
+        assertThat(fetchStatus().archive().error()).contains("has lost");
+    }
+
+    @Test
+    void marksOnlyBoundArchiveAsSynchronous() {
+        tools.startAgents(ARCHIVE_RETENTION, BASE_INTERVAL);
+        restartSequencer(true);
+
+        writeBackup(otherTools, null);
+
+        assertThat(isArchiveSynchronous()).isTrue();
+        assertThat(otherTools
+                        .openArchive()
+                        .getSegments()
+                        .findLastObject()
+                        .orElseThrow()
+                        .excerpt()
+                        .isSynchronous())
+                .isFalse();
+    }
+
+    @Test
+    void leavesSynchronousArchiveOnlyOnceAbandoned() {
+        List<SimulatedNode> agents = tools.startAgents(ARCHIVE_RETENTION, BASE_INTERVAL);
+        restartSequencer(true);
+        agents.forEach(SimulatedNode::kill);
+
+        agents = otherTools.startAgents(ARCHIVE_RETENTION, BASE_INTERVAL);
+        simulation.runFor(Duration.ofSeconds(10));
+
+        assertThat(fetchStatus().archive().error()).contains("relies on the synchronous mode");
+        assertThat(workload.getSeenTimestamp()).isLessThanOrEqualTo(tools.findArchivedTimestamp());
+        agents.forEach(SimulatedNode::kill);
+        otherTools.startAgents(ARCHIVE_RETENTION, BASE_INTERVAL, getArchiveId());
+        long timestamp = simulation.getWallMillis();
+        simulation.runUntil(() -> workload.getSeenTimestamp() > timestamp, TIMEOUT);
+    }
+
+    /** Agents restart and lose the volume at random, while the synchronous cluster serves clients. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void revealsOnlyRestorableTimestamps(long seed) {
+        RandomGenerator random = new SplittableRandom(seed);
+        List<SimulatedNode> agents = tools.startAgents(ARCHIVE_RETENTION, Duration.ofSeconds(3));
+        restartSequencer(true);
+
+        for (int round = 0; round < 12; round++) {
+            SimulatedNode agent = agents.get(random.nextInt(agents.size()));
+            switch (random.nextInt(4)) {
+                case 0 -> store.setUnmountedOn(_ -> true);
+                case 1 -> store.setUnmountedOn(agent.getAddress()::equals);
+                case 2 -> store.setUnmountedOn(_ -> false);
+                default -> {
+                    agent.kill();
+                    agent.start();
+                }
+            }
+            simulation.runFor(Duration.ofMillis(random.nextInt(3_000)));
+            assertThat(workload.getSeenTimestamp()).isLessThanOrEqualTo(tools.findArchivedTimestamp());
+        }
+
+        store.setUnmountedOn(_ -> false);
+        waitUntilArchived();
+        assertThat(verifyArchive()).hasSize(1);
+        assertThat(restoreCluster(startEmptyCluster(), null).check()).isEqualTo(SealCheck.MATCHED);
+    }
+
+    @Test
+    void keepsNewLogNodeFromUsingEmptyMountPointAsColdStorage() {
+        cluster.enableColdStorage(store, Duration.ofSeconds(1));
+        simulation.runFor(Duration.ofSeconds(10));
+        Set<Address> mounted =
+                cluster.getNodes().stream().map(SimulatedNode::getAddress).collect(Collectors.toSet());
+        store.setUnmountedOn(address -> !mounted.contains(address));
+
+        Address added = cluster.addNode(NodeRole.LOG).getAddress();
+        simulation.runFor(Duration.ofSeconds(10));
+
+        assertThat(fetchStatus().nodes())
+                .filteredOn(node -> node.attributes().containsKey(LogService.COLD_OUTAGE_ATTRIBUTE))
+                .map(NodeStatus::address)
+                .containsExactly(added);
+    }
+
+    private long getArchiveId() {
+        return tools.openArchive().findIdentity().orElseThrow().id();
+    }
+}
