@@ -1,5 +1,7 @@
 package dev.lockstep.backup;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import dev.lockstep.backup.archive.Archive;
 import dev.lockstep.backup.archive.Threads;
 import dev.lockstep.core.LockstepException;
@@ -14,6 +16,7 @@ import dev.lockstep.transport.Scheduler;
 import dev.lockstep.transport.rpc.Messenger;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +44,10 @@ public final class ArchiveAgent {
 
     private @Nullable ArchiveFollower follower;
     private @Nullable Archiver archiver;
+    private @Nullable SnapshotImporter snapshotImporter;
+    private CompletableFuture<?> snapshotImport = completedFuture(true);
+    private long nextImportMillis = Long.MIN_VALUE;
+    private volatile @Nullable String importError;
     private volatile Supplier<ArchiveStatus> progress;
     private volatile @Nullable String error;
 
@@ -114,14 +121,32 @@ public final class ArchiveAgent {
         }
         followed.checkIdentity();
         boolean isAtEnd = follower.importRecords(false);
-        progress = describeProgress(follower.findArchivedTimestamp());
+        Supplier<ArchiveStatus> logProgress = describeProgress(follower.findArchivedTimestamp());
+        progress = () -> logProgress.get().withError(importError);
+        startSnapshotImport(followed);
         return isAtEnd ? ClusterConnection.POLL_INTERVAL : Duration.ZERO;
+    }
+
+    /** A large snapshot must not delay the log. */
+    private void startSnapshotImport(Archive followed) {
+        if (snapshotImporter == null) {
+            snapshotImporter = new SnapshotImporter(cluster, followed.withThreads(baseThreads));
+        }
+        if (snapshotImport.isDone() && cluster.getMonotonicMillis() >= nextImportMillis) {
+            nextImportMillis = cluster.getMonotonicMillis() + STEP_INTERVAL.toMillis();
+            snapshotImport = CompletableFuture.runAsync(snapshotImporter::importSnapshots, baseExecutor)
+                    .whenComplete((_, failure) -> importError = failure == null
+                            ? null
+                            : "importing the named snapshots failed: "
+                                    + LockstepException.from(failure).getMessage());
+        }
     }
 
     private void discardPosition() {
         progress = describeProgress(0);
         archive = null;
         follower = null;
+        snapshotImporter = null;
         if (archiver != null) {
             archiver.discardPosition();
         }

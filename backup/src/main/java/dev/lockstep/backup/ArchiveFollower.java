@@ -1,5 +1,7 @@
 package dev.lockstep.backup;
 
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import dev.lockstep.backup.archive.Archive;
 import dev.lockstep.backup.archive.Base;
 import dev.lockstep.backup.archive.LogSegment;
@@ -7,13 +9,19 @@ import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.Pools;
 import dev.lockstep.log.BlobKind;
+import dev.lockstep.sequencer.WorkerState;
 import dev.lockstep.sequencer.protocol.ArchiveProtocol;
 import dev.lockstep.sequencer.protocol.ArchiveProtocol.ClusterState;
+import dev.lockstep.worker.coordinator.StoredTopology;
+import dev.lockstep.worker.topology.HistoryHold;
 import dev.lockstep.worker.topology.OutputSeal;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Imports an archive's segments into a standby, and checks its output against their seals. After a failure, create a new one. */
 final class ArchiveFollower {
@@ -22,11 +30,15 @@ final class ArchiveFollower {
 
     private static final int MAX_BATCH_COUNT = 8;
 
+    /** Starts the names of the sinks' history holds. The gateways of a standby set all others themselves. */
+    private static final String SINK_HOLD_PREFIX = "connector-";
+
     private final ClusterConnection cluster;
     private final Archive archive;
     private final boolean acceptsMismatch;
     private final Deque<LogSegment> pendingSegments = new ArrayDeque<>();
     private LogSegment lastSegment;
+    private @Nullable Map<String, HistoryHold> importedHolds;
     private boolean hasMismatch;
     private long importedTimestamp;
     private long uploadedNumber = -1;
@@ -68,6 +80,7 @@ final class ArchiveFollower {
         while (!isImported) {
             isImported = importSegments(endTimestamp);
         }
+        importHolds();
         importedTimestamp = endTimestamp;
         pendingSegments.removeIf(segment -> segment.endTimestamp() <= endTimestamp);
         if (isAtEnd) {
@@ -134,6 +147,31 @@ final class ArchiveFollower {
         }
         uncheckedSeal = pools.findSeal(Pools.DEFAULT).orElse(OutputSeal.NONE);
         return true;
+    }
+
+    /** After a promotion, each sink continues from its cursor, which the primary's hold has kept valid. */
+    private void importHolds() {
+        Map<String, HistoryHold> holds = selectSinkHolds(lastSegment.excerpt().workerStates());
+        if (!holds.equals(importedHolds)) {
+            Map<String, HistoryHold> current = selectSinkHolds(cluster.fetchWorkerStates());
+            for (String name : Sets.union(holds.keySet(), current.keySet())) {
+                if (!Objects.equals(holds.get(name), current.get(name))) {
+                    cluster.changeHold(name, holds.get(name));
+                }
+            }
+            importedHolds = holds;
+        }
+    }
+
+    private static Map<String, HistoryHold> selectSinkHolds(Map<String, WorkerState> workerStates) {
+        WorkerState state = workerStates.get(Pools.DEFAULT);
+        return state == null
+                ? Map.of()
+                : Maps.filterKeys(
+                        StoredTopology.fromState(Pools.DEFAULT, state)
+                                .topology()
+                                .holds(),
+                        name -> name.startsWith(SINK_HOLD_PREFIX));
     }
 
     private void uploadInput(ClusterState state) {

@@ -28,6 +28,7 @@ import dev.lockstep.storage.Lease;
 import dev.lockstep.storage.LeaseUpdate;
 import dev.lockstep.storage.LogObjectStore;
 import dev.lockstep.storage.archive.ArchiveLocation;
+import dev.lockstep.storage.manifest.BlobBundle;
 import dev.lockstep.storage.manifest.ManifestTree;
 import dev.lockstep.transport.Address;
 import dev.lockstep.transport.Environment;
@@ -40,6 +41,7 @@ import dev.lockstep.worker.history.HistoryRequest;
 import dev.lockstep.worker.output.ViewSelection;
 import dev.lockstep.worker.rpc.ReplicaCaller;
 import dev.lockstep.worker.topology.GroupRange;
+import dev.lockstep.worker.topology.HistoryHold;
 import dev.lockstep.worker.topology.Layout;
 import dev.lockstep.worker.topology.Topology;
 import java.time.Duration;
@@ -192,6 +194,32 @@ public final class ClusterConnection {
         updateLeases(LeaseUpdate.forRemoval(List.of(
                 ArchiveProtocol.formatLeaseName(owner, "state"),
                 ArchiveProtocol.formatLeaseName(owner, "state-input"))));
+    }
+
+    Map<String, Lease> listLeases(String prefix) {
+        return await(() -> sequencers.listLeases(prefix));
+    }
+
+    BlobBundle readBundle(BlobId root) {
+        return BlobBundle.fromTree(
+                await(() -> ManifestTree.EMPTY.readVersion(new LogObjectStore(sequencers.getLogClient()), root)));
+    }
+
+    /** Ends the lease of this owner's previous writer. */
+    BundleWriter openBundleWriter() {
+        String leaseName = ArchiveProtocol.formatLeaseName(owner, "bundle");
+        return await(() -> completedFuture(new BundleWriter(environment, threads, sequencers, leaseName)));
+    }
+
+    Threads getThreads() {
+        return threads;
+    }
+
+    /** Sets the history hold {@code name}, or removes it if {@code hold} is null. */
+    void changeHold(String name, @Nullable HistoryHold hold) {
+        await(() -> hold == null
+                ? coordinator.releaseHistory(name)
+                : coordinator.holdHistory(name, hold.viewIds(), hold.afterTimestamp()));
     }
 
     /** Returns the blobs that {@code lease} reaches. */

@@ -20,6 +20,7 @@ import dev.lockstep.sequencer.state.Command;
 import dev.lockstep.sequencer.state.LogSummary;
 import dev.lockstep.sequencer.state.SequencerState;
 import dev.lockstep.storage.BlobRanges;
+import dev.lockstep.storage.LeaseTable;
 import dev.lockstep.worker.coordinator.StoredTopology;
 import dev.lockstep.worker.topology.OutputSeal;
 import java.util.ArrayList;
@@ -79,6 +80,10 @@ public final class RestorePoint {
         return point;
     }
 
+    static LeaseTable readLeases(Archive archive, Base base) {
+        return new RestorePoint(archive, base).state.getLeases();
+    }
+
     /** Reads the snapshot of {@code base}, and returns the oldest segment whose input its restore needs. */
     static long findFirstSegmentNumber(Archive archive, Base base) {
         return new RestorePoint(archive, base).findFirstSegmentNumber();
@@ -128,6 +133,7 @@ public final class RestorePoint {
                 archive, inputPacks, blob -> Optional.of(BlobKind.INPUT).filter(_ -> missingInput.remove(blob)));
         checkState(missingInput.isEmpty(), "%s lacks blobCount=%s of the input", archive, missingInput.size());
 
+        state.getLeases().markSnapshotsMirrored();
         List<byte[]> chunks = state.takeSnapshot();
         long transferId = cluster.createRandom().nextLong();
         for (int index = 0; index < chunks.size(); ) {

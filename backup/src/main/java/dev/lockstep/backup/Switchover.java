@@ -48,11 +48,7 @@ public record Switchover(ClusterConnection cluster, Archive archive) {
             // The cluster keeps running unless it can write the archive.
             archive.listBaseNumbers();
             new SegmentAppender(cluster, archive, history.incarnationId()).appendAllRecords();
-            Command.BeginStandby demotion = new Command.BeginStandby(
-                    history.incarnationId(),
-                    cluster.createRandom().nextLong(1, Long.MAX_VALUE),
-                    new Standby(true, history.incarnationId()));
-            cluster.repeatUntilAvailable(() -> cluster.callLeader(ArchiveProtocol.DEMOTE, demotion));
+            cluster.repeatUntilAvailable(() -> beginStandby(history.incarnationId()));
         }
         return cluster.repeatUntilAvailable(() -> {
             ClusterState state = fetchStandbyState();
@@ -60,6 +56,22 @@ public record Switchover(ClusterConnection cluster, Archive archive) {
             var _ = new ArchiveFollower(cluster, archive, false);
             return state.latestTimestamp();
         });
+    }
+
+    /** A standby has the snapshots of the newest base, so the primary continues until that has its own. */
+    private boolean beginStandby(long incarnationId) {
+        Command.BeginStandby demotion = new Command.BeginStandby(
+                incarnationId,
+                cluster.createRandom().nextLong(1, Long.MAX_VALUE),
+                new Standby(true, incarnationId),
+                archive.findBase(Long.MAX_VALUE).namedSnapshotHash());
+        if (!cluster.callLeader(ArchiveProtocol.DEMOTE, demotion)) {
+            throw LockstepException.format(
+                    ErrorCode.UNAVAILABLE,
+                    "%s lacks the last CREATE SNAPSHOT or DROP SNAPSHOT until its next base is complete",
+                    archive);
+        }
+        return true;
     }
 
     /**
@@ -75,14 +87,28 @@ public record Switchover(ClusterConnection cluster, Archive archive) {
             // A standby that cannot follow the archive must not fence it.
             ArchiveFollower follower = new ArchiveFollower(cluster, archive, acceptsMismatch);
             follower.importAllRecords(false);
+            importSnapshots();
             LogSegment own = fenceArchive(incarnationId, discardAfterTimestamp);
             follower.importAllRecords(true);
+            importSnapshots();
             if (follower.hasMismatch()) {
                 cluster.discardOutput();
             }
             return own;
         });
         return beginPrimary(fetchStandbyState(), fence.excerpt().history().getArchivedIncarnationId(), catalogEditor);
+    }
+
+    private void importSnapshots() {
+        try {
+            new SnapshotImporter(cluster, archive).importSnapshots();
+        } catch (LockstepException failure) {
+            throw new LockstepException(
+                    failure.getCode(),
+                    "importing the named snapshots failed: %s; --without-archive promotes without them"
+                            .formatted(failure.getMessage()),
+                    failure);
+        }
     }
 
     /** Promotes a standby that cannot reach the archive. The old primary is not fenced, so all connectors stay paused. */

@@ -15,6 +15,7 @@ final class StandbyIT {
     private static final LockstepCommand COMMAND =
             new LockstepCommand(LockstepCommand.CHECKOUT.launcher(), "-Xmx512m -XX:TieredStopAtLevel=1");
     private static final String TOTAL_QUERY = "SELECT amount FROM total";
+    private static final String SNAPSHOTS_QUERY = "SELECT name FROM lockstep.snapshots ORDER BY name";
 
     @TempDir
     private Path directory;
@@ -41,7 +42,12 @@ final class StandbyIT {
         RunningCluster secondCluster = startCluster("second", "--standby-of ");
         Database second = secondCluster.getDatabase();
 
+        first.execute("CREATE SNAPSHOT dropped");
         insertPosting(first, 2);
+        second.waitForRows(SNAPSHOTS_QUERY, List.of("dropped"));
+        assertThatThrownBy(() -> second.execute("DROP SNAPSHOT dropped"))
+                .hasFieldOrPropertyWithValue("SQLState", "25006");
+        second.execute("CREATE SNAPSHOT local");
         second.waitForRows(TOTAL_QUERY, List.of("3"));
         assertRefusesWrites(second);
         assertThat(COMMAND.runExpectingFailure(formatCommand("promote", "second")))
@@ -49,6 +55,8 @@ final class StandbyIT {
 
         insertPosting(first, 4);
         String cursor = first.queryCursor(TOTAL_QUERY);
+        first.execute("CREATE SNAPSHOT closing; DROP SNAPSHOT dropped");
+        String closingQuery = TOTAL_QUERY + " AS OF " + first.queryLong("SELECT timestamp FROM lockstep.snapshots");
         COMMAND.run(formatCommand("demote", "first"));
         assertRefusesWrites(first);
         COMMAND.run(formatCommand("promote", "second"));
@@ -56,6 +64,8 @@ final class StandbyIT {
         second.execute(
                 "BEGIN; DECLARE feed CURSOR FOR SUBSCRIBE total AFTER '%s'; FETCH 1 FROM feed".formatted(cursor));
         insertPosting(second, 8);
+        second.waitForRows(SNAPSHOTS_QUERY, List.of("closing", "local"));
+        assertThat(second.queryLong(closingQuery)).isEqualTo(7);
         sinkTarget.waitForRows(TOTAL_QUERY, List.of("15"));
         first.waitForRows(TOTAL_QUERY, List.of("15"));
 

@@ -14,7 +14,10 @@ public enum BlobKind {
      * How a log node stores a copy that the garbage fence has not passed yet. Its file is rewritten after that, so a copy of a
      * released checkpoint, which may hold passwords of release 0.1.0, does not stay beside long-lived blobs.
      */
-    RECENT(Lane.BULK, false);
+    RECENT(Lane.BULK, false),
+
+    /** A named snapshot or a view's base. It frees no input, so a filling disk refuses it first. */
+    SNAPSHOT(Lane.BULK, false);
 
     private final Lane lane;
     private final boolean isExpiringInOrder;

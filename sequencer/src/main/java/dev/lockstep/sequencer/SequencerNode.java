@@ -463,6 +463,7 @@ public final class SequencerNode {
                 (leader, promotion) -> leader.getArchiveImport().promoteCluster(promotion));
         serve(ArchiveProtocol.DEMOTE, (leader, command) -> leader.getIssuer().demoteCluster(command));
         serveCommand(ArchiveProtocol.IMPORT_POOL_STATE);
+        serveCommand(ArchiveProtocol.IMPORT_LEASES);
         serveCommand(ArchiveProtocol.RETAIN_INPUT);
         serveCommand(ArchiveProtocol.IMPORT_SNAPSHOT);
         serveCommand(ArchiveProtocol.RESERVE_UPTIME);

@@ -6,15 +6,25 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.lockstep.backup.ArchiveVerifier;
 import dev.lockstep.backup.RestorePoint;
 import dev.lockstep.backup.SealCheck;
-import dev.lockstep.backup.Switchover;
+import dev.lockstep.core.Pools;
+import dev.lockstep.sequencer.SequencerClient;
+import dev.lockstep.sequencer.SequencerNode;
 import dev.lockstep.sequencer.Standby;
 import dev.lockstep.simulation.cluster.BackupTools;
 import dev.lockstep.simulation.cluster.SimulatedCluster;
 import dev.lockstep.storage.BlobRanges;
 import dev.lockstep.storage.Lease;
 import dev.lockstep.storage.LeaseUpdate;
+import dev.lockstep.transport.rpc.Messenger;
+import dev.lockstep.worker.coordinator.CoordinatorClient;
+import dev.lockstep.worker.coordinator.StoredTopology;
+import dev.lockstep.worker.topology.HistoryHold;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -28,8 +38,7 @@ class ArchiveRetentionTest extends ArchiveFixture {
         tools.startAgents(Duration.ZERO, BASE_INTERVAL);
         waitUntilWorkersReleaseInput();
         long secondTimestamp = writeBackup(tools, null);
-        waitUntilWorkersReleaseInput();
-        simulation.runFor(BASE_INTERVAL.multipliedBy(2));
+        simulation.runFor(BASE_INTERVAL.multipliedBy(3));
 
         assertThat(verifyArchive())
                 .map(ArchiveVerifier.RestorableRange::lastTimestamp)
@@ -76,6 +85,31 @@ class ArchiveRetentionTest extends ArchiveFixture {
         }
     }
 
+    @Test
+    void mirrorsHistoryHoldsOfSinksInStandby() {
+        tools.startAgents(ARCHIVE_RETENTION, BASE_INTERVAL);
+        BackupTools standby = startPausedStandby();
+        standby.startAgents(ARCHIVE_RETENTION, BASE_INTERVAL);
+        List<CoordinatorClient> clients = new ArrayList<>();
+        cluster.addTool(machine -> {
+            Messenger messenger = new Messenger(machine);
+            clients.add(
+                    new CoordinatorClient(messenger, new SequencerClient(messenger, cluster.getSequencerAddresses())));
+        });
+        SequencerNode sequencer = standby.cluster().getSequencers().getFirst();
+        Supplier<Map<String, HistoryHold>> holds =
+                () -> StoredTopology.fromState(Pools.DEFAULT, sequencer.getWorkerState(Pools.DEFAULT))
+                        .topology()
+                        .holds();
+        HistoryHold hold = new HistoryHold(Set.of(7), sequencer.getLatestTimestamp());
+
+        simulation.runUntilComplete(
+                clients.getFirst().holdHistory("connector-1", hold.viewIds(), hold.afterTimestamp()), TIMEOUT);
+        simulation.runUntil(() -> hold.equals(holds.get().get("connector-1")), TIMEOUT);
+        simulation.runUntilComplete(clients.getFirst().releaseHistory("connector-1"), TIMEOUT);
+        simulation.runUntil(() -> !holds.get().containsKey("connector-1"), TIMEOUT);
+    }
+
     /** A lease like that of a stopped pool lets the standby retain input that the primary and the archive have released. */
     @Test
     void storesOlderInputOfPromotedStandbyWithItsBases() {
@@ -100,8 +134,8 @@ class ArchiveRetentionTest extends ArchiveFixture {
         assertThat(store.getObjects())
                 .doesNotContainKey(tools.openArchive().getSegments().formatName(0));
 
-        long timestamp = tools.runCommand((connection, archive) -> new Switchover(connection, archive).demotePrimary());
-        promoteStandby(standbyTools, null);
+        promoteStandby(standbyTools, 0L);
+        long timestamp = simulation.getWallMillis();
         simulation.runUntil(() -> tools.openArchive().findBase(Long.MAX_VALUE).timestamp() > timestamp, TIMEOUT);
         long restoredTimestamp = writeBackup(standbyTools, null);
 

@@ -22,6 +22,16 @@ class ArchiveSimulationTest {
                 2, simulation -> new StandbyWorkload(simulation, createShape(simulation.getRandom()), ending));
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"SWITCHOVER", "FAILOVER"})
+    void keepsNamedSnapshotsThroughPromotion(StandbyWorkload.Ending ending) {
+        Seeds.assertSeedsPass(1, simulation -> {
+            EngineShape shape = OffloadingSimulationTest.enableOffloading(
+                    simulation, EngineShape.createRandom(simulation.getRandom()));
+            return new StandbyWorkload(simulation, shape, ending).addSnapshots();
+        });
+    }
+
     private static EngineShape createShape(RandomGenerator random) {
         EngineShape shape = EngineShape.createRandom(random);
         return random.nextBoolean()

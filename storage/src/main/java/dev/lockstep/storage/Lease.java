@@ -12,12 +12,18 @@ import org.jspecify.annotations.Nullable;
  * @param blobs blobs that are retained directly, so that releasing some of them needs no write
  * @param inputTimestamp the records and the input after this timestamp are retained; null retains none
  * @param expiryTimestamp the leader removes the lease once the log has passed this timestamp; null if it never expires
+ * @param isMirrored whether this named snapshot is in the archive that a standby follows, and so ends when it leaves that archive
  */
 public record Lease(
         List<BlobId> roots,
         BlobRanges blobs,
         @Nullable Long inputTimestamp,
-        @Tag(540) @Nullable Long expiryTimestamp) {
+        @Tag(540) @Nullable Long expiryTimestamp,
+        @Tag(660) boolean isMirrored) {
+    public Lease(List<BlobId> roots, BlobRanges blobs, @Nullable Long inputTimestamp, @Nullable Long expiryTimestamp) {
+        this(roots, blobs, inputTimestamp, expiryTimestamp, false);
+    }
+
     public Lease(List<BlobId> roots, BlobRanges blobs, @Nullable Long inputTimestamp) {
         this(roots, blobs, inputTimestamp, null);
     }
@@ -26,7 +32,11 @@ public record Lease(
         this(roots, blobs, null);
     }
 
+    public Lease toMirrored() {
+        return new Lease(roots, blobs, inputTimestamp, expiryTimestamp, true);
+    }
+
     Lease withoutBlobs(BlobRanges released) {
-        return new Lease(roots, blobs.withoutBlobs(released), inputTimestamp, expiryTimestamp);
+        return new Lease(roots, blobs.withoutBlobs(released), inputTimestamp, expiryTimestamp, isMirrored);
     }
 }

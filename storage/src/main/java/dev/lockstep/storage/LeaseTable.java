@@ -61,10 +61,13 @@ public final class LeaseTable {
         return inputTimestamps.isEmpty() ? Long.MAX_VALUE : Collections.min(inputTimestamps.values());
     }
 
-    /** Returns the names of the leases that have expired before {@code timestamp}. */
-    public List<String> listExpiredNames(long timestamp) {
+    /** Returns the names of the leases that have expired before {@code timestamp}. A standby's mirrored snapshots end with the primary's instead. */
+    public List<String> listExpiredNames(long timestamp, boolean isStandby) {
         return List.copyOf(Maps.filterValues(
-                        leases, lease -> lease.expiryTimestamp() != null && lease.expiryTimestamp() < timestamp)
+                        leases,
+                        lease -> lease.expiryTimestamp() != null
+                                && lease.expiryTimestamp() < timestamp
+                                && !(isStandby && lease.isMirrored()))
                 .keySet());
     }
 
@@ -74,6 +77,11 @@ public final class LeaseTable {
                 .flatMap(lease -> lease.roots().stream())
                 .mapToLong(BlobId::uniqueId)
                 .sum();
+    }
+
+    /** Marks all named snapshots as {@linkplain Lease#isMirrored mirrored}. */
+    public void markSnapshotsMirrored() {
+        leases.replaceAll((name, lease) -> name.startsWith(SNAPSHOT_PREFIX) ? lease.toMirrored() : lease);
     }
 
     /** Returns the blobs that leases retain directly. */

@@ -10,7 +10,6 @@ import dev.lockstep.dataflow.read.Extent;
 import dev.lockstep.gateway.read.ComputeThreads;
 import dev.lockstep.gateway.read.PoolReader;
 import dev.lockstep.log.BlobId;
-import dev.lockstep.log.BlobKind;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogView;
 import dev.lockstep.query.Snapshot;
@@ -114,8 +113,7 @@ final class BaseSeriesWriter {
             this.previous = previous;
             this.catalog = snapshot.catalog();
             this.timestamp = snapshot.timestamp();
-            this.writer = new ExportWriter(
-                    context, threads, snapshot, SeriesName.PREFIX + writerId, BlobKind.HISTORY, previous.objects);
+            this.writer = new ExportWriter(context, threads, snapshot, SeriesName.PREFIX + writerId, previous.objects);
         }
 
         CompletableFuture<?> writeBases() {

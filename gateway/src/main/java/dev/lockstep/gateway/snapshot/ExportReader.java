@@ -42,7 +42,10 @@ public final class ExportReader {
 
     record ByteRange(ObjectLocator object, int offset, int length) {
         static ByteRange of(ExportManifest manifest, Extent extent) {
-            return new ByteRange(manifest.objects().get(extent.objectIndex()), extent.offset(), extent.length());
+            return new ByteRange(
+                    manifest.locateObject(manifest.objects().get(extent.objectIndex())),
+                    extent.offset(),
+                    extent.length());
         }
     }
 
@@ -60,7 +63,7 @@ public final class ExportReader {
         return readCached(
                 root,
                 () -> ManifestTree.EMPTY.readVersion(objects.getStore(), root).thenApply(ManifestTree::getPayload),
-                ExportManifest.CODEC::decode,
+                ExportManifest::decodePayload,
                 ExportManifest.class);
     }
 

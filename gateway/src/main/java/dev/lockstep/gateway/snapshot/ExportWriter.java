@@ -55,7 +55,6 @@ final class ExportWriter implements AutoCloseable {
     private final ExportContext context;
     private final Snapshot snapshot;
     private final ComputeThreads threads;
-    private final BlobKind kind;
     private final WriteLease lease;
     private final ObjectClient client;
     private final ObjectPacker packer;
@@ -75,13 +74,11 @@ final class ExportWriter implements AutoCloseable {
             ComputeThreads threads,
             Snapshot snapshot,
             String writerName,
-            BlobKind kind,
             List<ObjectLocator> baseObjects) {
         Environment environment = context.environment();
         this.context = context;
         this.snapshot = snapshot;
         this.threads = threads;
-        this.kind = kind;
         this.lease = new WriteLease(
                 environment,
                 context.sequencer().getLeaseService(),
@@ -253,7 +250,7 @@ final class ExportWriter implements AutoCloseable {
                 .getMetrics()
                 .counter("lockstep.gateway.exported.bytes")
                 .increment(bytes.length);
-        client.writeObject(bytes, kind, locator::complete);
+        client.writeObject(bytes, BlobKind.SNAPSHOT, locator::complete);
         return locator;
     }
 

@@ -2,23 +2,26 @@ package dev.lockstep.gateway.snapshot;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Maps;
 import com.google.common.math.LongMath;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.dataflow.read.Extent;
 import dev.lockstep.gateway.read.ComputeThreads;
 import dev.lockstep.gateway.read.EventLoopCalls;
-import dev.lockstep.log.BlobKind;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogCodec;
 import dev.lockstep.query.Snapshot;
 import dev.lockstep.query.SnapshotService;
 import dev.lockstep.query.ViewRebuilds;
+import dev.lockstep.sequencer.Standby;
 import dev.lockstep.sql.system.SnapshotStatus;
+import dev.lockstep.storage.Lease;
 import dev.lockstep.storage.LeaseTable;
 import dev.lockstep.storage.LeaseUpdate;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -54,12 +57,7 @@ public final class NamedSnapshots implements SnapshotService {
                                     checkCanExport(
                                             snapshot.catalog(), strict.catalog().listPools());
                                     ExportWriter writer = new ExportWriter(
-                                            context,
-                                            threads,
-                                            snapshot,
-                                            LeaseTable.SNAPSHOT_PREFIX + name,
-                                            BlobKind.CHECKPOINT,
-                                            List.of());
+                                            context, threads, snapshot, LeaseTable.SNAPSHOT_PREFIX + name, List.of());
                                     exportCount++;
                                     opened.complete(writer);
                                     return exportIfAbsent(name, retention, snapshot, writer);
@@ -75,13 +73,16 @@ public final class NamedSnapshots implements SnapshotService {
 
     @Override
     public CompletableFuture<Boolean> dropSnapshot(String name) {
-        return listSnapshots()
+        return listLeases()
                 .thenComposeAsync(
-                        snapshots -> {
-                            List<String> leaseNames = snapshots.stream()
-                                    .filter(snapshot -> snapshot.name().equals(name))
-                                    .map(snapshot -> formatLeaseName(snapshot.timestamp(), name))
-                                    .toList();
+                        leases -> {
+                            Map<String, Lease> named =
+                                    Maps.filterKeys(leases, leaseName -> leaseName.split("/", 3)[2].equals(name));
+                            if (context.sequencer().getHistory().isStandby()
+                                    && named.values().stream().anyMatch(Lease::isMirrored)) {
+                                throw Standby.createWriteRefusal();
+                            }
+                            List<String> leaseNames = List.copyOf(named.keySet());
                             return context.sequencer()
                                     .getLeaseService()
                                     .updateLeases(LeaseUpdate.forRemoval(leaseNames))
@@ -92,8 +93,7 @@ public final class NamedSnapshots implements SnapshotService {
 
     @Override
     public CompletableFuture<List<SnapshotStatus>> listSnapshots() {
-        return EventLoopCalls.callOnEventLoop(
-                        context.environment(), () -> context.sequencer().listLeases(LeaseTable.SNAPSHOT_PREFIX))
+        return listLeases()
                 .thenApply(leases -> leases.entrySet().stream()
                         .map(lease -> {
                             String[] fields = lease.getKey().split("/", 3);
@@ -117,6 +117,11 @@ public final class NamedSnapshots implements SnapshotService {
                                         .readManifest(leases.values().iterator().next())
                                         .thenCompose(manifest -> openSnapshot(timestamp, manifest))
                                         .thenApply(Optional::of)));
+    }
+
+    private CompletableFuture<Map<String, Lease>> listLeases() {
+        return EventLoopCalls.callOnEventLoop(
+                context.environment(), () -> context.sequencer().listLeases(LeaseTable.SNAPSHOT_PREFIX));
     }
 
     private static String formatLeaseName(long timestamp, String name) {

@@ -43,7 +43,8 @@ final class StoredScan implements RowScan {
         rows.selectParts().forEach(rows.isLookup() ? unindexedParts::add : part -> addBlocks(part.blocks()));
         for (SharedRun run : rows.selectSharedRuns()) {
             pendingReads.add(new PendingRead(
-                    new ByteRange(ObjectLocator.decode(run.locator()), 0, run.length()), rows::addSharedRun));
+                    new ByteRange(manifest.locateObject(ObjectLocator.decode(run.locator())), 0, run.length()),
+                    rows::addSharedRun));
         }
     }
 

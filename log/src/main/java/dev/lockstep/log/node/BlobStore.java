@@ -295,9 +295,10 @@ final class BlobStore {
             }
             long reservedBytes = (canMoveAllBlobs(source) ? SMALL_BULK_RESERVED_BYTES : LogClient.BULK_RESERVED_BYTES)
                     + getPendingBytes();
-            // A worker's recent blob keeps its kind, since a recent copy would be moved again behind the fence.
+            // A recent blob keeps its kind, since a recent copy would be moved again behind the fence.
             boolean keepsKind = blob.getCreatedUptimeMillis() >= fence.uptimeMillis()
                     && (source.getKind() == BlobKind.HISTORY
+                            || source.getKind() == BlobKind.SNAPSHOT
                             || (source.getKind() == BlobKind.CHECKPOINT && !source.mayHoldPasswords()));
             return getWriter(blob, keepsKind ? source.getKind() : BlobKind.COPY)
                     .appendBlob(blob, data.get(), reservedBytes, (segment, location) -> {
@@ -312,6 +313,9 @@ final class BlobStore {
     private long getReservedBytes(BlobKind kind, int sizeBytes) {
         if (kind == BlobKind.INPUT) {
             return Math.max(reserveForStoreBytes, MIN_LIVE_RESERVED_BYTES + uncoveredInputBytes);
+        }
+        if (kind == BlobKind.SNAPSHOT) {
+            return getReservedBytes(BlobKind.INPUT, 0) + LogClient.MAX_BLOB_BYTES;
         }
         if (!kind.isCopy() && sizeBytes <= MAX_SMALL_BLOB_BYTES) {
             return SMALL_BULK_RESERVED_BYTES;

@@ -148,6 +148,17 @@ class LogNodeTest {
     }
 
     @Test
+    void refusesSnapshotsBeforeInput() {
+        machines.forEach(machine -> machine.getDisk().setCapacityBytes(300 << 20));
+
+        assertThatThrownBy(() -> waitFor(client.write(new byte[1], BlobKind.SNAPSHOT)))
+                .cause()
+                .hasFieldOrPropertyWithValue("code", ErrorCode.DISK_FULL);
+        assertThat(waitFor(client.read(waitFor(client.write(new byte[] {7}, BlobKind.INPUT)), Lane.BULK)))
+                .containsExactly(7);
+    }
+
+    @Test
     void boundsItsResponsesToAClientThatDoesNotReadThem() {
         BlobId blob = writeBlobs(1, 1 << 20).getFirst();
         SimulatedNode clientMachine = simulation.getNodes().getLast();

@@ -219,7 +219,8 @@ public final class Leadership {
         registry.updateNodes();
         archiveBarrier.updateMode().ifPresent(this::commitCommand);
         List<String> endedLeases = new ArrayList<>(archiveExport.selectEndedLeases(directory.getNodes()));
-        endedLeases.addAll(state.getLeases().listExpiredNames(state.getLatestTimestamp()));
+        endedLeases.addAll(state.getLeases()
+                .listExpiredNames(state.getLatestTimestamp(), state.getHistory().isStandby()));
         if (!endedLeases.isEmpty()) {
             var _ = updateLeases(LeaseUpdate.forRemoval(endedLeases));
         }

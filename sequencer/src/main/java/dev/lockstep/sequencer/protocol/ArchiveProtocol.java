@@ -96,6 +96,8 @@ public final class ArchiveProtocol {
             RpcType.of(711, Lane.LIVE, Command.BindArchive.class, Boolean.class);
     public static final RpcType<Command.RegisterColdClaim, Boolean> REGISTER_COLD_CLAIM =
             RpcType.of(712, Lane.LIVE, Command.RegisterColdClaim.class, Boolean.class);
+    public static final RpcType<Command.ImportLeases, Boolean> IMPORT_LEASES =
+            RpcType.of(713, Lane.LIVE, Command.ImportLeases.class, Boolean.class);
 
     private static final int MAX_PAGE_BYTES = 1 << 20;
 

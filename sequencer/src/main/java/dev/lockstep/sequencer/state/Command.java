@@ -159,9 +159,26 @@ public sealed interface Command {
     @Tag(330)
     record RetainInput(String name, long timestamp) implements Command {}
 
-    /** Makes a new cluster, or a primary of {@code expectedIncarnationId}, a standby. */
+    /**
+     * Makes a new cluster, or a primary of {@code expectedIncarnationId}, a standby.
+     *
+     * @param archivedSnapshotHash unless null, the {@link LeaseTable#hashSnapshots} of the archive, which the primary's must equal
+     */
     @Tag(331)
-    record BeginStandby(long expectedIncarnationId, long incarnationId, Standby standby) implements Command {}
+    record BeginStandby(
+            long expectedIncarnationId,
+            long incarnationId,
+            Standby standby,
+            @Tag(660) @Nullable Long archivedSnapshotHash)
+            implements Command {
+        public BeginStandby(long expectedIncarnationId, long incarnationId, Standby standby) {
+            this(expectedIncarnationId, incarnationId, standby, null);
+        }
+    }
+
+    /** Changes the named snapshots of a standby of {@code incarnationId}, if they have {@code expectedSnapshotHash}. */
+    @Tag(662)
+    record ImportLeases(long incarnationId, long expectedSnapshotHash, LeaseUpdate update) implements Command {}
 
     /**
      * Stages chunks of another cluster's snapshot in a standby that has no timestamp.

@@ -348,6 +348,11 @@ public final class SequencerState implements ReplicatedStateMachine {
             case Command.ReleaseBlobs(List<BlobId> blobs) -> legacyBlobs.releaseBlobs(blobs, leases);
             case Command.UpdateLeases(LeaseUpdate update) ->
                 leases.applyUpdate(update, records.getTruncatedTimestamp());
+            case Command.ImportLeases(long incarnationId, long expectedHash, LeaseUpdate update) ->
+                history.isStandby()
+                        && history.incarnationId() == incarnationId
+                        && leases.hashSnapshots() == expectedHash
+                        && leases.applyUpdate(update, records.getTruncatedTimestamp());
             case Command.OpenWriter open -> leases.openWriter(open.request());
             case Command.BeginEpoch epoch -> beginEpoch(epoch);
             case Command.RetainInput(String name, long timestamp) -> retainInput(name, timestamp);
@@ -534,7 +539,13 @@ public final class SequencerState implements ReplicatedStateMachine {
     }
 
     private boolean beginStandby(Command.BeginStandby start) {
-        if (!history.isStandby() && history.incarnationId() == start.expectedIncarnationId()) {
+        Long archivedHash = start.archivedSnapshotHash();
+        if (!history.isStandby()
+                && history.incarnationId() == start.expectedIncarnationId()
+                && (archivedHash == null || archivedHash == leases.hashSnapshots())) {
+            if (archivedHash != null) {
+                leases.markSnapshotsMirrored();
+            }
             history = history.withStandby(start.standby(), start.incarnationId());
             // A new standby begins without an epoch.
             storage = storage.coldOwnerId() == 0 ? storage.withColdOwner(start.incarnationId()) : storage;

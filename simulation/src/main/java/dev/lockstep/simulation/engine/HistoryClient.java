@@ -37,13 +37,24 @@ final class HistoryClient extends BankClient {
 
     private final Set<String> createdNames = new HashSet<>();
     private final SequencedSet<Read> expectedReads = new LinkedHashSet<>();
+    private final boolean readsUnnamedTimestamps;
     private boolean isChangingSnapshots = true;
     private int nameNumber;
 
     private record Read(BankRelation relation, long timestamp) {}
 
-    HistoryClient(Simulation simulation, BankOracle oracle, Supplier<Gateway> gateways) {
+    HistoryClient(
+            Simulation simulation, BankOracle oracle, Supplier<Gateway> gateways, boolean readsUnnamedTimestamps) {
         super(simulation, oracle, gateways, 200);
+        this.readsUnnamedTimestamps = readsUnnamedTimestamps;
+    }
+
+    /** Returns a client that expects this one's present snapshots on another cluster. */
+    HistoryClient createSuccessor(BankOracle successorOracle, Supplier<Gateway> successorGateways) {
+        HistoryClient successor = new HistoryClient(simulation, successorOracle, successorGateways, false);
+        successor.timestampsByName.putAll(timestampsByName);
+        successor.stopChangingSnapshots();
+        return successor;
     }
 
     void stopChangingSnapshots() {
@@ -59,7 +70,7 @@ final class HistoryClient extends BankClient {
         for (BankRelation relation : BankRelation.values()) {
             timestampsByName.values().forEach(timestamp -> expectedReads.add(new Read(relation, timestamp)));
         }
-        for (int count = 0; count < 20; count++) {
+        for (int count = 0; readsUnnamedTimestamps && count < 20; count++) {
             expectedReads.add(choosePastRead());
         }
         return expectedReads::isEmpty;
@@ -82,7 +93,9 @@ final class HistoryClient extends BankClient {
                     new Read(
                             relation,
                             List.copyOf(timestampsByName.values()).get(random.nextInt(timestampsByName.size()))));
-            startRead(gateway, choosePastRead());
+            if (readsUnnamedTimestamps) {
+                startRead(gateway, choosePastRead());
+            }
         }
         expectedReads.stream().limit(4).toList().forEach(read -> startRead(gateway, read));
         disconnect();

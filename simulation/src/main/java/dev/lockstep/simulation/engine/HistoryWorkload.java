@@ -27,7 +27,7 @@ public final class HistoryWorkload implements Workload {
         this.simulation = simulation;
         this.workload = new EngineWorkload(simulation, EnvironmentDecorator.NONE, shape);
         this.pools = hasPools ? Optional.of(workload.addPools()) : Optional.empty();
-        this.client = new HistoryClient(simulation, workload.getOracle(), workload.getEngine()::pickGateway);
+        this.client = new HistoryClient(simulation, workload.getOracle(), workload.getEngine()::pickGateway, true);
         if (!hasPools) {
             workload.startMigrations();
         }

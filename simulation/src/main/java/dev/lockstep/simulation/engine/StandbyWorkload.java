@@ -50,6 +50,7 @@ public final class StandbyWorkload implements Workload {
     private final ArchiveFaults faults;
     private final BankSubscriber subscriber;
     private @Nullable SuccessorClients clients;
+    private @Nullable HistoryClient snapshotClient;
 
     public StandbyWorkload(Simulation simulation, EngineShape shape, Ending ending) {
         simulation.allowBlockingTasks();
@@ -73,6 +74,12 @@ public final class StandbyWorkload implements Workload {
         startAgents(primaryTools);
     }
 
+    /** Lets the primary create and drop named snapshots once the standby runs, and expects them after the promotion. */
+    public StandbyWorkload addSnapshots() {
+        snapshotClient = new HistoryClient(simulation, primary.getOracle(), primary.getEngine()::pickGateway, false);
+        return this;
+    }
+
     @Override
     public SimulatedCluster getCluster() {
         return standby.getCluster();
@@ -94,6 +101,10 @@ public final class StandbyWorkload implements Workload {
         waitUntil("the import", () -> standby.getPublishedTimestamps().anyMatch(timestamp -> timestamp > 0));
         clients = new SuccessorClients(standby, oracle);
         moveSubscriber();
+        if (snapshotClient != null) {
+            snapshotClient.start();
+            waitUntil("a snapshot", snapshotClient::hasSnapshots);
+        }
         primary.prepareFaults();
         faults.injectFaults();
         new FaultInjector(primary.getCluster()).runEpisode(Duration.ofSeconds(5));
@@ -105,6 +116,8 @@ public final class StandbyWorkload implements Workload {
     @Override
     public void checkHistory() {
         pools.ifPresent(PoolOperator::stopOperations);
+        Optional<HistoryClient> snapshotReader =
+                Optional.ofNullable(snapshotClient).map(this::createSnapshotReader);
         if (ending == Ending.SWITCHOVER) {
             moveSubscriber();
         }
@@ -122,6 +135,10 @@ public final class StandbyWorkload implements Workload {
             moveSubscriber();
         }
         successors.checkPrimary();
+        snapshotReader.ifPresent(reader -> {
+            reader.start();
+            Scenario.waitUntil(simulation, Invariant.AS_OF_WINDOW, "the successor's snapshots", reader.expectReads());
+        });
 
         long checkedTimestamp = oracle.getCheckedTimestamp();
         waitUntil("the new primary's archive", () -> standbyTools.findArchivedTimestamp() > checkedTimestamp);
@@ -136,6 +153,19 @@ public final class StandbyWorkload implements Workload {
                 timestamp);
         List<ArchiveVerifier.RestorableRange> ranges = ArchiveVerifier.verifyArchive(standbyTools.openArchive());
         Invariant.ARCHIVED_IS_RESTORABLE.check(ranges.size() == 1, "the archive has ranges=%s", ranges);
+    }
+
+    /** A failover keeps only the snapshots of the newest base, whereas a demotion waits for a base by itself. */
+    private HistoryClient createSnapshotReader(HistoryClient writer) {
+        writer.stopChangingSnapshots();
+        HistoryClient reader = writer.createSuccessor(requireNonNull(clients).getOracle(), standby::pickGateway);
+        if (ending != Ending.SWITCHOVER) {
+            long timestamp = simulation.getWallMillis() + 2_000;
+            waitUntil(
+                    "a new base",
+                    () -> primaryTools.openArchive().findBase(Long.MAX_VALUE).timestamp() > timestamp);
+        }
+        return reader;
     }
 
     /** Returns the last timestamp of the old primary. */

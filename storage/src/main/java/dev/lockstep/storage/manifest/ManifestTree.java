@@ -77,6 +77,12 @@ public final class ManifestTree {
         return payload.array();
     }
 
+    List<BlobId> listColdBlobs() {
+        return manifests.values().stream()
+                .flatMap(manifest -> manifest.listBlobs(Kind.COLD).stream())
+                .toList();
+    }
+
     /** Makes one attempt to read the tree at {@code newRoot}, with this tree as its base. */
     public CompletableFuture<ManifestTree> readVersion(ObjectStore store, BlobId newRoot) {
         ManifestTraversal traversal = new ManifestTraversal(store, manifests, _ -> false);

@@ -1,0 +1,138 @@
+package dev.lockstep.backup;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ImmutableBiMap;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import dev.lockstep.backup.archive.Archive;
+import dev.lockstep.backup.archive.Base;
+import dev.lockstep.backup.archive.BaseBlobs;
+import dev.lockstep.backup.archive.Pipeline;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
+import dev.lockstep.log.BlobId;
+import dev.lockstep.sequencer.protocol.ArchiveProtocol;
+import dev.lockstep.sequencer.protocol.ArchiveProtocol.ClusterState;
+import dev.lockstep.sequencer.state.Command;
+import dev.lockstep.storage.BlobRanges;
+import dev.lockstep.storage.Lease;
+import dev.lockstep.storage.LeaseTable;
+import dev.lockstep.storage.LeaseUpdate;
+import dev.lockstep.storage.manifest.BlobBundle;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Gives a standby the named snapshots of its archive's newest base, beside those that were created on it. Several importers may run at once, since each change is conditional. */
+final class SnapshotImporter {
+    private static final int MAX_PARALLEL_WRITE_COUNT = 4;
+
+    private final ClusterConnection cluster;
+    private final Archive archive;
+    private @Nullable Base newestBase;
+    private @Nullable Long importedHash;
+
+    SnapshotImporter(ClusterConnection cluster, Archive archive) {
+        this.cluster = cluster;
+        this.archive = archive;
+    }
+
+    /** Does nothing while the standby's log ends before that base, since a promotion could still discard its timestamps. */
+    void importSnapshots() {
+        while (true) {
+            // A base that is read after the state is at least as new as the one that the state came from.
+            ClusterState state = cluster.fetchState();
+            Base base = readNewestBase();
+            if (!state.history().isStandby()
+                    || Objects.equals(importedHash, base.namedSnapshotHash())
+                    || base.timestamp() > state.latestTimestamp()) {
+                return;
+            }
+            applyNextChange(state, base);
+        }
+    }
+
+    private Base readNewestBase() {
+        long number = archive.getBases().findLastNumber();
+        if (newestBase == null || newestBase.number() != number) {
+            newestBase = archive.getBases().readObject(number);
+        }
+        return newestBase;
+    }
+
+    /** Additions come first, so that they can share the runs of a snapshot that has expired since. */
+    private void applyNextChange(ClusterState state, Base base) {
+        Map<String, Lease> archived = RestorePoint.readLeases(archive, base).findLeases(LeaseTable.SNAPSHOT_PREFIX);
+        NavigableMap<String, Lease> local = new TreeMap<>(cluster.listLeases(LeaseTable.SNAPSHOT_PREFIX));
+        Set<String> missingNames = Sets.difference(archived.keySet(), local.keySet());
+        if (missingNames.isEmpty()) {
+            // A standby of release 0.2.0 has not marked the snapshots of its first base.
+            Map<String, Lease> marked = Maps.transformValues(
+                    Maps.filterEntries(
+                            local,
+                            lease -> archived.containsKey(lease.getKey())
+                                    && !lease.getValue().isMirrored()),
+                    Lease::toMirrored);
+            Set<String> droppedNames =
+                    Sets.difference(Maps.filterValues(local, Lease::isMirrored).keySet(), archived.keySet());
+            commitUpdate(
+                    state,
+                    new LeaseUpdate(new TreeMap<>(marked), List.copyOf(droppedNames), Map.of(), BlobRanges.EMPTY));
+            importedHash = base.namedSnapshotHash();
+            return;
+        }
+        String name = missingNames.iterator().next();
+        Lease source = requireNonNull(archived.get(name));
+        Map.Entry<String, Lease> donor = local.lastEntry();
+        try (BundleWriter writer = cluster.openBundleWriter()) {
+            BlobId root = copyBundle(
+                    new BaseBlobs(archive, base),
+                    source.roots().getFirst(),
+                    donor == null
+                            ? Map.of()
+                            : cluster.readBundle(donor.getValue().roots().getFirst())
+                                    .storedIds(),
+                    writer);
+            Map<String, Lease> leases = new TreeMap<>();
+            leases.put(name, new Lease(List.of(root), BlobRanges.EMPTY, null, source.expiryTimestamp(), true));
+            if (donor != null) {
+                // The update is refused unless that root is still retained.
+                leases.put(donor.getKey(), donor.getValue());
+            }
+            commitUpdate(state, new LeaseUpdate(leases, List.of(), Map.of(), writer.getWrittenBlobs()));
+        }
+    }
+
+    /** Returns the root of the copy, which shares the blobs in {@code existingIds}. */
+    private BlobId copyBundle(BaseBlobs blobs, BlobId root, Map<BlobId, BlobId> existingIds, BundleWriter writer) {
+        BlobBundle source = blobs.readBundle(root);
+        Map<BlobId, BlobId> storedIds = new TreeMap<>(Maps.filterKeys(existingIds, source.storedIds()::containsKey));
+        Map<BlobId, BlobId> originalIds = ImmutableBiMap.copyOf(
+                        Maps.filterKeys(source.storedIds(), id -> !existingIds.containsKey(id)))
+                .inverse();
+        Pipeline<Map.Entry<BlobId, BlobId>> writes = new Pipeline<>(
+                cluster.getThreads(), MAX_PARALLEL_WRITE_COUNT, ids -> storedIds.put(ids.getKey(), ids.getValue()));
+        blobs.readBlobs(
+                originalIds.keySet(),
+                blob -> writes.submitTask(
+                        1,
+                        () -> writer.writeBlob(blob.data())
+                                .thenApply(copy -> Map.entry(requireNonNull(originalIds.get(blob.id())), copy))));
+        writes.awaitTasks();
+        return writer.writeBundle(new BlobBundle(source.content(), storedIds));
+    }
+
+    private void commitUpdate(ClusterState state, LeaseUpdate update) {
+        if (!cluster.callLeader(
+                ArchiveProtocol.IMPORT_LEASES,
+                new Command.ImportLeases(state.history().incarnationId(), state.namedSnapshotHash(), update))) {
+            throw new LockstepException(
+                    ErrorCode.UNAVAILABLE, "the standby's leases changed during the import of a snapshot");
+        }
+    }
+}
