@@ -129,13 +129,25 @@ public record Switchover(ClusterConnection cluster, Archive archive) {
                         && last.kind() != LogSegment.Kind.CLOSING;
                 last = readLastSegment()) {
             if (last.endTimestamp() < state.latestTimestamp()) {
-                new SegmentAppender(cluster, archive, incarnationId).appendAllRecords();
+                appendLastRecords(incarnationId, state.latestTimestamp());
             } else {
                 appendMarker(
                         last, LogSegment.Kind.CLOSING, incarnationId, cluster.exportRecords(last.endTimestamp(), null));
             }
         }
         cluster.releaseInput();
+    }
+
+    /** The command and a log node both close the archive, and the one that comes second finds it closed. */
+    private void appendLastRecords(long incarnationId, long latestTimestamp) {
+        try {
+            new SegmentAppender(cluster, archive, incarnationId).appendAllRecords();
+        } catch (LockstepException failure) {
+            if (failure.getCode() != ErrorCode.HISTORY_MISMATCH
+                    || readLastSegment().endTimestamp() != latestTimestamp) {
+                throw failure;
+            }
+        }
     }
 
     private LogSegment fenceArchive(long incarnationId, @Nullable Long discardAfterTimestamp) {
