@@ -1,5 +1,7 @@
 package dev.lockstep.simulation;
 
+import dev.lockstep.transport.simulation.Simulation;
+import org.junit.jupiter.api.Test;
 import dev.lockstep.simulation.engine.EngineShape;
 import dev.lockstep.simulation.engine.HistoryWorkload;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -9,12 +11,19 @@ class HistorySimulationTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void readsSnapshotsAndOldTimestampsAfterFaults(boolean hasPools) {
-        Seeds.assertSeedsPass(
-                1,
-                simulation -> new HistoryWorkload(
-                        simulation,
-                        OffloadingSimulationTest.enableOffloading(
-                                simulation, EngineShape.createRandom(simulation.getRandom())),
-                        hasPools));
+        Seeds.assertSeedsPass(3, simulation -> createWorkload(simulation, hasPools));
+    }
+
+    /** With this seed, another view backfills at the timestamp, and the move's catalog version is no longer retained. */
+    @Test
+    void readsMovedViewAtTimestampOfBackfill() {
+        Seeds.assertSeedsPass(20, 1, simulation -> createWorkload(simulation, true));
+    }
+
+    private static HistoryWorkload createWorkload(Simulation simulation, boolean hasPools) {
+        return new HistoryWorkload(
+                simulation,
+                OffloadingSimulationTest.enableOffloading(simulation, EngineShape.createRandom(simulation.getRandom())),
+                hasPools);
     }
 }

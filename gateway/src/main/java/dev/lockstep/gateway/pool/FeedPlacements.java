@@ -20,14 +20,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** Finds the pool that has a view's deltas after a cursor, which is not the view's current one if it has moved since. Confined to the event loop. */
 final class FeedPlacements {
-    private static final int MAX_CACHED_COUNT = 1024;
-
-    private final SequencerClient sequencer;
     private final PoolReaders pools;
-    private final SequencedMap<Long, CompletableFuture<BarrierTimestamp>> barriersByVersion = new LinkedHashMap<>();
 
-    FeedPlacements(SequencerClient sequencer, PoolReaders pools) {
-        this.sequencer = sequencer;
+    FeedPlacements(PoolReaders pools) {
         this.pools = pools;
     }
 
@@ -56,7 +51,7 @@ final class FeedPlacements {
             return completedFuture(pool);
         }
         String sourcePool = moves.getLast().sourcePool();
-        return fetchBarrier(moves.getLast().version()).thenCompose(barrier -> {
+        return pools.fetchBarrier(moves.getLast().version()).thenCompose(barrier -> {
             if (cursor > barrier.timestamp()) {
                 return completedFuture(pool);
             }
@@ -83,13 +78,7 @@ final class FeedPlacements {
                 });
     }
 
-    private CompletableFuture<BarrierTimestamp> fetchBarrier(long version) {
-        barriersByVersion.values().removeIf(CompletableFuture::isCompletedExceptionally);
-        if (barriersByVersion.size() > MAX_CACHED_COUNT) {
-            barriersByVersion.pollFirstEntry();
-        }
-        return barriersByVersion.computeIfAbsent(version, sequencer::getBarrier);
-    }
+    
 
     private static LockstepException createExpiredError(long cursor) {
         return LockstepException.format(

@@ -70,7 +70,7 @@ public final class PoolFeeds implements FeedService {
         this.sequencer = sequencer;
         this.catalogs = catalogs;
         this.readers = readers;
-        this.placements = new FeedPlacements(sequencer, readers);
+        this.placements = new FeedPlacements(readers);
         this.defaultSource = createSource(Pools.DEFAULT);
         this.defaultHub = new Hub(Set.of(Pools.DEFAULT), source -> new FeedHub(environment, source)).feeds;
     }

@@ -1,5 +1,8 @@
 package dev.lockstep.gateway.read;
 
+import dev.lockstep.sequencer.BarrierTimestamp;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -44,6 +47,8 @@ public final class PoolReaders {
         void discardCursors(String pool);
     }
 
+    private static final int MAX_CACHED_BARRIER_COUNT = 1024;
+
     private final Environment environment;
     private final SequencerClient sequencer;
     private final CatalogCache catalogs;
@@ -51,6 +56,7 @@ public final class PoolReaders {
     private final Listener listener;
     private final Map<String, PoolReader> readers = new ConcurrentSkipListMap<>();
     private final ViewWaiters viewWaiters;
+    private final SequencedMap<Long, CompletableFuture<BarrierTimestamp>> barriersByVersion = new LinkedHashMap<>();
 
     public PoolReaders(
             Environment environment,
@@ -197,14 +203,32 @@ public final class PoolReaders {
                                 .thenApply(committedVersion -> version <= committedVersion));
     }
 
+    /** Returns the timestamp that precedes the catalog {@code version} of a move. It outlasts the version's record. */
+    public CompletableFuture<BarrierTimestamp> fetchBarrier(long version) {
+        barriersByVersion.values().removeIf(CompletableFuture::isCompletedExceptionally);
+        if (barriersByVersion.size() > MAX_CACHED_BARRIER_COUNT) {
+            barriersByVersion.pollFirstEntry();
+        }
+        return barriersByVersion.computeIfAbsent(version, sequencer::getBarrier);
+    }
+
     /** Returns whether the view's pool served it at the snapshot, and has computed that timestamp. */
     private CompletableFuture<Boolean> isComputed(Snapshot snapshot, int viewId) {
         ViewPlacement placement = snapshot.catalog().getPlacement(viewId);
-        CompletableFuture<Boolean> isServed =
-                snapshot.isAsOf() && !placement.moves().isEmpty()
-                        ? isCatalogCommitted(placement.moves().getLast().version(), snapshot.timestamp())
-                        : completedFuture(true);
-        return hasComputed(placement.pool(), snapshot).thenCombine(isServed, Boolean::logicalAnd);
+        return hasComputed(placement.pool(), snapshot)
+                .thenCompose(isComputed -> isComputed && snapshot.isAsOf() && !placement.moves().isEmpty()
+                        ? followsLastMove(placement, snapshot.timestamp())
+                        : completedFuture(isComputed));
+    }
+
+    private CompletableFuture<Boolean> followsLastMove(ViewPlacement placement, long timeMillis) {
+        return fetchBarrier(placement.moves().getLast().version())
+                .thenCompose(barrier -> timeMillis <= barrier.timestamp()
+                        ? completedFuture(false)
+                        : openReader(placement.pool())
+                                .cursors()
+                                .findReadTimestamp(timeMillis)
+                                .thenApply(timestamp -> timestamp > barrier.timestamp()));
     }
 
     /** Returns whether {@code pool} has computed the timestamp that a snapshot reads. Only a time between two of its timestamps needs the default pool's history. */
