@@ -92,7 +92,7 @@ class SubscribeTest {
         }
         ManualFeed feed = server.takeFeed();
         assertThat(feed.request.cursor()).isEqualTo(new Cursor(5, 4611686018427387905L));
-        feed.sink.handleEvent(new FeedEvent(8, false, true, false, List.of(), List.of(), 99, List.of()));
+        feed.sink.handleEvent(new FeedEvent(8, false, true, false, List.of(), List.of(), 99, List.of(), Map.of()));
         assertThat(TestServer.readRows(connection.createStatement().executeQuery("FETCH 1 FROM feed")))
                 .containsExactly("8|end: not_resumable|08-99|null|null");
     }

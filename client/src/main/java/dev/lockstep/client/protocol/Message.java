@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * carries any number of pipelined requests, and at most one producer or one feed.
  */
 public sealed interface Message {
-    int PROTOCOL_VERSION = 4;
+    int PROTOCOL_VERSION = 5;
 
     /** The request id of a {@link Failure} that ends the whole connection. */
     long CONNECTION_REQUEST_ID = 0;

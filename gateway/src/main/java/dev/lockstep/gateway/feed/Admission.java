@@ -1,5 +1,6 @@
 package dev.lockstep.gateway.feed;
 
+import com.google.common.collect.Lists;
 import dev.lockstep.core.Column;
 import dev.lockstep.core.Cursor;
 import dev.lockstep.core.ErrorCode;
@@ -40,7 +41,7 @@ final class Admission {
         this.source = source;
     }
 
-    /** Throws unless the request's views exist in catalog and its user may read them. */
+    /** Throws unless the request's views exist in catalog, with the columns and the series of deltas that it follows, and its user may read them. */
     static void checkAccess(Subscriber subscriber, Catalog catalog) {
         FeedRequest request = subscriber.request;
         CatalogUser user = catalog.getUser(request.userName(), subscriber.loginVersion);
@@ -55,14 +56,22 @@ final class Admission {
                         view.name(),
                         current == null ? "dropped" : "renamed");
             }
-            if (!Column.haveSameWords(view.columns(), current.columns())) {
+            if (!Column.haveSameWords(view.columns(), current.columns())
+                    || !Lists.transform(view.columns(), Column::name).equals(Lists.transform(current.columns(), Column::name))
+                    || hasChangedColumnsSince(catalog, view.id(), subscriber.admissionVersion)) {
                 throw LockstepException.format(
                         ErrorCode.CURSOR_EXPIRED,
-                        "view \"%s\" was replaced by one with other columns; subscribe without a cursor",
+                        "view \"%s\" was replaced by one with other columns, or a column was renamed; subscribe without a cursor",
                         view.name());
             }
             catalog.checkGrant(user, new Grant(Privilege.READ, view.id()));
         }
+    }
+
+    /** Also true if later statements have restored the columns. A rebuild without a replacement ends a feed only once the view has rows again. */
+    private static boolean hasChangedColumnsSince(Catalog catalog, int viewId, long version) {
+        return Math.min(catalog.getCreationVersion(viewId), catalog.getFirstVersion(viewId)) > version
+                || catalog.getNamingVersion(viewId) > version;
     }
 
     /** Sets the subscriber's cursors, and returns the errors of its views there. */
@@ -73,6 +82,7 @@ final class Admission {
                     Cursor cursor = subscriber.request.cursor();
                     subscriber.setCursor(cursor == null ? snapshot.timestamp() : cursor.timestamp());
                     subscriber.admissionTimestamp = snapshot.timestamp();
+ subscriber.admissionVersion = snapshot.catalog().getVersion();
                     return source.checkPlacement(snapshot.catalog(), subscriber.views, subscriber.cursor)
                             .thenApply(_ -> snapshot);
                 })
@@ -150,19 +160,39 @@ final class Admission {
                         cursor,
                         view.name());
             }
-            if (error.isEmpty() || !isResuming || state.isSuspended()) {
-                return CompletableFuture.completedFuture(error);
+            return error.isEmpty() || cursor == null || state.isSuspended()
+                    ? CompletableFuture.completedFuture(error)
+                    : positionViewInError(subscriber, viewIndex, cursor).thenApply(_ -> error);
+        });
+    }
+
+    /** Sets the view's cursor to the timestamp through which the subscriber has its changes. */
+    private CompletableFuture<?> positionViewInError(Subscriber subscriber, int viewIndex, Cursor cursor) {
+        FeedView view = subscriber.views.get(viewIndex);
+        Long lagMillis = cursor.lagMillisByViewId().get(view.id());
+        if (lagMillis != null && (lagMillis <= 0 || lagMillis > cursor.timestamp())) {
+            subscriber.abandonWithheldChanges(viewIndex);
+            return CompletableFuture.completedFuture(null);
+        }
+        CompletableFuture<Long> delivered = lagMillis == null
+                ? source.findLastGoodTimestamp(view.id(), cursor.timestamp())
+                : CompletableFuture.completedFuture(cursor.timestamp() - lagMillis);
+        return delivered.thenCompose(source::hasTimestamp).handle((isIncluded, failure) -> {
+            if (failure != null && !isExpiry(failure)) {
+                throw LockstepException.from(failure);
+            } else if (failure != null) {
+                subscriber.abandonWithheldChanges(viewIndex);
+            } else if (isIncluded) {
+                subscriber.viewCursors[viewIndex] = delivered.join();
+            } else {
+                throw LockstepException.format(
+                        ErrorCode.CURSOR_EXPIRED,
+                        "view \"%s\" is in error at cursor=%s, and another view's pool has skipped the last timestamp that"
+                                + " was delivered for it; subscribe without a cursor, or with the cursor's views",
+                        view.name(),
+                        cursor);
             }
-            return source.findLastGoodTimestamp(view.id(), subscriber.cursor).handle((timestamp, failure) -> {
-                if (failure == null) {
-                    subscriber.viewCursors[viewIndex] = timestamp;
-                } else if (isExpiry(failure)) {
-                    subscriber.abandonWithheldChanges(viewIndex);
-                } else {
-                    throw LockstepException.from(failure);
-                }
-                return error;
-            });
+            return viewIndex;
         });
     }
 

@@ -1,5 +1,7 @@
 package dev.lockstep.gateway.feed;
 
+import dev.lockstep.transport.Scheduler;
+import java.time.Duration;
 import dev.lockstep.query.Snapshot;
 import dev.lockstep.query.feed.FeedEvent;
 import java.util.ArrayList;
@@ -26,6 +28,7 @@ final class AdmissionQueue {
     private long firstArrivalMillis;
     private long lastArrivalMillis;
     private int burstCount;
+    private boolean isCheckScheduled;
 
     /** Passes each admitted subscriber, with the errors of its views at its cursor, to admittedHandler. */
     AdmissionQueue(
@@ -51,7 +54,7 @@ final class AdmissionQueue {
         }
     }
 
-    /** Admits the waiting subscribers if they are due. Call it regularly. */
+    /** Admits the waiting subscribers if they are due, or else calls itself again later. */
     void startGroup() {
         long nowMillis = context.getMonotonicMillis();
         long waitMillis = nowMillis - firstArrivalMillis;
@@ -61,6 +64,13 @@ final class AdmissionQueue {
         if (!waiting.isEmpty() && !isGathering && (!pages.isSaturated() || waitMillis >= MAX_DRAIN_WAIT_MILLIS)) {
             admitGroup(List.copyOf(waiting));
             waiting.clear();
+        } else if (!waiting.isEmpty() && !isCheckScheduled) {
+            isCheckScheduled = true;
+            Scheduler scheduler = context.environment().getScheduler();
+            scheduler.execute(() -> scheduler.schedule(Duration.ofMillis(QUIET_MILLIS), () -> context.liveExecutor().execute(() -> {
+                isCheckScheduled = false;
+                startGroup();
+            })));
         }
     }
 

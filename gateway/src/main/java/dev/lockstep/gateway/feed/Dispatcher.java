@@ -58,6 +58,11 @@ final class Dispatcher {
         (isNear ? nearBacklog : farBacklog).addSubscriber(subscriber);
     }
 
+    /** Keeps the next deltas from being decoded with the columns of an ended feed. */
+    void removeEndedSubscribers() {
+        live.removeEndedSubscribers();
+    }
+
     void publishTimestamp(CompletedTimestamp completed) {
         if (completed.previousTimestamp() > live.getPosition()
                 || completed.selectionVersion() < live.getSelectionVersion()) {

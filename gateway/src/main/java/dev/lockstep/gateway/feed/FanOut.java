@@ -33,6 +33,9 @@ import org.slf4j.LoggerFactory;
  * <p>Invariant: the buffer of a subscriber's view i holds the sum of that view's filtered deltas in {@code
  * (viewCursors[i], position]}, once its queued deltas are routed. Subscribers with the same interval get their events at the same timestamps, so that
  * they share buffers.
+ *
+ * <p>Subscribers with the same view id share one definition of that view. A change of its columns ends its feeds before another is admitted, so
+ * ended subscribers never join, and they leave before others do.
  */
 final class FanOut {
     private static final Logger LOGGER = LoggerFactory.getLogger(FanOut.class);
@@ -101,6 +104,9 @@ final class FanOut {
 
     /** Adds a subscriber whose start timestamp is not below the position. */
     void addSubscriber(Subscriber subscriber) {
+        if (subscriber.isClosed()) {
+            return;
+        }
         DeltaBuffer[] viewBuffers = new DeltaBuffer[subscriber.views.size()];
         Arrays.setAll(viewBuffers, viewIndex -> buffers.acquireBuffer(subscriber, viewIndex));
         addMember(new Member(subscriber, viewBuffers));
@@ -108,11 +114,18 @@ final class FanOut {
 
     /** Takes over the subscribers of other, whose position is not below this one's. */
     void adoptSubscribers(FanOut other) {
+        removeEndedSubscribers();
+        other.removeEndedSubscribers();
         for (IntervalGroup group : other.groupsByInterval.values()) {
             replaceBuffers(group.members, buffer -> buffers.importBuffer(buffer, other.buffers));
             group.members.forEach(this::addMember);
         }
         other.releaseMemory();
+    }
+
+    void removeEndedSubscribers() {
+        groupsByInterval.values().forEach(group -> group.members.removeIf(member -> removeIfEnded(member, false)));
+        groupsByInterval.values().removeIf(group -> group.members.isEmpty());
     }
 
     /** Returns the memory of a fan-out that is being discarded. */

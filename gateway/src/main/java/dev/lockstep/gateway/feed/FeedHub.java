@@ -170,6 +170,7 @@ public final class FeedHub implements FeedService {
         catalogApplication = application;
         context.liveExecutor().execute(() -> {
             subscribers.forEach(subscriber -> checkAccess(subscriber, catalog));
+            dispatcher.removeEndedSubscribers();
             revocations.applyCatalog(catalog);
             application.complete(null);
         });

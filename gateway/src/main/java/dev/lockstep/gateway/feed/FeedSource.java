@@ -31,7 +31,7 @@ public interface FeedSource {
     /** Returns a view's state at the newest timestamp that is not above timestamp; fails with CURSOR_EXPIRED. */
     CompletableFuture<ViewState> getViewState(int viewId, long timestamp);
 
-    /** Returns the last timestamp at which a view that is in error at timestamp was not; fails with CURSOR_EXPIRED. */
+    /** Returns the last timestamp of its own pool at which a view that is in error at timestamp was not; fails with CURSOR_EXPIRED. */
     CompletableFuture<Long> findLastGoodTimestamp(int viewId, long timestamp);
 
     /** Reads the first page of the rows that pass the view's filter. A view in error may add others that have the filter's key. */
@@ -43,6 +43,11 @@ public interface FeedSource {
     /** Returns whether a timestamp can have the deltas of several of a pool's timestamps, which are then not consolidated. */
     default boolean hasMergedTimestamps() {
         return false;
+    }
+
+    /** Returns whether this source has {@code timestamp}, which is one of a view's own pool; fails with CURSOR_EXPIRED. */
+    default CompletableFuture<Boolean> hasTimestamp(long timestamp) {
+        return CompletableFuture.completedFuture(true);
     }
 
     /** Fails with VIEW_MOVED unless this source has the deltas of {@code views} that follow {@code timestamp}, according to {@code catalog}. */

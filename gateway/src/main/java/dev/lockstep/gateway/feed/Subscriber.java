@@ -1,5 +1,7 @@
 package dev.lockstep.gateway.feed;
 
+import dev.lockstep.core.Cursor;
+import java.util.TreeMap;
 import com.google.common.collect.Iterables;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
@@ -48,6 +50,9 @@ final class Subscriber {
     long initialCursor;
 
     long admissionTimestamp;
+
+    /** The version of that catalog, which has the views' definitions that the feed follows. */
+    long admissionVersion = Long.MAX_VALUE;
 
     /** See {@link LiveSelection}. */
     long selectionVersion;
@@ -157,7 +162,23 @@ final class Subscriber {
                 parts,
                 errors,
                 source.getLineageId(cursor),
-                suspendedViewIds));
+                suspendedViewIds,
+                listLags(errors)));
+    }
+
+    /** Returns {@link Cursor#lagMillisByViewId}. A feed that has had only the timestamps of one pool needs no entries. */
+    private Map<Integer, Long> listLags(List<FeedEvent.ViewError> errors) {
+        Cursor first = request.cursor();
+        if (errors.isEmpty() || !(source.hasMergedTimestamps() || (first != null && !first.lagMillisByViewId().isEmpty()))) {
+            return Map.of();
+        }
+        Map<Integer, Long> lagMillisByViewId = new TreeMap<>();
+        for (FeedEvent.ViewError error : errors) {
+            int viewIndex = error.viewIndex();
+            lagMillisByViewId.put(
+                    views.get(viewIndex).id(), hasLostWithheldChanges[viewIndex] ? 0 : cursor - viewCursors[viewIndex]);
+        }
+        return lagMillisByViewId;
     }
 
     synchronized void fail(Throwable failure) {

@@ -1,5 +1,7 @@
 package dev.lockstep.gateway.pool;
 
+import dev.lockstep.worker.rpc.Futures;
+import dev.lockstep.gateway.read.CursorValidator;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Sets;
@@ -34,7 +36,7 @@ final class PoolSetSource implements FeedSource {
     private final List<String> pools;
     private final List<SelectionUnion.Member> selections;
     private final HistoryReader history;
-    private final ViewStates viewStates;
+    
     private final ObjIntConsumer<CompletedTimestamp> outputReceiver;
 
     /** Passes the live timestamps to {@code receiver}. Create it on the event loop. */
@@ -45,14 +47,13 @@ final class PoolSetSource implements FeedSource {
         List<PoolReader> readers = pools.stream().map(feeds.readers::openReader).toList();
         if (readers.size() == 1) {
             history = readers.getFirst().workers()::readHistory;
-            viewStates = readers.getFirst().viewStates();
+            
             outputReceiver = (output, _) -> receiver.accept(output);
             return;
         }
-        Timeline timeline = new Timeline(feeds.environment, String.join(",", pools));
-        TimestampMerger merger = new TimestampMerger(pools.size(), 0, receiver.andThen(timeline::publishTimestamp));
+        TimestampMerger merger = new TimestampMerger(pools.size(), 0, receiver);
         history = new MergedHistory(readers);
-        viewStates = new ViewStates(feeds.catalogs, timeline, readers.getFirst().workers(), history);
+        
         outputReceiver = (output, index) -> merger.addOutput(index, output);
     }
 
@@ -103,8 +104,9 @@ final class PoolSetSource implements FeedSource {
 
     @Override
     public CompletableFuture<Void> checkCursor(Cursor cursor) {
-        return feeds.getDefaultSource()
-                .checkCursor(cursor)
+        // During another pool's outage, the default pool's history can expire first.
+        CursorValidator validator = feeds.readers.getDefaultReader().cursors();
+        return callOnEventLoop(() -> pools.contains(Pools.DEFAULT) ? validator.checkCursor(cursor) : validator.checkLineage(cursor))
                 .thenCompose(_ -> CompletableFuture.allOf(listOtherPools().stream()
                         .map(pool -> callOnEventLoop(() -> checkComputed(pool, cursor)))
                         .toArray(CompletableFuture[]::new)));
@@ -134,19 +136,29 @@ final class PoolSetSource implements FeedSource {
 
     @Override
     public CompletableFuture<ViewState> getViewState(int viewId, long timestamp) {
-        return callOnEventLoop(() -> {
-            Catalog catalog = feeds.catalogs.getCatalog();
-            // The pool that serves a view at a timestamp has completed the backfill of any move to it.
-            return feeds.placements
-                    .findPool(catalog, viewId, timestamp)
-                    .thenCompose(
-                            pool -> feeds.readers.openReader(pool).viewStates().getViewState(viewId, timestamp));
-        });
+        // The pool that serves a view at a timestamp has completed the backfill of any move to it.
+        return callOnEventLoop(() -> findViewStates(viewId, timestamp).thenCompose(states -> states.getViewState(viewId, timestamp)));
     }
 
     @Override
     public CompletableFuture<Long> findLastGoodTimestamp(int viewId, long timestamp) {
-        return callOnEventLoop(() -> viewStates.findLastGoodTimestamp(viewId, timestamp));
+        return callOnEventLoop(() -> findViewStates(viewId, timestamp).thenCompose(states -> states.findLastGoodTimestamp(viewId, timestamp)));
+    }
+
+    private CompletableFuture<ViewStates> findViewStates(int viewId, long timestamp) {
+        return feeds.placements
+                .findPool(feeds.catalogs.getCatalog(), viewId, timestamp)
+                .thenApply(pool -> feeds.readers.openReader(pool).viewStates());
+    }
+
+    @Override
+    public CompletableFuture<Boolean> hasTimestamp(long timestamp) {
+        return pools.size() == 1
+                ? completedFuture(true)
+                : callOnEventLoop(() -> Futures.collectAll(pools.stream()
+                                .map(pool -> feeds.readers.openReader(pool).hasComputed(timestamp))
+                                .toList())
+                        .thenApply(results -> !results.contains(false)));
     }
 
     @Override

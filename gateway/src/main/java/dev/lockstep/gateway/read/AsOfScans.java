@@ -1,5 +1,6 @@
 package dev.lockstep.gateway.read;
 
+import java.util.function.Supplier;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TableDefinition;
@@ -27,6 +28,7 @@ final class AsOfScans {
     private final WorkerClient workers;
     private final Timeline timeline;
     private final ScanRouter router;
+    private final Supplier<Catalog> newestCatalog;
 
     /** The newest timestamp that a shard refused after others had returned rows. Retries skip the live shards. */
     private long partlyCompactedTimestamp;
@@ -69,7 +71,8 @@ final class AsOfScans {
         }
     }
 
-    AsOfScans(WorkerClient workers, Timeline timeline, ScanRouter router) {
+    AsOfScans(WorkerClient workers, Timeline timeline, ScanRouter router, Supplier<Catalog> newestCatalog) {
+        this.newestCatalog = newestCatalog;
         this.workers = workers;
         this.timeline = timeline;
         this.router = router;
@@ -85,16 +88,27 @@ final class AsOfScans {
                 || request.timestamp() >= timeline.getPublishedTimestamp() - StateStore.HISTORY_MILLIS;
     }
 
+    /** Throws UNAVAILABLE if the view was created again after {@code catalog}, because no delta leads from the present rows to the earlier ones. */
+    private RewindingScan.Origin createPresentOrigin(Catalog catalog, CatalogView view, ReadRequest request) {
+        if (newestCatalog.get().getCreationVersion(view.id()) > catalog.getVersion()) {
+            throw LockstepException.format(
+                    ErrorCode.UNAVAILABLE,
+                    "view \"%s\" was rebuilt or got other columns during the transaction; repeat it",
+                    view.name());
+        }
+        return new RewindingScan.Origin(
+                Math.max(request.timestamp(), timeline.getPublishedTimestamp()),
+                later -> router.openLiveScan(new Snapshot(later.timestamp(), catalog), later),
+                List.of());
+    }
+
     private RowScan openReconstruction(Snapshot snapshot, ReadRequest request) {
         Catalog catalog = snapshot.catalog();
         if (catalog.getRelation(request.relationId()) instanceof CatalogView view) {
             return router.openRewindingScan(
                     view,
                     request,
-                    () -> new RewindingScan.Origin(
-                            Math.max(request.timestamp(), timeline.getPublishedTimestamp()),
-                            later -> router.openLiveScan(new Snapshot(later.timestamp(), catalog), later),
-                            List.of()));
+                    () -> createPresentOrigin(catalog, view, request));
         }
         if (request.relationId() == TableDefinition.MISSED_UPDATES.id()) {
             // The shards reconstruct this table themselves, as far as that is possible.

@@ -34,10 +34,7 @@ public final class ClusterScan implements RowScan {
     public CompletableFuture<Result> fetchPages() {
         return EventLoopCalls.callOnEventLoop(environment, () -> {
             CompletableFuture<Result> result = scan == null ? startScan() : scan.fetchPages();
-            if (snapshot.isAsOf()) {
-                result = result.whenComplete(
-                        (_, _) -> viewStates.checkSameColumns(snapshot.catalog(), request.relationId()));
-            }
+            
             return result.exceptionallyCompose(failure -> explainFailure(LockstepException.from(failure)));
         });
     }

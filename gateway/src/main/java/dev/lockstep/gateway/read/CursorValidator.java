@@ -67,12 +67,19 @@ public final class CursorValidator {
                                 cursor.lineageId(), history.get().clusterId(), checksum));
     }
 
+    /** Fails with CURSOR_EXPIRED unless {@link #matchesLineage} holds. */
+    public CompletableFuture<Void> checkLineage(Cursor cursor) {
+        return matchesLineage(cursor).thenAccept(isMatch -> {
+            if (!isMatch) {
+                throw createForeignCursorError(cursor);
+            }
+        });
+    }
+
     /** Fails with CURSOR_EXPIRED unless cursor, which is not above a strict timestamp, is a timestamp of this history. */
     public CompletableFuture<Void> checkCursor(Cursor cursor) {
-        return matchesLineage(cursor)
-                .thenCompose(isMatch -> isMatch
-                        ? findLastTimestamp(cursor.timestamp())
-                        : CompletableFuture.failedFuture(createForeignCursorError(cursor)))
+        return checkLineage(cursor)
+                .thenCompose(_ -> findLastTimestamp(cursor.timestamp()))
                 .thenAccept(timestamp -> {
                     if (timestamp != cursor.timestamp()) {
                         throw createForeignCursorError(cursor);

@@ -35,7 +35,7 @@ public final class ErrorHistoryHold {
     /**
      * A view's errors that are less than its retention apart.
      *
-     * @param afterTimestamp the last good timestamp before them, or 0 if the gateway did not see it
+     * @param afterTimestamp a timestamp before them that all pools have computed, or 0 if the gateway did not see one
      */
     private record Episode(long afterTimestamp, long startMillis, long lastMillis) {}
 
@@ -68,7 +68,8 @@ public final class ErrorHistoryHold {
                         : workers.getCoordinator().holdHistory(name, hold.viewIds(), hold.afterTimestamp()));
     }
 
-    public void publishTimestamp(CompletedTimestamp completed, Catalog catalog) {
+    /** A feed over several pools has its views only as of a timestamp that all have computed, of which {@code commonTimestamp} is the newest so far. */
+    public void publishTimestamp(CompletedTimestamp completed, long commonTimestamp, Catalog catalog) {
         serviceMillis += serviceTime.measureStepMillis(completed);
         for (ViewError error : completed.errors()) {
             if (error.failure() == null && !error.isMarker()) {
@@ -78,7 +79,7 @@ public final class ErrorHistoryHold {
                         (first, _) -> new Episode(first.afterTimestamp, first.startMillis, serviceMillis));
             }
         }
-        lastTimestamp = completed.timestamp();
+        lastTimestamp = commonTimestamp;
         if (write.isDone() && serviceMillis - checkMillis >= CHECK_INTERVAL_MILLIS) {
             checkMillis = serviceMillis;
             updateHold(catalog);

@@ -27,7 +27,7 @@ public record PoolReader(
                 timeline,
                 viewStates,
                 new CursorValidator(timeline, viewStates, sequencer::getHistory),
-                new ScanRouter(environment, workers, timeline));
+                new ScanRouter(environment, workers, timeline, catalogs::getCatalog));
     }
 
     /** Returns whether the pool has computed {@code timestamp}, once it has passed it. Fails with CURSOR_EXPIRED beyond its history. */

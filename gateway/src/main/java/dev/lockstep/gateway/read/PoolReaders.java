@@ -264,9 +264,10 @@ public final class PoolReaders {
             listener.publishTimestamp(pool, completed);
             reader.timeline().publishTimestamp(completed);
             listener.finishPublication(pool, completed);
-            errorHold.publishTimestamp(completed, catalogs.getCatalog());
+            long commonTimestamp = findCommonTimestamp(catalogs.getCatalog().listPools());
+            errorHold.publishTimestamp(completed, Math.min(commonTimestamp, completed.timestamp()), catalogs.getCatalog());
             viewWaiters.completeWaiters();
-            catalogs.releaseVersions(findCommonTimestamp(catalogs.getCatalog().listPools()));
+            catalogs.releaseVersions(commonTimestamp);
         })::addTimestamp);
         return reader;
     }

@@ -28,11 +28,11 @@ public final class ScanRouter {
 
     private final ComputeThreads rewinderThreads;
 
-    public ScanRouter(Environment environment, WorkerClient workers, Timeline timeline) {
+    public ScanRouter(Environment environment, WorkerClient workers, Timeline timeline, Supplier<Catalog> newestCatalog) {
         this.rewinderThreads = new ComputeThreads(environment, "rewinder", 2);
         this.workers = workers;
         this.timeline = timeline;
-        this.asOfScans = new AsOfScans(workers, timeline, this);
+        this.asOfScans = new AsOfScans(workers, timeline, this, newestCatalog);
     }
 
     SourceFreshness getSourceFreshness() {

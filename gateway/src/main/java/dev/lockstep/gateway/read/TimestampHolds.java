@@ -1,5 +1,7 @@
 package dev.lockstep.gateway.read;
 
+import dev.lockstep.transport.Scheduler;
+import dev.lockstep.state.StateStore;
 import com.google.common.collect.Sets;
 import dev.lockstep.core.Pools;
 import dev.lockstep.transport.Clock;
@@ -20,6 +22,7 @@ public final class TimestampHolds {
     private static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(10);
 
     private final Clock clock;
+    private final Scheduler scheduler;
     private final PoolReaders pools;
     private final CatalogCache catalogs;
     private final AtomicLong lastId = new AtomicLong();
@@ -29,6 +32,7 @@ public final class TimestampHolds {
 
     public TimestampHolds(Environment environment, PoolReaders pools, CatalogCache catalogs) {
         this.clock = environment.getClock();
+        this.scheduler = environment.getScheduler();
         this.pools = pools;
         this.catalogs = catalogs;
         environment.getScheduler().scheduleRepeating(RENEWAL_INTERVAL, this::renewLeases);
@@ -38,6 +42,10 @@ public final class TimestampHolds {
     public Runnable holdTimestamp(long timestamp) {
         Hold hold = new Hold(lastId.incrementAndGet(), timestamp, clock.getMonotonicMillis());
         holds.add(hold);
+        // It may leave the undo logs before the next renewal.
+        if (timestamp < getPublishedTimestamp() - StateStore.HISTORY_MILLIS + 2 * RENEWAL_INTERVAL.toMillis()) {
+            scheduler.execute(() -> renewLease(timestamp));
+        }
         return () -> holds.remove(hold);
     }
 
@@ -45,7 +53,7 @@ public final class TimestampHolds {
     private void renewLeases() {
         long nowMillis = clock.getMonotonicMillis();
         long recentTimestamp =
-                pools.getDefaultReader().timeline().getPublishedTimestamp() - RENEWAL_INTERVAL.toMillis();
+                getPublishedTimestamp() - RENEWAL_INTERVAL.toMillis();
         holds.removeIf(hold -> nowMillis - hold.startMillis > MAX_DURATION.toMillis());
         Map<Long, Long> oldestByInterval = new TreeMap<>();
         holds.stream()
@@ -53,11 +61,16 @@ public final class TimestampHolds {
                 .filter(timestamp -> timestamp < recentTimestamp)
                 .forEach(timestamp ->
                         oldestByInterval.merge(timestamp / RENEWAL_INTERVAL.toMillis(), timestamp, Math::min));
-        for (long timestamp : oldestByInterval.values()) {
-            for (String pool :
-                    Sets.union(Set.of(Pools.DEFAULT), catalogs.getCatalog().listPools())) {
-                var _ = pools.openReader(pool).workers().renewLease(Integer.MAX_VALUE, timestamp);
-            }
+        oldestByInterval.values().forEach(this::renewLease);
+    }
+
+    private void renewLease(long timestamp) {
+        for (String pool : Sets.union(Set.of(Pools.DEFAULT), catalogs.getCatalog().listPools())) {
+            var _ = pools.openReader(pool).workers().renewLease(Integer.MAX_VALUE, timestamp);
         }
+    }
+
+    private long getPublishedTimestamp() {
+        return pools.getDefaultReader().timeline().getPublishedTimestamp();
     }
 }

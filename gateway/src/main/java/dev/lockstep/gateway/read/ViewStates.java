@@ -30,18 +30,13 @@ public final class ViewStates {
     private final CatalogCache catalogs;
     private final Timeline timeline;
     private final WorkerClient workers;
-    private final HistoryReader history;
+    
     private final SequencedMap<Long, CompletableFuture<Timeline.State>> historicalStates = new LinkedHashMap<>();
     private final SequencedMap<Long, CompletableFuture<OutputChecksum>> checksums = new LinkedHashMap<>();
     private final SequencedMap<Window, CompletableFuture<StateChanges>> windows = new LinkedHashMap<>();
 
     public ViewStates(CatalogCache catalogs, Timeline timeline, WorkerClient workers) {
-        this(catalogs, timeline, workers, workers::readHistory);
-    }
-
-    /** {@code history} has the timestamps of {@code timeline}, and {@code workers} only the checksums. */
-    public ViewStates(CatalogCache catalogs, Timeline timeline, WorkerClient workers, HistoryReader history) {
-        this.history = history;
+        
         this.catalogs = catalogs;
         this.timeline = timeline;
         this.workers = workers;
@@ -50,9 +45,8 @@ public final class ViewStates {
     /** Waits until timestamp is published. Fails with CURSOR_EXPIRED if history does not reach back to it. */
     public CompletableFuture<ViewState> getViewState(int viewId, long timestamp) {
         Catalog catalog = catalogs.getCatalog();
-        // An earlier cursor may be one of the view that had the name then.
-        long minVersion = Math.max(catalog.getCreationVersion(viewId), catalog.getRenameVersion(viewId));
-        return getViewState(minVersion, viewId, timestamp).thenApply(state -> {
+        // An earlier cursor may be one of the view, or with a filter on the column, that had the name then.
+        return getViewState(catalog.getCreationVersion(viewId), catalog.getNamingVersion(viewId), viewId, timestamp).thenApply(state -> {
             // A replica that heard of the failure late has rows where a subscriber may have been sent the error.
             FailureCause failure = timeline.getFailedViews().get(viewId);
             if (failure != null && state.error() == null && failure.id() != 0 && failure.timestamp() <= timestamp) {
@@ -68,14 +62,14 @@ public final class ViewStates {
 
     /** Takes the view's creation from {@code catalog}, because the newest catalog forgets it when the view is dropped. */
     public CompletableFuture<ViewState> getViewState(Catalog catalog, int viewId, long timestamp) {
-        return getViewState(catalog.getActivationVersion(viewId), viewId, timestamp);
+        return getViewState(catalog.getActivationVersion(viewId), 0, viewId, timestamp);
     }
 
-    private CompletableFuture<ViewState> getViewState(long activationVersion, int viewId, long timestamp) {
+    private CompletableFuture<ViewState> getViewState(long activationVersion, long namingVersion, int viewId, long timestamp) {
         return timeline.awaitTimestamp(timestamp)
                 .thenCompose(_ -> getState(timestamp))
                 .thenApply(
-                        state -> new ViewState(state.isViewActive(viewId, activationVersion), state.findError(viewId)));
+                        state -> new ViewState(state.isViewActive(viewId, activationVersion) && namingVersion <= state.latestCatalogVersion(), state.findError(viewId)));
     }
 
     /** Returns whether a catalog version is active at timestamp and no view is postponed, once that is published. */
@@ -106,19 +100,7 @@ public final class ViewStates {
                 ErrorCode.TIMESTAMP_COMPACTED, "timestamp=%d is older than what is kept", timestamp);
     }
 
-    /** Throws UNAVAILABLE if a view has got other columns since {@code catalog}, because no delta leads from those rows to its own. */
-    void checkSameColumns(Catalog catalog, int viewId) {
-        Catalog newest = catalogs.getCatalog();
-        if (newest.getCreationVersion(viewId) > catalog.getVersion()
-                && newest.getRelation(viewId) instanceof CatalogView view
-                && !Column.haveSameWords(
-                        view.columns(), catalog.getRelation(viewId).columns())) {
-            throw LockstepException.format(
-                    ErrorCode.UNAVAILABLE,
-                    "view \"%s\" got other columns during the transaction; repeat it",
-                    view.name());
-        }
-    }
+    
 
     /** Fails with UNDEFINED_TABLE if the newest catalog lacks the view. */
     CompletableFuture<CatalogRelation> checkNotDropped(int viewId) {
@@ -196,7 +178,7 @@ public final class ViewStates {
 
     /** Reads at least one timestamp from history, without its rows. */
     CompletableFuture<List<CompletedTimestamp>> readPage(long afterTimestamp, int maxBytes) {
-        return history.readHistory(ViewSelection.EMPTY, afterTimestamp, maxBytes)
+        return workers.readHistory(ViewSelection.EMPTY, afterTimestamp, maxBytes)
                 .thenApply(page -> {
                     if (page.isEmpty()) {
                         throw LockstepException.format(

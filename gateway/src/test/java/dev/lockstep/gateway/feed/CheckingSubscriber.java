@@ -38,6 +38,7 @@ final class CheckingSubscriber {
     /** Whether it takes a new snapshot if a cursor within an error is refused. */
     boolean restartsInError = true;
 
+    FeedFormat format = ColumnarFormat.INSTANCE;
     Runnable eventListener = () -> {};
     Long cursor;
     List<Integer> suspendedViewIds = List.of();
@@ -59,7 +60,7 @@ final class CheckingSubscriber {
         FeedRequest request = new FeedRequest(
                 "reader",
                 views,
-                cursor == null ? null : new Cursor(cursor, source.getLineageId(cursor), isResumable, suspendedViewIds),
+                cursor == null ? null : new Cursor(cursor, source.getLineageId(cursor), isResumable, suspendedViewIds, Map.of()),
                 intervalMillis);
         feed = hub.openFeed(request, new Sink(request));
     }
@@ -153,7 +154,7 @@ final class CheckingSubscriber {
 
         @Override
         public FeedFormat getFormat() {
-            return ColumnarFormat.INSTANCE;
+            return format;
         }
 
         @Override

@@ -125,6 +125,16 @@ final class FakeFeedSource implements FeedSource {
         return catalog;
     }
 
+    /** Gives a view other columns for the same words, as a replacement that changes a scale does. */
+    Catalog replaceColumns(int viewId, List<Column> columns) {
+        CatalogView view = (CatalogView) catalog.getRelation(viewId);
+        catalog = catalog.buildNextVersion()
+                .redefineView(view.withNames(view.name(), columns))
+                .resetCreationVersion(viewId)
+                .build();
+        return catalog;
+    }
+
     void stopFaults() {
         hasFaults = false;
         viewsInError.clear();

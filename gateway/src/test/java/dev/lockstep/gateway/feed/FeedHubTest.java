@@ -1,5 +1,9 @@
 package dev.lockstep.gateway.feed;
 
+import dev.lockstep.core.DataType;
+import dev.lockstep.core.Column;
+import java.util.Set;
+import java.util.HashSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
@@ -96,6 +100,29 @@ class FeedHubTest {
 
         assertThat(source.historyReadCount).isGreaterThan(historyReadCount);
         assertThat(subscriber.cursor).isGreaterThan(timestamp);
+    }
+
+    @Test
+    void encodesNewFeedWithNewColumnsWhileAnEndedOneAwaitsItsInterval() {
+        startHealthyHub();
+        CheckingSubscriber ended = subscribe(60_000, bindView(1, null));
+        simulation.runFor(Duration.ofMillis(300));
+        List<Column> columns = new ArrayList<>(FakeFeedSource.COLUMNS);
+        columns.set(2, new Column("amount", DataType.numeric(10, 2), false));
+        hub.applyCatalog(source.replaceColumns(1, columns));
+
+        Set<List<Column>> encodedColumns = new HashSet<>();
+        CheckingSubscriber subscriber = new CheckingSubscriber(hub, source, List.of(bindView(1, null)), 0);
+        subscriber.format = (view, timestamp, rows, pool) -> {
+            encodedColumns.add(view.columns());
+            return ColumnarFormat.INSTANCE.encodeRows(view, timestamp, rows, pool);
+        };
+        subscriber.connect();
+        simulation.runFor(Duration.ofSeconds(2));
+
+        assertThat(ended.failure).hasMessageContaining("other columns");
+        assertThat(subscriber.eventCount).isGreaterThan(10);
+        assertThat(encodedColumns).containsExactly(columns);
     }
 
     /** The first and the last subscriber share the buffer of view 2. */

@@ -1,5 +1,6 @@
 package dev.lockstep.query.feed;
 
+import java.util.Map;
 import dev.lockstep.core.Cursor;
 import dev.lockstep.core.ErrorCode;
 import java.util.List;
@@ -21,7 +22,7 @@ public record FeedEvent(
         List<Part> parts,
         List<ViewError> errors,
         long lineageId,
-        List<Integer> suspendedViewIds) {
+        List<Integer> suspendedViewIds, Map<Integer, Long> lagMillisByViewId) {
     public FeedEvent(
             long timestamp,
             boolean isSnapshot,
@@ -29,17 +30,17 @@ public record FeedEvent(
             boolean isResumable,
             List<Part> parts,
             List<ViewError> errors) {
-        this(timestamp, isSnapshot, isComplete, isResumable, parts, errors, 0, List.of());
+        this(timestamp, isSnapshot, isComplete, isResumable, parts, errors, 0, List.of(), Map.of());
     }
 
     /** Returns the cursor of a complete event. */
     public Cursor getCursor() {
-        return new Cursor(timestamp, lineageId, isResumable, suspendedViewIds);
+        return new Cursor(timestamp, lineageId, isResumable, suspendedViewIds, lagMillisByViewId);
     }
 
     public FeedEvent withParts(List<Part> newParts) {
         return new FeedEvent(
-                timestamp, isSnapshot, isComplete, isResumable, newParts, errors, lineageId, suspendedViewIds);
+                timestamp, isSnapshot, isComplete, isResumable, newParts, errors, lineageId, suspendedViewIds, lagMillisByViewId);
     }
 
     /** Rows of the view at viewIndex in the request, in the sink's format. The bytes are shared and read-only. */

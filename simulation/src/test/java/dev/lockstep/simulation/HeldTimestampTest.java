@@ -1,0 +1,78 @@
+package dev.lockstep.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.lockstep.query.ReadOptions;
+import dev.lockstep.query.Snapshot;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The reads of a block whose timestamp becomes older than the undo logs. */
+class HeldTimestampTest {
+    private static final Map<List<Long>, Long> FIRST_TOTAL = Map.of(List.of(300L), 1L);
+
+    private final ScriptedEngine cluster = new ScriptedEngine(1);
+    private long timestamp;
+
+    @BeforeEach
+    void createView() {
+        cluster.runStatement("CREATE TABLE accounts (id bigint PRIMARY KEY, balance numeric(10,0))");
+        cluster.writeRow("accounts", 1, 300);
+        cluster.runStatement("CREATE MATERIALIZED VIEW total AS SELECT sum(balance) AS amount FROM accounts");
+        timestamp = cluster.gateway.getPublishedTimestamp();
+    }
+
+    @AfterEach
+    void stopCluster() {
+        cluster.close();
+    }
+
+    @Test
+    void refusesRewindAcrossReplacementsThatRestoreTheScale() {
+        cluster.runSeconds(80);
+        Snapshot snapshot = acquireSnapshot();
+        assertThat(cluster.readRows(snapshot, "total")).isEqualTo(FIRST_TOTAL);
+        replaceViewTwice();
+        assertThatThrownBy(() -> cluster.readRows(snapshot, "total")).hasMessageContaining("got other columns");
+    }
+
+    @Test
+    void readsHeldRowsAcrossReplacementWithAnotherScale() {
+        Snapshot snapshot = acquireSnapshot();
+        cluster.gateway.holdSnapshot(snapshot);
+        cluster.replaceView("total", "SELECT sum(balance - 0.5) AS amount FROM accounts");
+        assertThat(cluster.readRows(snapshot, "total")).isEqualTo(FIRST_TOTAL);
+        replaceViewTwice();
+        cluster.runSeconds(80);
+        assertThat(cluster.readRows(snapshot, "total")).isEqualTo(FIRST_TOTAL);
+    }
+
+    /** The delays place the block at different distances from the next regular renewal. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3, 6})
+    void holdsTimestampThatIsAboutToLeaveTheUndoLogs(int delaySeconds) {
+        cluster.runSeconds(delaySeconds);
+        timestamp = cluster.gateway.getPublishedTimestamp();
+        cluster.writeRow("accounts", 1, 400);
+        cluster.runSeconds(59);
+        Snapshot snapshot = acquireSnapshot();
+        cluster.gateway.holdSnapshot(snapshot);
+        cluster.runSeconds(30);
+        assertThat(cluster.readRows(snapshot, "accounts")).isEqualTo(Map.of(List.of(1L, 300L), 1L));
+    }
+
+    private void replaceViewTwice() {
+        cluster.replaceView("total", "SELECT sum(balance - 1.00) AS amount FROM accounts");
+        cluster.replaceView("total", "SELECT sum(balance - 70) AS amount FROM accounts");
+    }
+
+    private Snapshot acquireSnapshot() {
+        return cluster.waitFor(cluster.gateway.acquireSnapshot(new ReadOptions(timestamp, null, 0)));
+    }
+}
