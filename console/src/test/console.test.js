@@ -137,6 +137,19 @@ await test("the console", async (context) => {
     await getCard("balances").getByRole("button", { name: "Remove" }).click();
   });
 
+  await context.test("shows the new headers after columns swap names", async () => {
+    await runSql(`CREATE TABLE positions (id int PRIMARY KEY, amount int); INSERT INTO positions VALUES (1, 121);
+      CREATE MATERIALIZED VIEW position AS SELECT sum(amount) AS gross, sum(amount) - 1 AS net FROM positions`);
+    await watchView("position");
+    await waitForLiveCell("121");
+    await runSql(`ALTER MATERIALIZED VIEW position RENAME gross TO swapped;
+      ALTER MATERIALIZED VIEW position RENAME net TO gross; ALTER MATERIALIZED VIEW position RENAME swapped TO net;
+      UPDATE positions SET amount = 131`);
+    await waitForLiveCell("131");
+    assert.match(await getCard("position").locator("thead").innerText(), /net.*gross/s);
+    await getCard("position").getByRole("button", { name: "Remove" }).click();
+  });
+
   await context.test("names the view that takes the most CPU time, and fits its name on a phone", async () => {
     const name = "n".repeat(62);
     await runSql(`CREATE TABLE documents (id int);

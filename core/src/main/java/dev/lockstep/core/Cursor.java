@@ -1,12 +1,11 @@
 package dev.lockstep.core;
 
-import java.util.TreeMap;
-import java.util.Map;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 
 /**
  * A timestamp together with the history that it belongs to. Its text is {@code TIMESTAMP-LINEAGE}, with a leading zero unless it
@@ -21,12 +20,17 @@ import java.util.stream.Collectors;
  * @param lagMillisByViewId for a view in error, the distance to the timestamp through which the subscriber has its changes, or 0 if
  *     the later ones are lost. Without an entry, that is the last good timestamp of the view's pool.
  */
-public record Cursor(long timestamp, long lineageId, boolean isResumable, List<Integer> suspendedViewIds, Map<Integer, Long> lagMillisByViewId) {
+public record Cursor(
+        long timestamp,
+        long lineageId,
+        boolean isResumable,
+        List<Integer> suspendedViewIds,
+        Map<Integer, Long> lagMillisByViewId) {
     public static final long MAX_LINEAGE_ID = (1L << 62) - 1;
 
     private static final Pattern CURSOR_PATTERN =
             Pattern.compile("(0?)([1-9][0-9]{0,17}|0)-([0-9]{1,19})((?:\\.[0-9]{1,9}+){0,1024}+)"
-    + "((?:_[0-9]{1,9}+_[0-9]{1,18}+){0,1024}+)");
+                    + "((?:_[0-9]{1,9}+_[0-9]{1,18}+){0,1024}+)");
     private static final Pattern TIMESTAMP_PATTERN = Pattern.compile("-?[0-9]+");
 
     public Cursor(long timestamp, long lineageId) {
@@ -68,18 +72,19 @@ public record Cursor(long timestamp, long lineageId, boolean isResumable, List<I
                 Arrays.stream(matcher.group(4).split("\\."))
                         .skip(1)
                         .map(Integer::valueOf)
-                        .toList(), lagMillisByViewId);
+                        .toList(),
+                lagMillisByViewId);
     }
 
     public static Cursor readFrom(ByteReader reader) {
-        return new Cursor(reader.readLong(), reader.readLong(), reader.readBoolean(), reader.readIntList(),
-    readLags(reader));
+        return new Cursor(
+                reader.readLong(), reader.readLong(), reader.readBoolean(), reader.readIntList(), readLags(reader));
     }
 
     private static Map<Integer, Long> readLags(ByteReader reader) {
         Map<Integer, Long> lagMillisByViewId = new TreeMap<>();
         reader.readList(_ -> Map.entry(reader.readVarintAsInt(), reader.readVarint()))
-            .forEach(entry -> lagMillisByViewId.put(entry.getKey(), entry.getValue()));
+                .forEach(entry -> lagMillisByViewId.put(entry.getKey(), entry.getValue()));
         return lagMillisByViewId;
     }
 
@@ -88,14 +93,20 @@ public record Cursor(long timestamp, long lineageId, boolean isResumable, List<I
                 .writeLong(lineageId)
                 .writeBoolean(isResumable)
                 .writeIntList(suspendedViewIds)
-    .writeList(List.copyOf(lagMillisByViewId.entrySet()), (entry, _) -> writer.writeVarint(entry.getKey()).writeVarint(entry.getValue()));
+                .writeList(
+                        List.copyOf(lagMillisByViewId.entrySet()),
+                        (entry, _) -> writer.writeVarint(entry.getKey()).writeVarint(entry.getValue()));
     }
 
     @Override
     public String toString() {
-        StringBuilder text = new StringBuilder(isResumable ? "" : "0").append(timestamp).append('-').append(lineageId);
+        StringBuilder text = new StringBuilder(isResumable ? "" : "0")
+                .append(timestamp)
+                .append('-')
+                .append(lineageId);
         suspendedViewIds.forEach(viewId -> text.append('.').append(viewId));
-        lagMillisByViewId.forEach((viewId, lagMillis) -> text.append('_').append(viewId).append('_').append(lagMillis));
+        lagMillisByViewId.forEach((viewId, lagMillis) ->
+                text.append('_').append(viewId).append('_').append(lagMillis));
         return text.toString();
     }
 }

@@ -1,20 +1,16 @@
 package dev.lockstep.gateway;
 
-import dev.lockstep.core.LockstepException;
-import dev.lockstep.core.ErrorCode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.client.ChangeEvent;
 import dev.lockstep.client.LockstepClient;
 import dev.lockstep.client.Subscription;
 import dev.lockstep.client.SubscriptionRequest;
-import java.time.Duration;
-import java.util.HashMap;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.LockstepException;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -51,9 +47,11 @@ class FeedDefinitionTest {
     }
 
     private void verifyEndBefore(Subscription feed, long timestamp) {
-        TestCluster.waitUntil(() -> feed.getCompletion().isDone() || events.getLast().getTimestamp() >= timestamp);
+        TestCluster.waitUntil(
+                () -> feed.getCompletion().isDone() || events.getLast().getTimestamp() >= timestamp);
         assertThat(feed.getCompletion()).isCompletedExceptionally();
-        assertThat(LockstepException.from(feed.getCompletion().exceptionNow()).getCode()).isEqualTo(ErrorCode.CURSOR_EXPIRED);
+        assertThat(LockstepException.from(feed.getCompletion().exceptionNow()).getCode())
+                .isEqualTo(ErrorCode.CURSOR_EXPIRED);
     }
 
     private long execute(String script) {

@@ -1,9 +1,9 @@
 package dev.lockstep.simulation;
 
-import dev.lockstep.transport.simulation.Simulation;
-import org.junit.jupiter.api.Test;
 import dev.lockstep.simulation.engine.EngineShape;
 import dev.lockstep.simulation.engine.HistoryWorkload;
+import dev.lockstep.transport.simulation.Simulation;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 

@@ -6,7 +6,6 @@ import dev.lockstep.core.ErrorCode;
 import dev.lockstep.query.ReadOptions;
 import dev.lockstep.sequencer.NodeRole;
 import dev.lockstep.transport.simulation.SimulatedNode;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -66,7 +65,8 @@ class PoolFeedTest {
     /** Each feed has the view's rows in the end, or was refused a pool that its last connection lacked. */
     @Test
     void neverLosesOrRepeatsChangesAcrossRandomPoolSets() {
-        cluster.runStatement("CREATE MATERIALIZED VIEW audit_count WITH (pool = 'audit') AS SELECT count(*) FROM rates");
+        cluster.runStatement(
+                "CREATE MATERIALIZED VIEW audit_count WITH (pool = 'audit') AS SELECT count(*) FROM rates");
         Random random = new Random(1);
         List<String> viewNames = BOTH_POOLS;
         connect(viewNames);
@@ -76,12 +76,16 @@ class PoolFeedTest {
                 cluster.writeRow("rates", 1, random.nextInt(2));
             });
             List<String> nextNames = new ArrayList<>(DEFAULT_POOL);
-            Stream.of("risk_count", "audit_count").filter(_ -> random.nextBoolean()).forEach(nextNames::add);
+            Stream.of("risk_count", "audit_count")
+                    .filter(_ -> random.nextBoolean())
+                    .forEach(nextNames::add);
             connect(nextNames);
             if (sink.failure == null) {
                 viewNames = nextNames;
             } else {
-                assertThat(viewNames.containsAll(nextNames)).as(sink.failure.getMessage()).isFalse();
+                assertThat(viewNames.containsAll(nextNames))
+                        .as(sink.failure.getMessage())
+                        .isFalse();
                 connect(viewNames);
             }
         }
@@ -89,14 +93,16 @@ class PoolFeedTest {
         cluster.runSeconds(2);
         assertThat(sink.failure).isNull();
         assertThat(sink.rowsByViewName.get("ratios"))
-                .isEqualTo(cluster.readRows(cluster.waitFor(cluster.gateway.acquireSnapshot(ReadOptions.STRICT)), "ratios"));
+                .isEqualTo(cluster.readRows(
+                        cluster.waitFor(cluster.gateway.acquireSnapshot(ReadOptions.STRICT)), "ratios"));
     }
 
     @Test
     void refusesEverySubscriberOfBurstWhileItsPoolIsDown() {
         cluster.engine.getCluster().getWorkers("risk").forEach(SimulatedNode::kill);
         cluster.runSeconds(1);
-        List<IntegratingSink> sinks = Stream.generate(IntegratingSink::new).limit(10).toList();
+        List<IntegratingSink> sinks =
+                Stream.generate(IntegratingSink::new).limit(10).toList();
         sinks.forEach(member -> member.connect(cluster.gateway, List.of("risk_count")));
         cluster.runSeconds(15);
         assertThat(sinks)
@@ -104,13 +110,14 @@ class PoolFeedTest {
     }
 
     @Test
-    void resumesCursorOfPoolWhoseOutageOutlastedTheDefaultPoolsHistory() {
+    void resumesCursorOfPoolThatIsOlderThanTheDefaultPoolsHistory() {
+
         connect(List.of("risk_count"));
         sink.disconnect();
         List<SimulatedNode> workers = cluster.engine.getCluster().getWorkers("risk");
         workers.forEach(SimulatedNode::pause);
         cluster.writeRow("rates", 2, 1);
-        cluster.runSeconds(100);
+        cluster.runSeconds(12 * 60);
         workers.forEach(SimulatedNode::resume);
         for (SimulatedNode gateway : cluster.engine.getCluster().getNodes(NodeRole.GATEWAY)) {
             gateway.kill();

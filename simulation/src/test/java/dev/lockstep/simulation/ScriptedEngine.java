@@ -15,6 +15,7 @@ import dev.lockstep.query.RowScan;
 import dev.lockstep.query.Snapshot;
 import dev.lockstep.sequencer.NodeRole;
 import dev.lockstep.simulation.cluster.EnvironmentDecorator;
+import dev.lockstep.simulation.cluster.SimulatedCluster;
 import dev.lockstep.simulation.engine.EngineCluster;
 import dev.lockstep.simulation.engine.EngineShape;
 import dev.lockstep.sql.binder.Binder;
@@ -38,8 +39,18 @@ final class ScriptedEngine implements AutoCloseable {
 
     ScriptedEngine(long seed, String... pools) {
         simulation = new Simulation(seed);
+        EngineShape shape = EngineShape.createSingleGroup(simulation.getRandom());
         engine = new EngineCluster(
-                simulation, EnvironmentDecorator.NONE, EngineShape.createSingleGroup(simulation.getRandom()));
+                simulation,
+                EnvironmentDecorator.NONE,
+                new EngineShape(
+                        new SimulatedCluster.Settings(3, 3, Duration.ofMillis(100), Duration.ofMinutes(10), 300),
+                        shape.coordinator(),
+                        shape.workerCount(),
+                        1,
+                        shape.gatewayCount(),
+                        64 << 20,
+                        shape.resizing()));
         waitForGateway();
         for (String pool : pools) {
             engine.getCluster().addNode(NodeRole.WORKER, pool);
@@ -87,7 +98,8 @@ final class ScriptedEngine implements AutoCloseable {
     }
 
     private Catalog bindStatement(String sql) {
-        Statement statement = Binder.bind(gateway.getCachedCatalog(), SqlParser.parse(sql).getFirst(), List.of())
+        Statement statement = Binder.bind(
+                        gateway.getCachedCatalog(), SqlParser.parse(sql).getFirst(), List.of())
                 .statement();
         return Optimizer.attachPlan(((Statement.ChangeCatalog) statement).catalog());
     }
@@ -112,7 +124,8 @@ final class ScriptedEngine implements AutoCloseable {
     /** Returns the weight of each row's words. */
     Map<List<Long>, Long> readRows(Snapshot snapshot, String name) {
         var relation = snapshot.catalog().getRelation(name);
-        List<Integer> columns = IntStream.range(0, relation.columns().size()).boxed().toList();
+        List<Integer> columns =
+                IntStream.range(0, relation.columns().size()).boxed().toList();
         RowScan scan = gateway.openScan(
                 snapshot,
                 new ReadRequest(relation.id(), snapshot.timestamp(), Expressions.TRUE, columns, ReadRequest.START));

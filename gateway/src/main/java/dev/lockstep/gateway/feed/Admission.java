@@ -57,7 +57,8 @@ final class Admission {
                         current == null ? "dropped" : "renamed");
             }
             if (!Column.haveSameWords(view.columns(), current.columns())
-                    || !Lists.transform(view.columns(), Column::name).equals(Lists.transform(current.columns(), Column::name))
+                    || !Lists.transform(view.columns(), Column::name)
+                            .equals(Lists.transform(current.columns(), Column::name))
                     || hasChangedColumnsSince(catalog, view.id(), subscriber.admissionVersion)) {
                 throw LockstepException.format(
                         ErrorCode.CURSOR_EXPIRED,
@@ -82,7 +83,7 @@ final class Admission {
                     Cursor cursor = subscriber.request.cursor();
                     subscriber.setCursor(cursor == null ? snapshot.timestamp() : cursor.timestamp());
                     subscriber.admissionTimestamp = snapshot.timestamp();
- subscriber.admissionVersion = snapshot.catalog().getVersion();
+                    subscriber.admissionVersion = snapshot.catalog().getVersion();
                     return source.checkPlacement(snapshot.catalog(), subscriber.views, subscriber.cursor)
                             .thenApply(_ -> snapshot);
                 })

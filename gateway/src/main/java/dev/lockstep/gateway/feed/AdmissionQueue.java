@@ -1,9 +1,9 @@
 package dev.lockstep.gateway.feed;
 
-import dev.lockstep.transport.Scheduler;
-import java.time.Duration;
 import dev.lockstep.query.Snapshot;
 import dev.lockstep.query.feed.FeedEvent;
+import dev.lockstep.transport.Scheduler;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -67,10 +67,12 @@ final class AdmissionQueue {
         } else if (!waiting.isEmpty() && !isCheckScheduled) {
             isCheckScheduled = true;
             Scheduler scheduler = context.environment().getScheduler();
-            scheduler.execute(() -> scheduler.schedule(Duration.ofMillis(QUIET_MILLIS), () -> context.liveExecutor().execute(() -> {
-                isCheckScheduled = false;
-                startGroup();
-            })));
+            scheduler.execute(() -> scheduler.schedule(
+                    Duration.ofMillis(QUIET_MILLIS),
+                    () -> context.liveExecutor().execute(() -> {
+                        isCheckScheduled = false;
+                        startGroup();
+                    })));
         }
     }
 

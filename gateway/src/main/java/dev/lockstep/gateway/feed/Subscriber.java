@@ -1,8 +1,7 @@
 package dev.lockstep.gateway.feed;
 
-import dev.lockstep.core.Cursor;
-import java.util.TreeMap;
 import com.google.common.collect.Iterables;
+import dev.lockstep.core.Cursor;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.MemoryAccount;
@@ -16,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 
@@ -169,7 +169,9 @@ final class Subscriber {
     /** Returns {@link Cursor#lagMillisByViewId}. A feed that has had only the timestamps of one pool needs no entries. */
     private Map<Integer, Long> listLags(List<FeedEvent.ViewError> errors) {
         Cursor first = request.cursor();
-        if (errors.isEmpty() || !(source.hasMergedTimestamps() || (first != null && !first.lagMillisByViewId().isEmpty()))) {
+        if (errors.isEmpty()
+                || !(source.hasMergedTimestamps()
+                        || (first != null && !first.lagMillisByViewId().isEmpty()))) {
             return Map.of();
         }
         Map<Integer, Long> lagMillisByViewId = new TreeMap<>();

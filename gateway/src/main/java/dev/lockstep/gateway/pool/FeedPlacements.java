@@ -8,12 +8,8 @@ import dev.lockstep.gateway.read.PoolReaders;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.ViewPlacement;
 import dev.lockstep.query.feed.FeedView;
-import dev.lockstep.sequencer.BarrierTimestamp;
-import dev.lockstep.sequencer.SequencerClient;
 import dev.lockstep.worker.rpc.Futures;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -77,8 +73,6 @@ final class FeedPlacements {
                     }
                 });
     }
-
-    
 
     private static LockstepException createExpiredError(long cursor) {
         return LockstepException.format(

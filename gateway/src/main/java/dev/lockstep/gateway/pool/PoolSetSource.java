@@ -1,7 +1,5 @@
 package dev.lockstep.gateway.pool;
 
-import dev.lockstep.worker.rpc.Futures;
-import dev.lockstep.gateway.read.CursorValidator;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Sets;
@@ -10,11 +8,11 @@ import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.Pools;
 import dev.lockstep.gateway.feed.FeedSource;
+import dev.lockstep.gateway.read.CursorValidator;
 import dev.lockstep.gateway.read.EventLoopCalls;
 import dev.lockstep.gateway.read.HistoryReader;
 import dev.lockstep.gateway.read.PoolReader;
 import dev.lockstep.gateway.read.RowPage;
-import dev.lockstep.gateway.read.Timeline;
 import dev.lockstep.gateway.read.ViewState;
 import dev.lockstep.gateway.read.ViewStates;
 import dev.lockstep.plan.catalog.Catalog;
@@ -22,6 +20,7 @@ import dev.lockstep.query.Snapshot;
 import dev.lockstep.query.feed.FeedView;
 import dev.lockstep.worker.output.CompletedTimestamp;
 import dev.lockstep.worker.output.ViewSelection;
+import dev.lockstep.worker.rpc.Futures;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -36,7 +35,7 @@ final class PoolSetSource implements FeedSource {
     private final List<String> pools;
     private final List<SelectionUnion.Member> selections;
     private final HistoryReader history;
-    
+
     private final ObjIntConsumer<CompletedTimestamp> outputReceiver;
 
     /** Passes the live timestamps to {@code receiver}. Create it on the event loop. */
@@ -47,13 +46,13 @@ final class PoolSetSource implements FeedSource {
         List<PoolReader> readers = pools.stream().map(feeds.readers::openReader).toList();
         if (readers.size() == 1) {
             history = readers.getFirst().workers()::readHistory;
-            
+
             outputReceiver = (output, _) -> receiver.accept(output);
             return;
         }
         TimestampMerger merger = new TimestampMerger(pools.size(), 0, receiver);
         history = new MergedHistory(readers);
-        
+
         outputReceiver = (output, index) -> merger.addOutput(index, output);
     }
 
@@ -106,7 +105,8 @@ final class PoolSetSource implements FeedSource {
     public CompletableFuture<Void> checkCursor(Cursor cursor) {
         // During another pool's outage, the default pool's history can expire first.
         CursorValidator validator = feeds.readers.getDefaultReader().cursors();
-        return callOnEventLoop(() -> pools.contains(Pools.DEFAULT) ? validator.checkCursor(cursor) : validator.checkLineage(cursor))
+        return callOnEventLoop(() ->
+                        pools.contains(Pools.DEFAULT) ? validator.checkCursor(cursor) : validator.checkLineage(cursor))
                 .thenCompose(_ -> CompletableFuture.allOf(listOtherPools().stream()
                         .map(pool -> callOnEventLoop(() -> checkComputed(pool, cursor)))
                         .toArray(CompletableFuture[]::new)));
@@ -137,12 +137,14 @@ final class PoolSetSource implements FeedSource {
     @Override
     public CompletableFuture<ViewState> getViewState(int viewId, long timestamp) {
         // The pool that serves a view at a timestamp has completed the backfill of any move to it.
-        return callOnEventLoop(() -> findViewStates(viewId, timestamp).thenCompose(states -> states.getViewState(viewId, timestamp)));
+        return callOnEventLoop(
+                () -> findViewStates(viewId, timestamp).thenCompose(states -> states.getViewState(viewId, timestamp)));
     }
 
     @Override
     public CompletableFuture<Long> findLastGoodTimestamp(int viewId, long timestamp) {
-        return callOnEventLoop(() -> findViewStates(viewId, timestamp).thenCompose(states -> states.findLastGoodTimestamp(viewId, timestamp)));
+        return callOnEventLoop(() -> findViewStates(viewId, timestamp)
+                .thenCompose(states -> states.findLastGoodTimestamp(viewId, timestamp)));
     }
 
     private CompletableFuture<ViewStates> findViewStates(int viewId, long timestamp) {

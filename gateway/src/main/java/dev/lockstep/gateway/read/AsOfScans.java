@@ -1,6 +1,5 @@
 package dev.lockstep.gateway.read;
 
-import java.util.function.Supplier;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TableDefinition;
@@ -16,6 +15,7 @@ import dev.lockstep.worker.client.WorkerClient;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * Opens scans at timestamps that clients chose. Confined to the event loop.
@@ -105,10 +105,7 @@ final class AsOfScans {
     private RowScan openReconstruction(Snapshot snapshot, ReadRequest request) {
         Catalog catalog = snapshot.catalog();
         if (catalog.getRelation(request.relationId()) instanceof CatalogView view) {
-            return router.openRewindingScan(
-                    view,
-                    request,
-                    () -> createPresentOrigin(catalog, view, request));
+            return router.openRewindingScan(view, request, () -> createPresentOrigin(catalog, view, request));
         }
         if (request.relationId() == TableDefinition.MISSED_UPDATES.id()) {
             // The shards reconstruct this table themselves, as far as that is possible.

@@ -34,7 +34,7 @@ public final class ClusterScan implements RowScan {
     public CompletableFuture<Result> fetchPages() {
         return EventLoopCalls.callOnEventLoop(environment, () -> {
             CompletableFuture<Result> result = scan == null ? startScan() : scan.fetchPages();
-            
+
             return result.exceptionallyCompose(failure -> explainFailure(LockstepException.from(failure)));
         });
     }

@@ -1,8 +1,5 @@
 package dev.lockstep.gateway.read;
 
-import dev.lockstep.sequencer.BarrierTimestamp;
-import java.util.LinkedHashMap;
-import java.util.SequencedMap;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -18,6 +15,7 @@ import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.ViewPlacement;
 import dev.lockstep.query.RowScan;
 import dev.lockstep.query.Snapshot;
+import dev.lockstep.sequencer.BarrierTimestamp;
 import dev.lockstep.sequencer.SequencerClient;
 import dev.lockstep.transport.Environment;
 import dev.lockstep.worker.client.WorkerClient;
@@ -25,7 +23,9 @@ import dev.lockstep.worker.output.CompletedTimestamp;
 import dev.lockstep.worker.rpc.Futures;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -216,9 +216,10 @@ public final class PoolReaders {
     private CompletableFuture<Boolean> isComputed(Snapshot snapshot, int viewId) {
         ViewPlacement placement = snapshot.catalog().getPlacement(viewId);
         return hasComputed(placement.pool(), snapshot)
-                .thenCompose(isComputed -> isComputed && snapshot.isAsOf() && !placement.moves().isEmpty()
-                        ? followsLastMove(placement, snapshot.timestamp())
-                        : completedFuture(isComputed));
+                .thenCompose(isComputed ->
+                        isComputed && snapshot.isAsOf() && !placement.moves().isEmpty()
+                                ? followsLastMove(placement, snapshot.timestamp())
+                                : completedFuture(isComputed));
     }
 
     private CompletableFuture<Boolean> followsLastMove(ViewPlacement placement, long timeMillis) {
@@ -265,7 +266,8 @@ public final class PoolReaders {
             reader.timeline().publishTimestamp(completed);
             listener.finishPublication(pool, completed);
             long commonTimestamp = findCommonTimestamp(catalogs.getCatalog().listPools());
-            errorHold.publishTimestamp(completed, Math.min(commonTimestamp, completed.timestamp()), catalogs.getCatalog());
+            errorHold.publishTimestamp(
+                    completed, Math.min(commonTimestamp, completed.timestamp()), catalogs.getCatalog());
             viewWaiters.completeWaiters();
             catalogs.releaseVersions(commonTimestamp);
         })::addTimestamp);

@@ -28,7 +28,8 @@ public final class ScanRouter {
 
     private final ComputeThreads rewinderThreads;
 
-    public ScanRouter(Environment environment, WorkerClient workers, Timeline timeline, Supplier<Catalog> newestCatalog) {
+    public ScanRouter(
+            Environment environment, WorkerClient workers, Timeline timeline, Supplier<Catalog> newestCatalog) {
         this.rewinderThreads = new ComputeThreads(environment, "rewinder", 2);
         this.workers = workers;
         this.timeline = timeline;

@@ -34,7 +34,11 @@ public final class Timeline {
     private static final long LONG_BACKFILL_MILLIS = 60_000;
 
     /** What holds from one timestamp until the next change. The errors leave out their row counts, which may change with every timestamp. */
-    record State(long activeCatalogVersion, long latestCatalogVersion, Set<Integer> postponedViewIds, List<ViewError> errors) {
+    record State(
+            long activeCatalogVersion,
+            long latestCatalogVersion,
+            Set<Integer> postponedViewIds,
+            List<ViewError> errors) {
         static final State INITIAL = new State(0, 0, Set.of(), List.of());
 
         static State of(CompletedTimestamp completed) {

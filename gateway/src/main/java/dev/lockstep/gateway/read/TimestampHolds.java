@@ -1,11 +1,11 @@
 package dev.lockstep.gateway.read;
 
-import dev.lockstep.transport.Scheduler;
-import dev.lockstep.state.StateStore;
 import com.google.common.collect.Sets;
 import dev.lockstep.core.Pools;
+import dev.lockstep.state.StateStore;
 import dev.lockstep.transport.Clock;
 import dev.lockstep.transport.Environment;
+import dev.lockstep.transport.Scheduler;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
@@ -52,8 +52,7 @@ public final class TimestampHolds {
     /** A lease also covers all later timestamps, so one for each interval suffices, however many holds there are. */
     private void renewLeases() {
         long nowMillis = clock.getMonotonicMillis();
-        long recentTimestamp =
-                getPublishedTimestamp() - RENEWAL_INTERVAL.toMillis();
+        long recentTimestamp = getPublishedTimestamp() - RENEWAL_INTERVAL.toMillis();
         holds.removeIf(hold -> nowMillis - hold.startMillis > MAX_DURATION.toMillis());
         Map<Long, Long> oldestByInterval = new TreeMap<>();
         holds.stream()
@@ -65,7 +64,8 @@ public final class TimestampHolds {
     }
 
     private void renewLease(long timestamp) {
-        for (String pool : Sets.union(Set.of(Pools.DEFAULT), catalogs.getCatalog().listPools())) {
+        for (String pool :
+                Sets.union(Set.of(Pools.DEFAULT), catalogs.getCatalog().listPools())) {
             var _ = pools.openReader(pool).workers().renewLease(Integer.MAX_VALUE, timestamp);
         }
     }

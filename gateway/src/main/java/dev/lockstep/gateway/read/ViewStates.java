@@ -1,13 +1,11 @@
 package dev.lockstep.gateway.read;
 
-import dev.lockstep.core.Column;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.dataflow.control.FailureCause;
 import dev.lockstep.dataflow.output.OutputChecksum;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogRelation;
-import dev.lockstep.plan.catalog.CatalogView;
 import dev.lockstep.worker.client.WorkerClient;
 import dev.lockstep.worker.output.CompletedTimestamp;
 import dev.lockstep.worker.output.ViewSelection;
@@ -30,13 +28,13 @@ public final class ViewStates {
     private final CatalogCache catalogs;
     private final Timeline timeline;
     private final WorkerClient workers;
-    
+
     private final SequencedMap<Long, CompletableFuture<Timeline.State>> historicalStates = new LinkedHashMap<>();
     private final SequencedMap<Long, CompletableFuture<OutputChecksum>> checksums = new LinkedHashMap<>();
     private final SequencedMap<Window, CompletableFuture<StateChanges>> windows = new LinkedHashMap<>();
 
     public ViewStates(CatalogCache catalogs, Timeline timeline, WorkerClient workers) {
-        
+
         this.catalogs = catalogs;
         this.timeline = timeline;
         this.workers = workers;
@@ -46,18 +44,23 @@ public final class ViewStates {
     public CompletableFuture<ViewState> getViewState(int viewId, long timestamp) {
         Catalog catalog = catalogs.getCatalog();
         // An earlier cursor may be one of the view, or with a filter on the column, that had the name then.
-        return getViewState(catalog.getCreationVersion(viewId), catalog.getNamingVersion(viewId), viewId, timestamp).thenApply(state -> {
-            // A replica that heard of the failure late has rows where a subscriber may have been sent the error.
-            FailureCause failure = timeline.getFailedViews().get(viewId);
-            if (failure != null && state.error() == null && failure.id() != 0 && failure.timestamp() <= timestamp) {
-                throw LockstepException.format(
-                        ErrorCode.CURSOR_EXPIRED,
-                        "a view has been suspended since before cursor=%d: %s",
-                        timestamp,
-                        failure.message());
-            }
-            return state;
-        });
+        return getViewState(catalog.getCreationVersion(viewId), catalog.getNamingVersion(viewId), viewId, timestamp)
+                .thenApply(state -> {
+                    // A replica that heard of the failure late has rows where a subscriber may have been sent the
+                    // error.
+                    FailureCause failure = timeline.getFailedViews().get(viewId);
+                    if (failure != null
+                            && state.error() == null
+                            && failure.id() != 0
+                            && failure.timestamp() <= timestamp) {
+                        throw LockstepException.format(
+                                ErrorCode.CURSOR_EXPIRED,
+                                "a view has been suspended since before cursor=%d: %s",
+                                timestamp,
+                                failure.message());
+                    }
+                    return state;
+                });
     }
 
     /** Takes the view's creation from {@code catalog}, because the newest catalog forgets it when the view is dropped. */
@@ -65,11 +68,13 @@ public final class ViewStates {
         return getViewState(catalog.getActivationVersion(viewId), 0, viewId, timestamp);
     }
 
-    private CompletableFuture<ViewState> getViewState(long activationVersion, long namingVersion, int viewId, long timestamp) {
+    private CompletableFuture<ViewState> getViewState(
+            long activationVersion, long namingVersion, int viewId, long timestamp) {
         return timeline.awaitTimestamp(timestamp)
                 .thenCompose(_ -> getState(timestamp))
-                .thenApply(
-                        state -> new ViewState(state.isViewActive(viewId, activationVersion) && namingVersion <= state.latestCatalogVersion(), state.findError(viewId)));
+                .thenApply(state -> new ViewState(
+                        state.isViewActive(viewId, activationVersion) && namingVersion <= state.latestCatalogVersion(),
+                        state.findError(viewId)));
     }
 
     /** Returns whether a catalog version is active at timestamp and no view is postponed, once that is published. */
@@ -99,8 +104,6 @@ public final class ViewStates {
         return LockstepException.format(
                 ErrorCode.TIMESTAMP_COMPACTED, "timestamp=%d is older than what is kept", timestamp);
     }
-
-    
 
     /** Fails with UNDEFINED_TABLE if the newest catalog lacks the view. */
     CompletableFuture<CatalogRelation> checkNotDropped(int viewId) {

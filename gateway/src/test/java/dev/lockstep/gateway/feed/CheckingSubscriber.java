@@ -60,7 +60,9 @@ final class CheckingSubscriber {
         FeedRequest request = new FeedRequest(
                 "reader",
                 views,
-                cursor == null ? null : new Cursor(cursor, source.getLineageId(cursor), isResumable, suspendedViewIds, Map.of()),
+                cursor == null
+                        ? null
+                        : new Cursor(cursor, source.getLineageId(cursor), isResumable, suspendedViewIds, Map.of()),
                 intervalMillis);
         feed = hub.openFeed(request, new Sink(request));
     }

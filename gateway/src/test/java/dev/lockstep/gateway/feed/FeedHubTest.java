@@ -1,12 +1,10 @@
 package dev.lockstep.gateway.feed;
 
-import dev.lockstep.core.DataType;
-import dev.lockstep.core.Column;
-import java.util.Set;
-import java.util.HashSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
+import dev.lockstep.core.Column;
+import dev.lockstep.core.DataType;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.dataflow.output.ViewDelta;
 import dev.lockstep.plan.catalog.Catalog;
@@ -22,8 +20,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;

@@ -1,9 +1,9 @@
 package dev.lockstep.query.feed;
 
-import java.util.Map;
 import dev.lockstep.core.Cursor;
 import dev.lockstep.core.ErrorCode;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The changes of one timestamp, or a page of them. A snapshot arrives as several events with the same timestamp, of
@@ -22,7 +22,8 @@ public record FeedEvent(
         List<Part> parts,
         List<ViewError> errors,
         long lineageId,
-        List<Integer> suspendedViewIds, Map<Integer, Long> lagMillisByViewId) {
+        List<Integer> suspendedViewIds,
+        Map<Integer, Long> lagMillisByViewId) {
     public FeedEvent(
             long timestamp,
             boolean isSnapshot,
@@ -40,7 +41,15 @@ public record FeedEvent(
 
     public FeedEvent withParts(List<Part> newParts) {
         return new FeedEvent(
-                timestamp, isSnapshot, isComplete, isResumable, newParts, errors, lineageId, suspendedViewIds, lagMillisByViewId);
+                timestamp,
+                isSnapshot,
+                isComplete,
+                isResumable,
+                newParts,
+                errors,
+                lineageId,
+                suspendedViewIds,
+                lagMillisByViewId);
     }
 
     /** Rows of the view at viewIndex in the request, in the sink's format. The bytes are shared and read-only. */
