@@ -23,6 +23,10 @@
       <artifactId>lockstep-change</artifactId>
     </dependency>
     <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-api</artifactId>
+    </dependency>
+    <dependency>
       <groupId>dev.lockstep</groupId>
       <artifactId>lockstep-testing</artifactId>
       <scope>test</scope>

@@ -156,6 +156,7 @@ public final class Shard implements AutoCloseable {
         previousCatalog = getLatestCatalog();
         boolean wasReplayingRelease = control.isReplayingRelease();
         countsMissedUpdates = !wasReplayingRelease && MissedUpdates.isCheckDue(getTimestamp(), input.timestamp());
+        control.sampleVoteChecksum(input.timestamp());
         store.beginStep(input.timestamp(), input.catchUpMillis());
         segments = configuration.shardIndex() == 0
                 ? UnavailableTables.addNewMirrors(input, getLatestCatalog())
@@ -269,8 +270,12 @@ public final class Shard implements AutoCloseable {
         closeWarmUpWriter();
         checkState(stageCount > 0 && !hasNextStage(), "stage=%s has not run", nextStage);
         stageCount = 0;
+        ViewDelta outcomes = vote == null ? null : vote.encodeOutcomes();
+        vote = null;
+        if (outcomes != null) {
+            control.recordOutcomes(outcomes);
+        }
         if (!computesViews) {
-            vote = null;
             indexes.finishStep(getLatestCatalog(), getActiveCatalog());
             store.getPool().sweep();
             return createOutput(List.of(), List.of(), OutputChecksum.UNKNOWN);
@@ -283,11 +288,10 @@ public final class Shard implements AutoCloseable {
         control.getActivationCheck().replaceDeltas(deltas);
         Set<Integer> failedViewIds = control.getFailures().listFailedViews().keySet();
         deltas.removeIf(delta -> failedViewIds.contains(delta.viewId()));
-        if (vote != null && configuration.shardIndex() == COORDINATOR_INDEX) {
-            deltas.add(vote.encodeOutcomes());
+        if (outcomes != null && configuration.shardIndex() == COORDINATOR_INDEX) {
+            deltas.add(outcomes);
         }
         MovingViews.removeForeignDeltas(deltas, getLatestCatalog(), configuration.pool());
-        vote = null;
         control.finishStep();
         List<ViewError> viewErrors = listErrors();
         reader.recordErrors(viewErrors);

@@ -22,12 +22,14 @@ import dev.lockstep.dataflow.graph.FailureProposer;
 import dev.lockstep.dataflow.graph.FailureTracker;
 import dev.lockstep.dataflow.graph.PlanManager;
 import dev.lockstep.dataflow.graph.WorkLimiter;
+import dev.lockstep.dataflow.output.ViewDelta;
 import dev.lockstep.dataflow.runtime.OperatorStoppedException;
 import dev.lockstep.dataflow.runtime.ResourceLimitException;
 import dev.lockstep.dataflow.runtime.ShardContext;
 import dev.lockstep.dataflow.runtime.StreamOperator;
 import dev.lockstep.dataflow.table.TableDelta;
 import dev.lockstep.dataflow.write.LockHistory;
+import dev.lockstep.dataflow.write.VoteChecksum;
 import dev.lockstep.state.RowTable;
 import dev.lockstep.state.memory.HeapBudget;
 import java.util.HashSet;
@@ -64,6 +66,8 @@ public final class ShardControl {
 
     private final long startTimestamp;
     private SemanticsVersion semantics;
+    private long voteSum;
+    private VoteChecksum voteChecksum = VoteChecksum.NONE;
     private long stepCount;
     private boolean areSemanticsChecked;
     private @Nullable BackfillStep backfillStep;
@@ -86,6 +90,7 @@ public final class ShardControl {
         this.semantics = state.semantics();
         this.startTimestamp = shard.store().getTimestamp();
         this.lockHistory = state.lockHistory().copy();
+        this.voteSum = state.voteSum();
     }
 
     /** Leaves all decisions to a cluster. The caller must then pass each stage's payloads to {@link #completeStage}. */
@@ -140,6 +145,23 @@ public final class ShardControl {
         return semantics;
     }
 
+    /** Returns the checksum at the end of the last complete interval since the restore, or {@link VoteChecksum#NONE}. */
+    public VoteChecksum getVoteChecksum() {
+        return voteChecksum;
+    }
+
+    /** Must precede each step. */
+    void sampleVoteChecksum(long nextTimestamp) {
+        long timestamp = shard.store().getTimestamp();
+        if (timestamp / VoteChecksum.INTERVAL_MILLIS != nextTimestamp / VoteChecksum.INTERVAL_MILLIS) {
+            voteChecksum = new VoteChecksum(timestamp, voteSum);
+        }
+    }
+
+    void recordOutcomes(ViewDelta outcomes) {
+        voteSum += semantics.hasRevision(VoteChecksum.FIRST_REVISION) ? outcomes.checksum() : 0;
+    }
+
     public long getLoggedFailureId() {
         return failures.getLoggedId();
     }
@@ -186,7 +208,8 @@ public final class ShardControl {
                 failures.getLoggedId(),
                 plans.getFailedViews(),
                 failures.getUnloggedFailures(),
-                lockHistory);
+                lockHistory,
+                voteSum);
     }
 
     private boolean hasControlRecords() {

@@ -24,7 +24,7 @@ import java.util.stream.IntStream;
 
 /** An embedded engine whose shards offload their history. Reads are pending when first polled, and fail for parts that no checkpoint retains. */
 final class OffloadingEngine implements PartSource, AutoCloseable {
-    private static final int MIN_OFFLOAD_BYTES = 8 << 10;
+    private long minOffloadBytes = 8 << 10;
 
     private List<Shard> shards = new LocalEngine(createConfiguration(2), false).getShards();
 
@@ -40,7 +40,12 @@ final class OffloadingEngine implements PartSource, AutoCloseable {
 
     @Override
     public long getMinOffloadBytes() {
-        return MIN_OFFLOAD_BYTES;
+        return minOffloadBytes;
+    }
+
+    /** Keeps all tables in memory, as a worker does with small ones. It must precede the first checkpoint. */
+    void disableOffloading() {
+        minOffloadBytes = 1L << 40;
     }
 
     @Override

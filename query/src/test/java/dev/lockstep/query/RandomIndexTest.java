@@ -41,6 +41,18 @@ final class RandomIndexTest {
     @ParameterizedTest
     @MethodSource("listSeeds")
     void agreesWithAnUnindexedCopy(long seed) {
+        runRounds(seed);
+    }
+
+    /** The even seeds have no primary key. */
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void agreesWithoutStoredSegments(long seed) {
+        engine.disableOffloading();
+        runRounds(2 * seed);
+    }
+
+    private void runRounds(long seed) {
         random.setSeed(seed);
         writeBothTables(
                 "CREATE TABLE @ (id bigint %s, account integer, amount numeric(24,2), reference varchar(20), rate float8, ratio numeric)"

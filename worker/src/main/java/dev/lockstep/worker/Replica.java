@@ -3,6 +3,7 @@ package dev.lockstep.worker;
 import com.google.common.collect.Maps;
 import dev.lockstep.core.Pools;
 import dev.lockstep.dataflow.output.OutputChecksum;
+import dev.lockstep.dataflow.write.VoteChecksum;
 import dev.lockstep.log.BlobId;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.sequencer.PoolStep;
@@ -104,6 +105,7 @@ final class Replica implements ReplicaSupervisor.Listener {
     private Catalog catalog = Catalog.EMPTY;
 
     private OutputChecksum lastChecksum = OutputChecksum.UNKNOWN;
+    private VoteChecksum votes = VoteChecksum.NONE;
     private long completedTimestamp;
 
     private long flaggedTimestamp;
@@ -253,7 +255,8 @@ final class Replica implements ReplicaSupervisor.Listener {
                 new TreeMap<>(Maps.filterKeys(
                         checksums,
                         timestamp -> timestamp == flaggedTimestamp
-                                || timestamp == topology.getSeal().timestamp())));
+                                || timestamp == topology.getSeal().timestamp())),
+                votes);
     }
 
     /** Returns whether this replica is evicted, or is stale and a new one could start from a later timestamp. */
@@ -455,6 +458,7 @@ final class Replica implements ReplicaSupervisor.Listener {
 
     /** A timestamp that changed only the tables has no output, and does not count as completed. */
     private void completeStep(TimestampRecord record, List<FinishedStep> steps) {
+        votes = steps.getFirst().votes();
         PoolStep poolStep = record.findStep(topology.pool());
         if (poolStep == null) {
             startNextStep();
@@ -494,10 +498,7 @@ final class Replica implements ReplicaSupervisor.Listener {
             boolean isNeeded = completedTimestamp > topology.checkpoint().timestamp();
             checkpointer.setRecoveringReplica(topology.isDegraded() || topology.isCheckpointAwaited());
             checkpointer.handleCheckpoint(
-                    completedTimestamp,
-                    output.checksum(),
-                    isNeeded && isWriter(),
-                    steps.getFirst().loggedFailureId());
+                    completedTimestamp, output.checksum(), isNeeded && isWriter(), steps.getFirst());
             flaggedTimestamp = completedTimestamp;
         }
         yieldToCheckpoint();

@@ -3,8 +3,12 @@ package dev.lockstep.worker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Longs;
+import dev.lockstep.change.ChangeSegment;
 import dev.lockstep.change.ChangeSegmentBuilder;
 import dev.lockstep.change.ChangeShape;
+import dev.lockstep.change.CommitConditions;
+import dev.lockstep.change.RowCountOffsets;
+import dev.lockstep.change.StatementHeader;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
@@ -92,7 +96,19 @@ final class BankClient {
     CompletableFuture<BlobSlice> saveChunk(BiConsumer<Catalog, ChangeSegmentBuilder> writer) {
         ChangeSegmentBuilder builder = new ChangeSegmentBuilder();
         writer.accept(catalog, builder);
-        byte[] bytes = builder.buildChunk().getBytes();
+        return saveChunk(builder.buildChunk());
+    }
+
+    /** Saves a conditional transaction that inserts {@code value} into a table of one column. */
+    CompletableFuture<BlobSlice> saveConditionalInsert(String tableName, long value) {
+        ChangeSegmentBuilder builder = new ChangeSegmentBuilder();
+        builder.addChange(ChangeShape.forInsert(catalog.getTable(tableName).definition()), value);
+        CommitConditions conditions = new CommitConditions(0, new RowCountOffsets(), Long.MAX_VALUE);
+        return saveChunk(builder.buildChunk().withHeader(new StatementHeader(value, 0, List.of(1), conditions)));
+    }
+
+    private CompletableFuture<BlobSlice> saveChunk(ChangeSegment chunk) {
+        byte[] bytes = chunk.getBytes();
         return sequencers
                 .getLogClient()
                 .write(bytes, BlobKind.INPUT)
@@ -132,17 +148,23 @@ final class BankClient {
     }
 
     CompletableFuture<OptionalLong> changeCatalog(String sql) {
-        SqlParser.parse(sql).forEach(parsed -> commitStatements(List.of(parsed)));
+        SqlParser.parse(sql).forEach(parsed -> commitStatements(List.of(parsed), false));
         return lastChange;
     }
 
     /** Commits all statements of {@code sql} as one catalog version. */
     CompletableFuture<OptionalLong> commitCatalogTransaction(String sql) {
-        commitStatements(SqlParser.parse(sql));
+        commitStatements(SqlParser.parse(sql), false);
         return lastChange;
     }
 
-    private void commitStatements(List<ParsedStatement> statements) {
+    /** Commits {@code sql} as a gateway commits a change of a table. */
+    CompletableFuture<OptionalLong> changeCatalogAndInvalidateInput(String sql) {
+        commitStatements(SqlParser.parse(sql), true);
+        return lastChange;
+    }
+
+    private void commitStatements(List<ParsedStatement> statements, boolean invalidatesInput) {
         Catalog base = catalog;
         for (ParsedStatement parsed : statements) {
             catalog = Optimizer.attachPlan(((Statement.ChangeCatalog)
@@ -153,7 +175,8 @@ final class BankClient {
             catalog = catalog.withVersion(base.getVersion() + 1);
         }
         byte[] bytes = CatalogCodec.encodeDifference(base, catalog);
-        lastChange = lastChange.thenCompose(_ -> sequencers.compareAndSetCatalog(base.getVersion(), bytes, false));
+        lastChange = lastChange.thenCompose(
+                _ -> sequencers.compareAndSetCatalog(base.getVersion(), bytes, invalidatesInput));
     }
 
     boolean isCatalogActive() {

@@ -4,6 +4,7 @@ import com.google.common.collect.ImmutableMap;
 import dev.lockstep.core.ByteReader;
 import dev.lockstep.core.ByteWriter;
 import dev.lockstep.dataflow.write.LockHistory;
+import dev.lockstep.dataflow.write.VoteChecksum;
 import java.util.List;
 import java.util.Map;
 
@@ -15,6 +16,7 @@ import java.util.Map;
  * @param failedViews the views of the logged failures, by id
  * @param unloggedFailures the other failures that the shard knew of
  * @param lockHistory the locks of the conditional transactions, since format version 3
+ * @param voteSum see {@link VoteChecksum}; since format version 5
  */
 public record ControlState(
         SemanticsVersion semantics,
@@ -22,9 +24,15 @@ public record ControlState(
         long loggedFailureId,
         Map<Integer, FailureCause> failedViews,
         List<ViewFailure> unloggedFailures,
-        LockHistory lockHistory) {
+        LockHistory lockHistory,
+        long voteSum) {
     public static final ControlState INITIAL =
-            new ControlState(SemanticsVersion.UNLOGGED, 0, 0, Map.of(), List.of(), new LockHistory());
+            new ControlState(SemanticsVersion.UNLOGGED, 0, 0, Map.of(), List.of(), new LockHistory(), 0);
+
+    /** Returns what a new pool inherits, whose backfill starts at {@code timestamp}. */
+    public ControlState toSeed(long timestamp) {
+        return new ControlState(semantics, timestamp, 0, Map.of(), List.of(), lockHistory, voteSum);
+    }
 
     public void writeTo(ByteWriter writer) {
         writer.writeVarint(semantics.revision())
@@ -36,6 +44,7 @@ public record ControlState(
                         (view, views) -> view.getValue().writeTo(views.writeVarint(view.getKey())))
                 .writeList(unloggedFailures, ViewFailure::writeTo);
         lockHistory.writeTo(writer);
+        writer.writeLong(voteSum);
     }
 
     public static ControlState readFrom(ByteReader reader, int formatVersion) {
@@ -46,6 +55,7 @@ public record ControlState(
                 ImmutableMap.copyOf(
                         reader.readList(_ -> Map.entry(reader.readVarintAsInt(), FailureCause.readFrom(reader)))),
                 reader.readList(ViewFailure::readFrom),
-                formatVersion < 3 ? new LockHistory() : LockHistory.readFrom(reader));
+                formatVersion < 3 ? new LockHistory() : LockHistory.readFrom(reader),
+                formatVersion < 5 ? 0 : reader.readLong());
     }
 }

@@ -18,7 +18,7 @@ public record SemanticsVersion(int revision, String platform) {
     public static final SemanticsVersion UNLOGGED = new SemanticsVersion(1, "");
 
     public static final SemanticsVersion CURRENT = new SemanticsVersion(
-            4, "tzdb-" + ZoneRulesProvider.getVersions("UTC").lastKey());
+            5, "tzdb-" + ZoneRulesProvider.getVersions("UTC").lastKey());
 
     /** Returns whether the rules that {@code firstRevision} introduced apply. */
     public boolean hasRevision(int firstRevision) {

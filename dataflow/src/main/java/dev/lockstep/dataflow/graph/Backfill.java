@@ -384,7 +384,8 @@ final class Backfill {
         return new BackfillProgress(
                 sources.stream().map(BackfillSource::getCursor).toList(),
                 components.stream().map(component -> component.scanId).toList(),
-                List.copyOf(postponedViewIds));
+                List.copyOf(postponedViewIds),
+                false);
     }
 
     void restoreProgress(BackfillProgress progress) {

@@ -9,9 +9,11 @@ import java.util.List;
  *
  * @param scanIds by component; empty before format 4, in which all components shared their scans
  * @param postponedViewIds the views of the active catalog that are still being backfilled
+ * @param hashesAddedColumns whether the cursors have format 4; see {@link TableSource}
  */
-public record BackfillProgress(List<Long> cursors, List<Integer> scanIds, List<Integer> postponedViewIds) {
-    public static final BackfillProgress NONE = new BackfillProgress(List.of(), List.of(), List.of());
+public record BackfillProgress(
+        List<Long> cursors, List<Integer> scanIds, List<Integer> postponedViewIds, boolean hashesAddedColumns) {
+    public static final BackfillProgress NONE = new BackfillProgress(List.of(), List.of(), List.of(), false);
 
     void writeTo(ByteWriter writer) {
         writer.writeList(cursors, (cursor, _) -> writer.writeLong(cursor))
@@ -22,7 +24,7 @@ public record BackfillProgress(List<Long> cursors, List<Integer> scanIds, List<I
     static BackfillProgress readFrom(ByteReader reader, int formatVersion) {
         List<Long> cursors = reader.readList(ByteReader::readLong);
         return formatVersion < 4
-                ? new BackfillProgress(cursors, List.of(), List.of())
-                : new BackfillProgress(cursors, reader.readIntList(), reader.readIntList());
+                ? new BackfillProgress(cursors, List.of(), List.of(), false)
+                : new BackfillProgress(cursors, reader.readIntList(), reader.readIntList(), formatVersion < 5);
     }
 }

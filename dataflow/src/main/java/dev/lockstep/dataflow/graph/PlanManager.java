@@ -512,7 +512,7 @@ public final class PlanManager {
         if (pendingCatalog != null) {
             beginChange(pendingCatalog);
             beginPreparation();
-            if (isRescaled) {
+            if (isRescaled || state.hasOutdatedCursors()) {
                 abandonBackfill();
                 beginChange(pendingCatalog);
                 beginPreparation();

@@ -9,7 +9,6 @@ import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogArchive;
 import dev.lockstep.plan.catalog.CatalogCodec;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,15 +20,11 @@ public record PlanState(
     public static final PlanState EMPTY =
             new PlanState(Catalog.EMPTY, null, BackfillProgress.NONE, ControlState.INITIAL);
 
-    private static final int FORMAT_VERSION = 4;
+    private static final int FORMAT_VERSION = 5;
 
     /** Returns the state in which a new pool has this one's tables, and is about to backfill its views at {@code timestamp}. */
     public PlanState toSeed(long timestamp) {
-        return new PlanState(
-                Catalog.EMPTY,
-                getLatestCatalog(),
-                BackfillProgress.NONE,
-                new ControlState(control.semantics(), timestamp, 0, Map.of(), List.of(), control.lockHistory()));
+        return new PlanState(Catalog.EMPTY, getLatestCatalog(), BackfillProgress.NONE, control.toSeed(timestamp));
     }
 
     /** Returns whether the backfill has no state yet, as in the result of {@link #toSeed}. */
@@ -37,6 +32,15 @@ public record PlanState(
         return activeCatalog.getVersion() == 0
                 && pendingCatalog != null
                 && backfill.cursors().isEmpty();
+    }
+
+    /** Returns whether a cursor may count slices that an earlier release has hashed by added columns too. All shards get the same answer. */
+    public boolean hasOutdatedCursors() {
+        return backfill.hashesAddedColumns()
+                && getLatestCatalog().withPreparedTables().getTables().stream()
+                        .anyMatch(table -> !table.definition().hasPrimaryKey()
+                                && table.getOriginalColumnCount()
+                                        < table.columns().size());
     }
 
     public Catalog getLatestCatalog() {

@@ -14,7 +14,7 @@ import java.util.Arrays;
 
 /**
  * A base table as the source of a backfill. A position of a table without a key is a whole chunk, which can be too much work for
- * one timestamp, so the source divides it into slices by the rows' hashes.
+ * one timestamp, so the source divides it into slices by the hashes of the rows' original columns, which ADD COLUMN does not change.
  */
 final class TableSource extends BackfillSource {
     private static final int SLICES_PER_CHUNK = 256;
@@ -24,6 +24,7 @@ final class TableSource extends BackfillSource {
     private final Scratch scratch;
     private final ValuePool pool;
     private final int sliceCount;
+    private final int hashedColumnCount;
 
     TableSource(BaseTable table, TableFeed feed, ShardContext shard) {
         this.table = table;
@@ -31,6 +32,7 @@ final class TableSource extends BackfillSource {
         this.scratch = shard.scratch();
         this.pool = shard.getPool();
         this.sliceCount = table instanceof KeylessTable ? SLICES_PER_CHUNK : 1;
+        this.hashedColumnCount = table instanceof KeylessTable keyless ? keyless.getOriginalColumnCount() : 0;
     }
 
     boolean isInInsertionOrder() {
@@ -121,6 +123,9 @@ final class TableSource extends BackfillSource {
 
     private int getSlice(Batch rows, int row) {
         return Hashing.getRangeIndex(
-                Arrays.stream(rows.copyRow(row)).map(pool::hash).reduce(Hashing.SEED, Hashing::combine), sliceCount);
+                Arrays.stream(rows.copyRow(row), 0, hashedColumnCount)
+                        .map(pool::hash)
+                        .reduce(Hashing.SEED, Hashing::combine),
+                sliceCount);
     }
 }

@@ -8,6 +8,7 @@ import com.google.common.collect.TreeRangeSet;
 import dev.lockstep.core.Column;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.Hashing;
+import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Words;
 import dev.lockstep.expression.Expression.ColumnReference;
@@ -27,7 +28,7 @@ import java.util.function.LongUnaryOperator;
 public final class ChunkKeys {
     public static final long NULL_KEY = Long.MIN_VALUE;
 
-    /** The key of errors, and of numbers beyond 63 bits. Every lookup includes it. */
+    /** The key of errors, of numbers beyond 63 bits, and of values without a normal form. Every lookup includes it. */
     public static final long UNKNOWN_KEY = NULL_KEY + 1;
 
     private static final long MAX_KEY = Long.MAX_VALUE - 1;
@@ -47,7 +48,12 @@ public final class ChunkKeys {
             if (isOrdered ? !Words.isInline(word) : Words.isNullOrError(word)) {
                 return word == Words.NULL ? NULL_KEY : UNKNOWN_KEY;
             }
-            long normalized = comparator.normalize(word, pool);
+            long normalized;
+            try {
+                normalized = comparator.normalize(word, pool);
+            } catch (LockstepException _) {
+                return UNKNOWN_KEY;
+            }
             return isOrdered
                     ? Math.min(normalized, MAX_KEY)
                     : Hashing.combine(Hashing.SEED, pool.hash(normalized)) >>> (Long.SIZE - HASH_BITS);

@@ -2,6 +2,8 @@ package dev.lockstep.dataflow.index;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Throwables;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import dev.lockstep.dataflow.read.ShardReader;
 import dev.lockstep.dataflow.read.ViewSource;
@@ -15,19 +17,26 @@ import dev.lockstep.plan.catalog.CatalogRelation;
 import dev.lockstep.state.RowIndex;
 import dev.lockstep.state.StateStore;
 import dev.lockstep.state.chunk.ChunkIndex;
+import dev.lockstep.state.memory.CorruptStateException;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Maintains the secondary indexes of one shard between its steps. An index only narrows scans, and one that is incomplete does so less, so
- * replicas build theirs at their own pace.
+ * replicas build theirs at their own pace, and a relation whose indexes throw an exception is scanned until the next catalog.
  */
 public final class ShardIndexes {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ShardIndexes.class);
     private static final int SLICE_ROW_COUNT = 2048;
 
     /** A step indexes its appended rows if they are at most this many, and otherwise leaves them to {@link #buildSlice}. */
@@ -39,6 +48,7 @@ public final class ShardIndexes {
     private final Map<Integer, RowIndexes> rowIndexesByRelation = new TreeMap<>();
     private final Map<Integer, KeylessTable> keylessTables = new TreeMap<>();
     private Map<Integer, List<CatalogIndex>> definitionsByRelation = Map.of();
+    private final Set<Integer> failedRelationIds = new HashSet<>();
     private long catalogVersion = -1;
 
     /** Drops the indexes that an earlier owner has left in {@code store}. */
@@ -56,6 +66,7 @@ public final class ShardIndexes {
         boolean isNewCatalog = latest.getVersion() != catalogVersion;
         if (isNewCatalog) {
             catalogVersion = latest.getVersion();
+            failedRelationIds.clear();
             definitionsByRelation =
                     latest.getIndexes().stream().collect(Collectors.groupingBy(CatalogIndex::relationId));
             for (int relationId : List.copyOf(Sets.union(rowIndexesByRelation.keySet(), keylessTables.keySet()))) {
@@ -64,7 +75,7 @@ public final class ShardIndexes {
                 }
             }
         }
-        definitionsByRelation.forEach((relationId, definitions) -> {
+        definitionsByRelation.forEach((relationId, definitions) -> tryMaintainIndexes(relationId, () -> {
             switch (tables.findTable(relationId)) {
                 case KeylessTable table -> updateChunkIndexes(table, definitions);
                 case KeyedTable table ->
@@ -72,7 +83,8 @@ public final class ShardIndexes {
                             latest.getRelation(relationId), table.getSource(), definitions, isNewCatalog));
                 case null -> updateViewIndexes(relationId, active, definitions, isNewCatalog);
             }
-        });
+            return true;
+        }));
     }
 
     public boolean isBuilding() {
@@ -83,23 +95,46 @@ public final class ShardIndexes {
 
     /** Does about a millisecond of work between steps. Returns false if none was left, or if it must wait for a read. */
     public boolean buildSlice() {
-        RowIndex incomplete = streamRowIndexes()
-                .filter(index -> !index.isComplete())
-                .findFirst()
-                .orElse(null);
-        if (incomplete == null) {
-            return streamChunkIndexes()
+        return Stream.of(rowIndexesByRelation, keylessTables)
+                .flatMap(relations -> List.copyOf(relations.keySet()).stream())
+                .anyMatch(relationId -> tryMaintainIndexes(relationId, () -> buildSlice(relationId)));
+    }
+
+    private boolean buildSlice(int relationId) {
+        RowIndexes indexes = rowIndexesByRelation.get(relationId);
+        if (indexes == null) {
+            return getChunkIndexes(requireNonNull(keylessTables.get(relationId))).values().stream()
                     .filter(ChunkIndex::isExtensible)
                     .anyMatch(index -> index.extendIndex(4 * SLICE_ROW_COUNT));
         }
-        extendIndex(incomplete, SLICE_ROW_COUNT);
-        store.getPool().sweep();
-        return true;
+        RowIndex incomplete = Iterables.find(indexes.getIndexes().values(), index -> !index.isComplete(), null);
+        if (incomplete != null) {
+            extendIndex(incomplete, SLICE_ROW_COUNT);
+            store.getPool().sweep();
+        }
+        return incomplete != null;
+    }
+
+    /** Returns the result of {@code work}, or false if the relation's indexes have failed. Each replay would repeat an exception that escaped. */
+    private boolean tryMaintainIndexes(int relationId, BooleanSupplier work) {
+        try {
+            return !failedRelationIds.contains(relationId) && work.getAsBoolean();
+        } catch (RuntimeException | StackOverflowError cause) {
+            Throwables.throwIfInstanceOf(cause, CorruptStateException.class);
+            LOGGER.error("Discarding the indexes of relationId={}, whose maintenance has failed", relationId, cause);
+            failedRelationIds.add(relationId);
+            dropIndexes(relationId);
+            return false;
+        }
     }
 
     /** Returns the statistics by index id. A view's indexes have none outside its pool. */
     public Map<Integer, IndexStatistics> collectStatistics() {
         Map<Integer, IndexStatistics> statistics = new TreeMap<>();
+        for (int relationId : failedRelationIds) {
+            requireNonNull(definitionsByRelation.get(relationId))
+                    .forEach(definition -> statistics.put(definition.id(), new IndexStatistics(0, false, false)));
+        }
         for (RowIndexes indexes : rowIndexesByRelation.values()) {
             indexes.getIndexes()
                     .forEach((definition, index) -> statistics.put(

@@ -9,7 +9,6 @@ import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.ScalarFunction;
 import dev.lockstep.expression.value.DateTimes;
 import dev.lockstep.expression.value.Decimals;
-import dev.lockstep.expression.value.Intervals;
 import java.math.BigInteger;
 import java.util.function.BinaryOperator;
 import java.util.function.DoubleBinaryOperator;
@@ -83,7 +82,7 @@ final class BoundsArithmetic {
             case DATE, TIMESTAMP, TIMESTAMPTZ ->
                 Words.isInfinite(word) ? word * Double.POSITIVE_INFINITY : (double) word;
             case INTERVAL -> {
-                Interval interval = Intervals.normalize(Interval.fromWord(word, pool));
+                Interval interval = Interval.fromWord(word, pool);
                 BigInteger days =
                         BigInteger.valueOf((long) interval.months() * DateTimes.DAYS_PER_MONTH + interval.days());
                 yield days.multiply(BigInteger.valueOf(DateTimes.MICROS_PER_DAY))

@@ -115,9 +115,14 @@ public final class KeylessTable extends BaseTable {
         initialWords = Longs.concat(initialWords, words);
     }
 
+    /** Returns the number of columns with which the table was created. */
+    public int getOriginalColumnCount() {
+        return getDefinition().columns().size() - initialWords.length;
+    }
+
     /** Returns the word of a column in the chunks that lack it, or NULL if all have it. */
     private long getInitialWord(int column) {
-        int index = column - getDefinition().columns().size() + initialWords.length;
+        int index = column - getOriginalColumnCount();
         return index < 0 ? Words.NULL : initialWords[index];
     }
 
@@ -531,6 +536,9 @@ public final class KeylessTable extends BaseTable {
         newRows.setRowCount(keptCount);
         Chunk chunk = encodeChunk(newRows);
         log.replace(sequence, chunk);
+        if (hasUpdate) {
+            log.getIndexes().invalidateChunk(sequence);
+        }
         for (Prescan scan : prescans.scans) {
             scan.addCandidate(sequence);
         }

@@ -25,9 +25,10 @@ public record CatalogChange(
 
     /**
      * Returns whether no other input may share the change's timestamp. That input would follow the writes or checks and precede the
-     * new catalog, which no serial order allows if the catalog could have refused it.
+     * new catalog, which no serial order allows if the catalog could have refused it. Its vote would also depend on the pool, because
+     * each pool closes a dropped table when its own plan allows that.
      */
     public boolean excludesInput() {
-        return invalidatesInput && (writes != null || readTimestamp != 0);
+        return invalidatesInput;
     }
 }

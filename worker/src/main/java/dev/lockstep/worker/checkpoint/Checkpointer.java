@@ -1,6 +1,7 @@
 package dev.lockstep.worker.checkpoint;
 
 import dev.lockstep.dataflow.Shard;
+import dev.lockstep.dataflow.control.SemanticsVersion;
 import dev.lockstep.dataflow.output.OutputChecksum;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.state.checkpoint.CheckpointManifest;
@@ -16,6 +17,7 @@ import dev.lockstep.worker.coordinator.CoordinatorClient;
 import dev.lockstep.worker.history.FeedHistory;
 import dev.lockstep.worker.history.HistoryManifest;
 import dev.lockstep.worker.shard.ShardThread;
+import dev.lockstep.worker.shard.ShardThread.FinishedStep;
 import dev.lockstep.worker.topology.Checkpoint;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -85,6 +87,7 @@ public final class Checkpointer implements AutoCloseable {
         final long timestamp;
         final long attemptBaseTimestamp = baseTimestamp;
         final long loggedFailureId;
+        final SemanticsVersion semantics;
         final OutputChecksum checksum;
         final long startMillis = environment.getClock().getMonotonicMillis();
         boolean isFinished;
@@ -97,10 +100,11 @@ public final class Checkpointer implements AutoCloseable {
         @Nullable
         ManifestTree writtenTree;
 
-        Attempt(long timestamp, OutputChecksum checksum, long loggedFailureId) {
+        Attempt(long timestamp, OutputChecksum checksum, FinishedStep step) {
             this.checksum = checksum;
             this.timestamp = timestamp;
-            this.loggedFailureId = loggedFailureId;
+            this.loggedFailureId = step.loggedFailureId();
+            this.semantics = step.semantics();
         }
 
         /** Frees the space for the next attempt, which may be smaller. That attempt also cancels the uploads. */
@@ -166,7 +170,8 @@ public final class Checkpointer implements AutoCloseable {
                         BlobRanges.of(content.weakBlobs()),
                         access.getWrittenBlobs(),
                         checksum,
-                        loggedFailureId));
+                        loggedFailureId,
+                        semantics));
             });
         }
 
@@ -300,7 +305,7 @@ public final class Checkpointer implements AutoCloseable {
     }
 
     /** Handles a checkpoint timestamp, directly after its step. Any unfinished attempt is abandoned. */
-    public void handleCheckpoint(long timestamp, OutputChecksum checksum, boolean isWriter, long loggedFailureId) {
+    public void handleCheckpoint(long timestamp, OutputChecksum checksum, boolean isWriter, FinishedStep step) {
         if (attempt != null) {
             attempt.uploads.forEach(ShardUpload::cancel);
             close();
@@ -315,7 +320,7 @@ public final class Checkpointer implements AutoCloseable {
                 if (defersRewrites) {
                     source.threads.forEach(thread -> thread.runBeforeNextStep(Shard::deferChainRewrites));
                 }
-                attempt = new Attempt(timestamp, checksum, loggedFailureId);
+                attempt = new Attempt(timestamp, checksum, step);
                 attempt.start(upload.withRate(
                         upload.bytesPerSecond() * (markedTimestamp > baseTimestamp ? RETRY_RATE_FACTOR : 1)));
             } else if (markCount++ % WARM_UP_INTERVAL == 0) {

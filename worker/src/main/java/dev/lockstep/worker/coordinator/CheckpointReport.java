@@ -1,5 +1,6 @@
 package dev.lockstep.worker.coordinator;
 
+import dev.lockstep.dataflow.control.SemanticsVersion;
 import dev.lockstep.dataflow.output.OutputChecksum;
 import dev.lockstep.log.BlobId;
 import dev.lockstep.storage.BlobRanges;
@@ -13,6 +14,7 @@ import java.util.List;
  * @param historyBlobs the feed history that {@code manifest} lists
  * @param writtenBlobs the other blobs that it does not share with its base, which only the writer's lease retains
  * @param loggedFailureId the id of the newest view failure that the checkpoint holds
+ * @param semantics the logged version at {@code timestamp}
  */
 public record CheckpointReport(
         long generation,
@@ -24,4 +26,5 @@ public record CheckpointReport(
         BlobRanges historyBlobs,
         BlobRanges writtenBlobs,
         OutputChecksum checksum,
-        long loggedFailureId) {}
+        long loggedFailureId,
+        SemanticsVersion semantics) {}

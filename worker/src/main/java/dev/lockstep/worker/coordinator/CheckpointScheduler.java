@@ -2,6 +2,7 @@ package dev.lockstep.worker.coordinator;
 
 import com.google.common.collect.Maps;
 import dev.lockstep.dataflow.output.OutputChecksum;
+import dev.lockstep.dataflow.write.VoteChecksum;
 import dev.lockstep.log.BlobId;
 import dev.lockstep.storage.BlobRanges;
 import dev.lockstep.transport.Address;
@@ -110,7 +111,12 @@ final class CheckpointScheduler {
         List<BlobId> manifests =
                 reports.stream().map(CheckpointReport::manifest).toList();
         return new CompleteCheckpoint(
-                new Checkpoint(reports.getFirst().timestamp(), serving.generation(), manifests),
+                new Checkpoint(
+                        reports.getFirst().timestamp(),
+                        serving.generation(),
+                        manifests,
+                        false,
+                        reports.getFirst().semantics().hasRevision(VoteChecksum.FIRST_REVISION)),
                 BlobRanges.mergeSets(reports.stream().map(CheckpointReport::historyBlobs)),
                 BlobRanges.mergeSets(reports.stream().map(CheckpointReport::writtenBlobs)),
                 reports.getFirst().loggedFailureId(),

@@ -9,8 +9,6 @@ import org.jspecify.annotations.Nullable;
 /**
  * Merges groups in a rollback when one has only dead workers and no other can take their position, and splits them
  * again if workers return before the merged layout has restored, which it may never manage.
- *
- *
  */
 final class GroupMerger {
     private GroupMerger() {}
@@ -24,11 +22,7 @@ final class GroupMerger {
         if (workers.isEmpty()) {
             return null;
         }
-        int groupCount = Math.min(
-                workers.size(),
-                Math.max(
-                        serving.getGroupCount(),
-                        topology.checkpoint().manifests().size()));
+        int groupCount = Math.min(workers.size(), Math.max(serving.getGroupCount(), topology.formerGroupCount()));
         boolean isNeeded = serving.groups().stream()
                 .anyMatch(group -> group.stream().allMatch(health::isDead)
                         || (groupCount > serving.getGroupCount()

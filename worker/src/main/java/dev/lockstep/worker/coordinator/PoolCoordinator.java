@@ -7,6 +7,7 @@ import dev.lockstep.core.Pools;
 import dev.lockstep.dataflow.control.ControlRecord;
 import dev.lockstep.dataflow.control.SemanticsVersion;
 import dev.lockstep.dataflow.output.OutputChecksum;
+import dev.lockstep.dataflow.write.VoteChecksum;
 import dev.lockstep.sequencer.SequencerNode;
 import dev.lockstep.sequencer.WorkerState;
 import dev.lockstep.storage.LeaseUpdate;
@@ -350,9 +351,23 @@ final class PoolCoordinator {
                                 || topology.drainingWorkers().contains(worker))) {
             return "it has no views, and its workers are drained or dead";
         }
+        if (!topology.checkpoint().equals(Checkpoint.INITIAL)
+                && !topology.checkpoint().hasVoteChecksum()) {
+            return "its tables were computed by a release whose pools could decide transactions differently";
+        }
+        if (listVoteChecksums().anyMatch(cluster::contradictsDefaultPool)) {
+            return "it has decided a transaction differently from the default pool";
+        }
         return sequencer.canRetainInput(getReplayFloor(), logSpace.isSpaceLow())
                 ? null
                 : "the log cannot retain the input since its checkpoint";
+    }
+
+    /** Returns the newest checksums of the serving replicas. */
+    Stream<VoteChecksum> listVoteChecksums() {
+        return Stream.ofNullable(topology.serving())
+                .flatMap(health::getReplicas)
+                .map(ReplicaStatus::votes);
     }
 
     /** Ends all layouts and leases. Workers that remain or return start from a new seed. */
@@ -425,7 +440,10 @@ final class PoolCoordinator {
         }
         Layout merged = GroupMerger.planLayout(topology, serving, health, configuration.replicaCount());
         if (merged != null) {
-            return rollBack(topology, merged, "the live workers fit groupCount=" + merged.getGroupCount());
+            return rollBack(
+                    topology.withFormerGroupCount(Math.max(serving.getGroupCount(), topology.formerGroupCount())),
+                    merged,
+                    "the live workers fit groupCount=" + merged.getGroupCount());
         }
         return maintainRunningLayouts(serving);
     }

@@ -20,7 +20,7 @@ public record StoredTopology(
         Topology topology,
         List<Checkpoint> replayBases,
         @Tag(230) @Nullable Long outageAllowanceBytes) {
-    private static final int FORMAT_VERSION = 6;
+    private static final int FORMAT_VERSION = 7;
     private static final int OLDEST_FORMAT_VERSION = 5;
     private static final StoredCodec<StoredTopology> CODEC = StoredCodec.of(StoredTopology.class);
 

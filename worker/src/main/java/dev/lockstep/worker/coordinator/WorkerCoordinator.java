@@ -4,6 +4,7 @@ import com.google.common.collect.Maps;
 import dev.lockstep.core.Pools;
 import dev.lockstep.dataflow.control.ControlRecord;
 import dev.lockstep.dataflow.control.SemanticsVersion;
+import dev.lockstep.dataflow.write.VoteChecksum;
 import dev.lockstep.sequencer.LogService;
 import dev.lockstep.sequencer.SequencerNode;
 import dev.lockstep.transport.Address;
@@ -15,6 +16,7 @@ import dev.lockstep.worker.status.Heartbeats;
 import dev.lockstep.worker.topology.Checkpoint;
 import java.time.Duration;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -31,10 +33,16 @@ public final class WorkerCoordinator {
     private static final Duration TICK_INTERVAL = Duration.ofMillis(100);
     private static final Duration LEASE_CLEANUP_INTERVAL = Duration.ofSeconds(1);
 
+    /** Covers the hour for which the log retains the input of a pool. */
+    private static final long MAX_VOTE_CHECKSUM_COUNT = Duration.ofHours(1).toMillis() / VoteChecksum.INTERVAL_MILLIS;
+
     private final Messenger messenger;
     private final SequencerNode sequencer;
     private final CoordinatorConfiguration configuration;
     private final Map<String, PoolCoordinator> pools = new TreeMap<>();
+
+    /** The default pool's {@link VoteChecksum#sum}s, by timestamp. */
+    private final NavigableMap<Long, Long> voteSums = new TreeMap<>();
 
     /** Starts the coordinator on the event loop of {@code sequencer}. */
     public WorkerCoordinator(Messenger messenger, SequencerNode sequencer, CoordinatorConfiguration configuration) {
@@ -48,6 +56,7 @@ public final class WorkerCoordinator {
         Scheduler scheduler = messenger.getEnvironment().getScheduler();
         scheduler.scheduleRepeating(TICK_INTERVAL, () -> {
             loadTopologiesIfLeader();
+            recordVoteChecksums();
             pools.values().forEach(PoolCoordinator::updateTopology);
         });
         scheduler.scheduleRepeating(LEASE_CLEANUP_INTERVAL, () -> {
@@ -70,11 +79,23 @@ public final class WorkerCoordinator {
                 .orElse(null);
     }
 
-    /** Returns the checkpoint from which a new pool starts, if the default pool has one that can be leased. */
+    /** Returns the checkpoint from which a new pool starts, if the default pool has one after which all pools decide transactions alike. */
     @Nullable
     Checkpoint findSeed() {
         Checkpoint checkpoint = getDefaultPool().getTopology().checkpoint();
-        return checkpoint.manifests().isEmpty() || checkpoint.isLegacy() ? null : checkpoint.toSeed();
+        return checkpoint.hasVoteChecksum() ? checkpoint.toSeed() : null;
+    }
+
+    /** Returns whether the default pool, whose outcomes the clients get, has reported another sum for the timestamp of {@code votes}. */
+    boolean contradictsDefaultPool(VoteChecksum votes) {
+        return voteSums.getOrDefault(votes.timestamp(), votes.sum()) != votes.sum();
+    }
+
+    private void recordVoteChecksums() {
+        getDefaultPool().listVoteChecksums().forEach(votes -> voteSums.put(votes.timestamp(), votes.sum()));
+        while (voteSums.size() > MAX_VOTE_CHECKSUM_COUNT) {
+            voteSums.pollFirstEntry();
+        }
     }
 
     boolean isSeedAwaited() {

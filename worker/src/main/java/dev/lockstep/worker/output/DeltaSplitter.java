@@ -83,7 +83,10 @@ public final class DeltaSplitter {
                 scan.pendingDeltas.add(delta.bytes());
             }
         }
-        pendingScans.forEach(scan -> runScan(scan, results));
+        for (Scan scan : pendingScans) {
+            runScan(scan, results);
+            scan.pendingDeltas.clear();
+        }
         pool.sweep();
         return results;
     }
@@ -104,12 +107,16 @@ public final class DeltaSplitter {
         scan.allHashes.addAll(LongArrayList.wrap(keys.hashes()));
     }
 
+    /** A selection can name a column that the view gets only at a later timestamp. No row has a key in that. */
     private void runScan(Scan scan, List<List<ViewDelta>> results) {
-        Batch[] scratch = getScratch(DeltaScanner.getColumnCount(scan.pendingDeltas.getFirst()));
+        int columnCount = DeltaScanner.getColumnCount(scan.pendingDeltas.getFirst());
+        if (scan.columnIndex >= columnCount) {
+            return;
+        }
+        Batch[] scratch = getScratch(columnCount);
         Batch matches = scratch[0];
         matches.clear();
         scan.pendingDeltas.forEach(delta -> scanner.appendMatches(delta, scan.columnIndex, scan.allHashes, matches));
-        scan.pendingDeltas.clear();
         for (KeyedTarget target : scan.targets) {
             Batch rows = scan.targets.size() == 1
                     ? matches

@@ -14,6 +14,7 @@ import dev.lockstep.dataflow.control.ControlRecord;
 import dev.lockstep.dataflow.control.FailureProposal;
 import dev.lockstep.dataflow.control.SemanticsVersion;
 import dev.lockstep.dataflow.output.StepOutput;
+import dev.lockstep.dataflow.write.VoteChecksum;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.state.checkpoint.CheckpointManifest;
 import dev.lockstep.state.chunk.ChunkLog;
@@ -84,6 +85,7 @@ public final class ShardThread {
             boolean isBackfilling,
             SemanticsVersion semantics,
             long loggedFailureId,
+            VoteChecksum votes,
             ControlRecord proposal) {}
 
     public ShardThread(
@@ -269,6 +271,7 @@ public final class ShardThread {
                 getShard().isBackfilling(),
                 control.getSemantics(),
                 control.getLoggedFailureId(),
+                control.getVoteChecksum(),
                 control.proposeControl());
     }
 

@@ -2,6 +2,7 @@ package dev.lockstep.worker.status;
 
 import dev.lockstep.dataflow.control.SemanticsVersion;
 import dev.lockstep.dataflow.output.OutputChecksum;
+import dev.lockstep.dataflow.write.VoteChecksum;
 import java.util.List;
 import java.util.Map;
 
@@ -32,7 +33,8 @@ public record ReplicaStatus(
         SemanticsVersion semantics,
         boolean hasOtherSemantics,
         List<ViewStatus> views,
-        Map<Long, OutputChecksum> checksums) {
+        Map<Long, OutputChecksum> checksums,
+        VoteChecksum votes) {
 
     public OutputChecksum getChecksum(long timestamp) {
         return checksums.getOrDefault(timestamp, OutputChecksum.UNKNOWN);

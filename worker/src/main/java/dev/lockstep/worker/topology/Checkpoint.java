@@ -1,5 +1,6 @@
 package dev.lockstep.worker.topology;
 
+import dev.lockstep.dataflow.write.VoteChecksum;
 import dev.lockstep.log.BlobId;
 import dev.lockstep.transport.rpc.Tag;
 import java.util.List;
@@ -10,21 +11,23 @@ import java.util.List;
  * @param generation that of the layout that wrote it
  * @param manifests one blob for each group of that layout
  * @param isSeed whether the default pool wrote it, and another pool starts from its tables
+ * @param hasVoteChecksum whether the log had reached {@link VoteChecksum#FIRST_REVISION}, from which on all pools decide transactions alike
  */
 public record Checkpoint(
         long timestamp,
         long generation,
         List<BlobId> manifests,
-        @Tag(250) boolean isSeed) {
+        @Tag(250) boolean isSeed,
+        @Tag(251) boolean hasVoteChecksum) {
     /** The empty state before the first timestamp. */
     public static final Checkpoint INITIAL = new Checkpoint(0, 0, List.of());
 
     public Checkpoint(long timestamp, long generation, List<BlobId> manifests) {
-        this(timestamp, generation, manifests, false);
+        this(timestamp, generation, manifests, false, false);
     }
 
     public Checkpoint toSeed() {
-        return new Checkpoint(timestamp, generation, manifests, true);
+        return new Checkpoint(timestamp, generation, manifests, true, hasVoteChecksum);
     }
 
     /** Returns whether a build up to 2bbc5462 wrote this checkpoint, which then has no lease of its own. */

@@ -39,6 +39,7 @@ import org.jspecify.annotations.Nullable;
  * @param deletedHistory expired feed history that was deleted from full log disks, although a checkpoint may list it
  * @param evictionVersions by worker, the last version at which its write leases were revoked while it was silent; its earlier replicas must restart
  * @param pool the name of the pool; empty as stored up to build 2bbc5462
+ * @param formerGroupCount the group count before dead workers forced a merge, until the next checkpoint; otherwise 0
  */
 public record Topology(
         long version,
@@ -58,7 +59,8 @@ public record Topology(
         @Tag(20) Set<BlobId> legacyDeletedBlobs,
         @Tag(21) Map<Address, Long> evictionVersions,
         @Tag(160) @Nullable BlobRanges deletedHistory,
-        @Tag(250) String pool) {
+        @Tag(250) String pool,
+        @Tag(251) int formerGroupCount) {
     public static final Topology INITIAL = new Topology(
             0,
             null,
@@ -77,7 +79,8 @@ public record Topology(
             Set.of(),
             Map.of(),
             BlobRanges.EMPTY,
-            Pools.DEFAULT);
+            Pools.DEFAULT,
+            0);
 
     /** A failure's id has its generation above these bits, and the versions since that generation began in them. */
     private static final int FAILURE_VERSION_BITS = 30;
@@ -163,6 +166,7 @@ public record Topology(
     public Topology withoutWorkers() {
         return (serving == null ? this : withLayouts(serving, null, null)).copyWith(draft -> {
             draft.serving = null;
+            draft.formerGroupCount = 0;
             draft.rescalingBase = null;
             draft.drainingWorkers.clear();
             draft.evictionVersions.clear();
@@ -218,6 +222,10 @@ public record Topology(
         return evictionVersions.getOrDefault(worker, 0L) > startVersion;
     }
 
+    public Topology withFormerGroupCount(int groupCount) {
+        return copyWith(draft -> draft.formerGroupCount = groupCount);
+    }
+
     public Topology withDegraded(boolean degraded) {
         return copyWith(draft -> draft.isDegraded = degraded);
     }
@@ -230,6 +238,7 @@ public record Topology(
     public Topology withCheckpoint(Checkpoint newCheckpoint, long loggedFailureId) {
         return copyWith(draft -> {
             draft.checkpoint = newCheckpoint;
+            draft.formerGroupCount = 0;
             if (pending != null) {
                 draft.rescalingBase = new RescalingBase(pending.generation(), getCheckpoint(pending));
                 return;
@@ -280,7 +289,8 @@ public record Topology(
                 Set.of(),
                 draft.evictionVersions,
                 draft.deletedHistory,
-                draft.pool);
+                draft.pool,
+                draft.formerGroupCount);
     }
 
     /** A mutable copy of the components. */
@@ -292,6 +302,7 @@ public record Topology(
         final List<ViewFailure> viewFailures = new ArrayList<>(viewFailures());
         String pool = pool();
         long version = version();
+        int formerGroupCount = formerGroupCount();
 
         @Nullable
         Layout serving = serving();

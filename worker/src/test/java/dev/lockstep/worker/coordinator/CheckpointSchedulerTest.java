@@ -6,6 +6,7 @@ import com.google.common.reflect.Reflection;
 import dev.lockstep.core.Pools;
 import dev.lockstep.dataflow.control.SemanticsVersion;
 import dev.lockstep.dataflow.output.OutputChecksum;
+import dev.lockstep.dataflow.write.VoteChecksum;
 import dev.lockstep.log.BlobId;
 import dev.lockstep.storage.BlobRanges;
 import dev.lockstep.transport.Address;
@@ -77,7 +78,8 @@ class CheckpointSchedulerTest {
                         BlobRanges.EMPTY,
                         BlobRanges.EMPTY,
                         CHECKSUM,
-                        0));
+                        0,
+                        SemanticsVersion.CURRENT));
         return scheduler;
     }
 
@@ -96,7 +98,8 @@ class CheckpointSchedulerTest {
                 SemanticsVersion.CURRENT,
                 false,
                 List.of(),
-                Map.of());
+                Map.of(),
+                VoteChecksum.NONE);
         return new Heartbeats.Entry(
                 new WorkerStatus(
                         worker,

@@ -54,6 +54,26 @@ class DeltaSplitterTest {
     }
 
     @Test
+    void selectsNoRowByAColumnThatTheDeltaLacks() {
+        Random random = new Random(1);
+        long[][] domains = {{1}, {2}, {3}};
+        DeltaSplitter splitter = new DeltaSplitter(List.of(
+                new ViewSelection.Builder()
+                        .addKeys(VIEW_ID, COLUMN_COUNT, pool.hash(2))
+                        .build(),
+                new ViewSelection.Builder().addKeys(VIEW_ID, 1, pool.hash(2)).build()));
+
+        for (int step = 0; step < 2; step++) {
+            ViewDelta delta = createDelta(random, domains);
+            List<List<ViewDelta>> results = splitter.splitDeltas(List.of(delta));
+
+            assertThat(results.getFirst()).isEmpty();
+            assertThat(listRows(results.getLast()))
+                    .hasSize(delta.decodeRows(pool).getRowCount());
+        }
+    }
+
+    @Test
     void selectsAViewWholeIfItsKeysAreInTwoColumns() {
         ViewSelection first =
                 new ViewSelection.Builder().addKeys(1, 0, 5).addKeys(2, 0, 5).build();

@@ -1,0 +1,17 @@
+# L401: pools disagreed on a transaction that shared its timestamp with `DROP TABLE`
+
+**Found by** an independent model-run test of pools.
+
+**Symptom.** A table had 140 acknowledged increments, and a pool's view of it 132, for good.
+
+**Cause.** The vote aborts a transaction whose table is closed. A pool closes a dropped table when it activates that catalog, which a backfill delays.
+
+**Fix.** No input shares the timestamp of a catalog change that invalidates input (`CatalogChange.excludesInput`). Only the leader evaluates that, so logs replay as before. Keeping the table open for its last timestamp was rejected: a replay would commit transactions that were refused.
+
+**Detection.** From semantics revision 5 on, each shard adds the checksum of each vote's outcomes to a sum in its checkpoint. Heartbeats carry the sum at the last timestamp of each 5 s, and the coordinator releases the state of a pool that contradicts the default pool.
+
+**Existing damage.** No earlier checkpoint has such a sum, and comparing the tables would scan them all in both pools at one timestamp. So the coordinator releases each pool whose checkpoint precedes revision 5, and seeds only from a later one; an earlier seed would replay the old records and could disagree again.
+
+**Cost.** Such DDL and waiting input take alternate timestamps. The upgrade rebuilds the views of all other pools, whose cursors expire.
+
+**Tests.** `PoolAgreementTest`, and `ReleasedDamageIT` for the upgrade.

@@ -1,0 +1,117 @@
+package dev.lockstep.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lockstep.core.Pools;
+import dev.lockstep.dataflow.control.SemanticsVersion;
+import dev.lockstep.dataflow.runtime.ResourceLimits;
+import dev.lockstep.dataflow.write.VoteChecksum;
+import dev.lockstep.log.BlobSlice;
+import dev.lockstep.sequencer.EntryOutcome;
+import dev.lockstep.worker.coordinator.WorkerClusterStatus;
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A pool beside a default pool of two groups. A backfill takes one row at each timestamp, and keeps a dropped table open. */
+final class PoolAgreementTest {
+    private static final String POOL = "risk";
+    private static final DataflowOptions OPTIONS =
+            new DataflowOptions(ResourceLimits.SUPERVISED, 1, SemanticsVersion.CURRENT);
+
+    static LongStream listSeeds() {
+        return LongStream.range(0, Integer.getInteger("lockstep.seedCount", 4));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void decidesTransactionsBesideDroppedTablesAlike(long seed) {
+        try (TestCluster cluster = startCluster(seed)) {
+            List<Long> generations = getPoolGenerations(cluster);
+
+            dropTablesDuringBackfill(cluster, seed, cluster.getClient()::changeCatalogAndInvalidateInput);
+
+            assertThat(getPoolGenerations(cluster)).isEqualTo(generations);
+        }
+    }
+
+    /** A drop that does not invalidate input shares its timestamp with the transaction, as each did in release 0.2.0. */
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1})
+    void seedsAPoolAgainThatHasDecidedDifferently(long seed) {
+        try (TestCluster cluster = startCluster(seed)) {
+            List<Long> generations = getPoolGenerations(cluster);
+
+            dropTablesDuringBackfill(cluster, seed, cluster.getClient()::changeCatalog);
+
+            cluster.waitUntil(_ -> getPoolStatus(cluster).isServing());
+            List<Long> newGenerations = getPoolGenerations(cluster);
+            assertThat(newGenerations).isNotEmpty().doesNotContainAnyElementsOf(generations);
+            cluster.runForSeconds(15);
+            assertThat(getPoolGenerations(cluster)).isEqualTo(newGenerations);
+        }
+    }
+
+    @Test
+    void replicatesTheGroupOfANewPool() {
+        try (TestCluster cluster = startCluster(0)) {
+            assertThat(getPoolStatus(cluster).workers())
+                    .map(WorkerClusterStatus.Worker::replicaGroup)
+                    .containsExactly(0, 0);
+        }
+    }
+
+    private static TestCluster startCluster(long seed) {
+        TestCluster cluster =
+                new TestCluster(seed, 4, TestCluster.WORKER.withDataflow(OPTIONS), TestCluster.COORDINATOR);
+        cluster.getClient().stopTraffic();
+        for (int index = 0; index < 2; index++) {
+            cluster.addWorker(TestCluster.WORKER.withDataflow(OPTIONS.withPool(POOL)));
+        }
+        cluster.runForSeconds(1);
+        cluster.waitUntil(_ -> getPoolStatus(cluster).isServing());
+        return cluster;
+    }
+
+    /** The backfill is in the default pool for an even {@code seed}. */
+    private static void dropTablesDuringBackfill(
+            TestCluster cluster, long seed, Function<String, CompletableFuture<OptionalLong>> committer) {
+        BankClient client = cluster.getClient();
+        Random random = new Random(seed);
+        int tableCount = 5;
+        IntStream.range(0, tableCount)
+                .forEach(index -> cluster.changeCatalog("CREATE TABLE audit_%d (id bigint)".formatted(index)));
+        cluster.waitFor(client.changeCatalog(
+                "CREATE MATERIALIZED VIEW slow WITH (pool = '%s') AS SELECT id + balance AS total FROM accounts"
+                        .formatted(seed % 2 == 0 ? Pools.DEFAULT : POOL)));
+        for (int index = 0; index < tableCount; index++) {
+            BlobSlice chunk = cluster.waitFor(client.saveConditionalInsert("audit_" + index, index));
+            CompletableFuture<List<EntryOutcome>> outcomes = client.commitChunks(List.of(chunk));
+            cluster.runFor(Duration.ofMillis(random.nextInt(10)));
+            cluster.waitFor(committer.apply("DROP TABLE audit_" + index));
+            cluster.waitFor(outcomes);
+        }
+        cluster.runFor(Duration.ofMillis(2 * VoteChecksum.INTERVAL_MILLIS));
+    }
+
+    private static WorkerClusterStatus getPoolStatus(TestCluster cluster) {
+        return cluster.waitFor(cluster.getClient()
+                .getWorkers()
+                .getCoordinator()
+                .selectPool(POOL)
+                .getClusterStatus());
+    }
+
+    private static List<Long> getPoolGenerations(TestCluster cluster) {
+        return cluster.getGenerations(cluster.getWorkers().getLast());
+    }
+}
