@@ -2,8 +2,8 @@ package dev.lockstep.state;
 
 import dev.lockstep.state.checkpoint.CheckpointManifest.ChunkRun;
 import dev.lockstep.state.chunk.ChunkLog;
+import dev.lockstep.state.chunk.SequenceSet;
 import java.util.List;
-import java.util.NavigableSet;
 
 /** All of a store's state at one timestamp, readable while later steps run, until it is closed. */
 public record StateCapture(long timestamp, List<RowCapture> tables, List<LogCapture> logs, StateStore.Pin pin)
@@ -15,11 +15,7 @@ public record StateCapture(long timestamp, List<RowCapture> tables, List<LogCapt
      * @param replacedSequences the chunks that were replaced or removed since the confirmed checkpoint
      */
     public record LogCapture(
-            ChunkLog log,
-            long sequenceLimit,
-            long rowCount,
-            List<ChunkRun> runs,
-            NavigableSet<Long> replacedSequences) {}
+            ChunkLog log, long sequenceLimit, long rowCount, List<ChunkRun> runs, SequenceSet replacedSequences) {}
 
     @Override
     public void close() {

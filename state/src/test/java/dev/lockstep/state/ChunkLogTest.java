@@ -26,6 +26,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A chunk holds one number, which is also its bounds, and 0 stands for an empty chunk. */
 final class ChunkLogTest {
@@ -128,6 +129,37 @@ final class ChunkLogTest {
             passHistoryWindow(store);
             assertThat(store.getLeasedTimestamp()).isEqualTo(ChunkLog.NO_LEASE);
         }
+    }
+
+    /** The thresholds select earlier versions by reference, and a log that stays in memory. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, Long.MAX_VALUE})
+    void replacesManySmallChunksWithoutHeapForEach(long minOffloadBytes) {
+        int chunkCount = 400_000;
+        try (StateStore store = parts.createStore(WHOLE, minOffloadBytes)) {
+            store.beginStep(1);
+            ChunkLog log = openLog(store);
+            LongStream.rangeClosed(1, chunkCount).forEach(number -> log.append(createChunk(number, Long.BYTES)));
+            store.confirmCheckpoint(writeCheckpoint(store));
+            LongStream.range(2, 100).forEach(store::beginStep);
+            long liveBytes = measureLiveBytes();
+
+            LongStream.range(1, chunkCount).forEach(sequence -> log.replace(sequence, Chunk.EMPTY));
+            store.markCheckpoint();
+
+            assertThat(measureLiveBytes() - liveBytes).isLessThan(16L * chunkCount);
+            store.beginStep(100);
+            store.confirmCheckpoint(writeCheckpoint(store));
+            assertThat(scanNumbers(log, 1, 1)).hasSize(chunkCount);
+            passHistoryWindow(store);
+            assertThat(scanNumbers(log, store.getTimestamp(), 1)).containsExactly(1L);
+            assertThat(log.getMemoryBytes()).isLessThan(100);
+        }
+    }
+
+    private static long measureLiveBytes() {
+        System.gc();
+        return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
     }
 
     @Test

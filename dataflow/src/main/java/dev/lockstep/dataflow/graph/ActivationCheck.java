@@ -109,7 +109,7 @@ public final class ActivationCheck {
         Replacement replacement = plans.findReplacement();
         if (replacement != null) {
             replacement.getPreparedPlan().replacedViewIds().forEach(replannedViewIds::remove);
-            replacement.sendRows(outbox);
+            requireRebuild(replacement.sendRows(outbox), "the delta of its replacement exceeded max_operator_heap");
         }
         List<ViewError> ownErrors = ViewErrors.listErrors(plans.listOperators(), shard.errors(), _ -> true).stream()
                 .filter(error -> replannedViewIds.contains(error.viewId()))
@@ -134,17 +134,22 @@ public final class ActivationCheck {
             if (difference == null) {
                 continue;
             }
-            if (difference.hasFailed() || difference.countStoredRows() > remainingRowCount) {
+            if (difference.hasFailed()
+                    || difference.countStoredRows() > remainingRowCount
+                    || !difference.trySendRows(outbox)) {
                 difference.close();
             } else {
                 remainingRowCount -= difference.countStoredRows();
                 differences.put(viewId, difference);
-                difference.sendRows(outbox);
             }
         }
         viewIds.removeAll(differences.keySet());
+        requireRebuild(viewIds, "its plan changed while it was in error");
+    }
+
+    private void requireRebuild(Set<Integer> viewIds, String message) {
         if (!viewIds.isEmpty()) {
-            proposer.requireRebuild(viewIds, "its plan changed while it was in error");
+            proposer.requireRebuild(viewIds, message);
         }
     }
 }

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,7 @@ public final class Replacement {
     private static final int SCANNED_ROWS_PER_STEP = 32_768;
 
     private final PreparedPlan prepared;
+    private final ShardContext shard;
     private final Map<Integer, ViewDifference> differences = new TreeMap<>();
     private final ColumnCodec codec = new ColumnCodec();
 
@@ -39,6 +41,7 @@ public final class Replacement {
 
     Replacement(PreparedPlan prepared, PlanChange change, Graph active, Graph backfill, ShardContext shard) {
         this.prepared = prepared;
+        this.shard = shard;
         for (int viewId : prepared.replacedViewIds()) {
             differences.computeIfAbsent(viewId, _ -> createDifference(viewId, change, active, backfill, shard));
         }
@@ -94,6 +97,28 @@ public final class Replacement {
         for (ViewDifference difference : differences.values()) {
             rowBudget = rowBudget > 0 && !difference.hasFailed() ? difference.scanRows(rowBudget) : rowBudget;
         }
+        reserveHeap();
+    }
+
+    /**
+     * Fails the plan if its deltas exceed the heap, while the old sinks still serve. One sink owns all reservations, so that they are
+     * compared as a whole with the operators of running views.
+     */
+    private void reserveHeap() {
+        List<ViewDifference> scanned = listPublishedDifferences().stream()
+                .filter(ViewDifference::isScanned)
+                .toList();
+        if (!scanned.stream()
+                .allMatch(difference ->
+                        difference.tryReserveHeap(scanned.getFirst().getNewSink()))) {
+            shard.failures()
+                    .reportFailure(
+                            scanned.getFirst().getNewSink(),
+                            "the deltas of viewCount=%d changed views together exceed max_operator_heap=%d of a worker"
+                                    .formatted(
+                                            differences.size(),
+                                            shard.scratch().getHeap().getLimitBytes()));
+        }
     }
 
     /** Must precede the changes of the timestamp at which {@code next} follows {@code active}. */
@@ -104,8 +129,15 @@ public final class Replacement {
         differences.values().forEach(ViewDifference::detachOldSink);
     }
 
-    void sendRows(Outbox outbox) {
-        listPublishedDifferences().forEach(difference -> difference.sendRows(outbox));
+    /** Returns the views whose deltas exceed the heap. The adoption is logged and cannot be refused, so those must be rebuilt. */
+    Set<Integer> sendRows(Outbox outbox) {
+        Set<Integer> unsentViewIds = new TreeSet<>();
+        differences.forEach((viewId, difference) -> {
+            if (!difference.hasFailed() && !difference.trySendRows(outbox)) {
+                unsentViewIds.add(viewId);
+            }
+        });
+        return unsentViewIds;
     }
 
     void receiveRows(ByteReader body) {

@@ -67,8 +67,12 @@ final class IterationSizes {
         return getSizeBytes(cutoff) > 0;
     }
 
-    boolean mustLowerCutoff() {
-        return totalBytes > maxSizeBytes;
+    long getTotalBytes() {
+        return totalBytes;
+    }
+
+    boolean exceedsLimitBy(long toleratedBytes) {
+        return totalBytes - toleratedBytes > maxSizeBytes;
     }
 
     boolean canRaiseCutoff() {

@@ -33,8 +33,8 @@ public final class RecursionOperator extends StreamOperator {
     private final RowAccumulator derivedRows;
     private final RowAccumulator workingTableDelta;
 
-    /** Rows on their way to {@link #workingTableDelta}. */
-    private final Batch changedRows;
+    /** Rows on their way to {@link #workingTableDelta}, in scratch arrays of the current flush. */
+    private Batch changedRows = new Batch(0);
 
     private final RowAccumulator output;
     private List<StreamOperator> loopOperators = List.of();
@@ -53,7 +53,7 @@ public final class RecursionOperator extends StreamOperator {
                 : new CountedRows(context, this::recordChange);
         derivedRows = context.createAccumulator(width, 0);
         workingTableDelta = context.createAccumulator(width, 0);
-        changedRows = new Batch(width);
+
         output = context.createAccumulator(valueColumns.length, 0);
     }
 
@@ -86,15 +86,20 @@ public final class RecursionOperator extends StreamOperator {
         if (derivedRows.isEmpty()) {
             return;
         }
+        changedRows = scratch.allocateBatch(1 + valueColumns.length);
         sizes.loadTotals();
         boolean wasExceeded = sizes.isLimitExceeded();
         derivedRows.drain(pendingChanges::addRows);
-        while (!hasFailed() && (!pendingChanges.isEmpty() || sizes.canRaiseCutoff())) {
+        // Each changed iteration may push out one of the last. Moving the cutoff for each would scan all rows as many
+        // times.
+        long toleratedBytes = sizes.getTotalBytes();
+        while (!hasFailed() && (!pendingChanges.isEmpty() || sizes.exceedsLimitBy(0) || sizes.canRaiseCutoff())) {
             if (pendingChanges.isEmpty()) {
+                toleratedBytes = 0;
                 moveCutoff();
             } else {
                 applyFirstIteration();
-                if (sizes.mustLowerCutoff()) {
+                if (sizes.exceedsLimitBy(toleratedBytes)) {
                     moveCutoff();
                 }
             }

@@ -37,6 +37,11 @@ public final class HeapLedger {
         return totalBytes;
     }
 
+    /** Returns {@code max_operator_heap}. */
+    public long getLimitBytes() {
+        return getBudget().getLimitBytes();
+    }
+
     /** See {@link HeapBudget#getCacheRoomBytes}. */
     public long getCacheRoomBytes() {
         return getBudget().getCacheRoomBytes();
@@ -75,11 +80,17 @@ public final class HeapLedger {
 
         /** Like {@link #tryAddBytes}, for rows that are encoded to be sent. */
         public boolean tryAddEncodedBytes(long encodedBytes) {
-            long limitBytes = getBudget().getLimitBytes();
-            return tryAddBytes(encodedBytes
-                    * (limitBytes == Long.MAX_VALUE
-                            ? 1
-                            : Math.max(MIN_COPY_COUNT, Math.ceilDiv(limitBytes, MAX_ENCODED_BYTES))));
+            return tryAddBytes(encodedBytes * getCopyCount());
+        }
+
+        /** Sets the charge to that of {@code encodedBytes}, unless it would grow beyond the limit. It fails no operator. */
+        public boolean tryReserveEncodedBytes(long encodedBytes) {
+            long addedBytes = encodedBytes * getCopyCount() - sizeBytes;
+            boolean hasRoom = addedBytes <= 0
+                    || totalBytes + addedBytes - reportedBytes < REPORT_BYTES
+                    || addedBytes <= getLimitBytes() - getBudget().getUsedBytes();
+            recordChange(this, hasRoom ? addedBytes : 0);
+            return hasRoom;
         }
 
         /** Returns whether there is room for {@code addedBytes} that only save time. */
@@ -120,6 +131,11 @@ public final class HeapLedger {
             charge.discarder.run();
             charge.releaseAll();
         }
+    }
+
+    private long getCopyCount() {
+        long limitBytes = getLimitBytes();
+        return limitBytes == Long.MAX_VALUE ? 1 : Math.max(MIN_COPY_COUNT, Math.ceilDiv(limitBytes, MAX_ENCODED_BYTES));
     }
 
     private HeapBudget getBudget() {

@@ -32,6 +32,8 @@ import org.jspecify.annotations.Nullable;
  * One shard's part of the delta with which a view changes from one sink to another: the new rows minus the old ones. It reads both sinks' rows
  * as of one timestamp in slices, and adds their later deltas, so the change itself costs only the rows that do not cancel on this shard.
  * The result does not depend on when it starts, so it is in no checkpoint, and replicas need not agree on its progress.
+ *
+ * <p>All differences of a plan are encoded at one timestamp and outside any operator, so each must have {@linkplain #tryReserveHeap reserved} that heap.
  */
 public final class ViewDifference {
     private final ShardContext shard;
@@ -46,6 +48,7 @@ public final class ViewDifference {
     private final RowTable rows;
 
     private boolean isStarted;
+    private boolean isDiscarded;
     private long scanPosition;
 
     /** A sink of the view, and the operator that feeds it. */
@@ -66,11 +69,15 @@ public final class ViewDifference {
         width = newSide.sink.getContext().getNode().valueTypes().size();
         rows = shard.store().createTemporaryTable(TableLayout.of(width, 1));
         charge = shard.scratch().getHeap().openCharge(() -> {});
-        charge.setOwner(newSide.sink);
     }
 
+    public SinkOperator getNewSink() {
+        return newSide.sink;
+    }
+
+    /** Returns whether the view gets no delta, so that it must fail too. */
     public boolean hasFailed() {
-        return oldSide.sink.hasFailed() || newSide.sink.hasFailed();
+        return isDiscarded || oldSide.sink.hasFailed() || newSide.sink.hasFailed();
     }
 
     /** Returns the number of stored rows that a complete scan reads. */
@@ -97,17 +104,29 @@ public final class ViewDifference {
         return remainingCount;
     }
 
+    /** Charges {@code owner} for the encoding of the current rows until {@link #replaceDelta}, and returns false if that exceeds the limit. */
+    public boolean tryReserveHeap(StreamOperator owner) {
+        charge.setOwner(owner);
+        return charge.tryReserveEncodedBytes(
+                (long) rows.getRowCount() * width * Long.BYTES + rows.getSharedValueBytes());
+    }
+
     /** Must precede the changes of the timestamp at which the view moves, because the old sink's last delta is not published. */
     public void detachOldSink() {
         setObserver(oldSide, null);
     }
 
-    /** Completes the difference after the last stage of that timestamp, and moves the rows that other shards own to {@code outbox}. */
-    public void sendRows(Outbox outbox) {
+    /** Completes the difference after the last stage of that timestamp, and moves the rows that other shards own to {@code outbox}. Returns false, and has failed from then on, if they exceed the heap. */
+    public boolean trySendRows(Outbox outbox) {
         if (!isStarted) {
             startScans(shard.store().getTimestamp() - 1);
         }
         scanRows(Long.MAX_VALUE);
+        isDiscarded = !tryReserveHeap(newSide.sink);
+        if (isDiscarded) {
+            charge.releaseAll();
+            return false;
+        }
         ColumnCodec codec = new ColumnCodec();
         forEachChunk((chunk, rowIds) -> {
             Map<Integer, Batch> partsByShard = new TreeMap<>();
@@ -125,9 +144,10 @@ public final class ViewDifference {
                     Section.VIEW_DIFFERENCE,
                     body -> codec.encodeBatch(part, shard.getPool(), body.writeVarint(viewId))));
         });
+        return true;
     }
 
-    /** Adds the rest of a section that {@link #sendRows} wrote, after its view id. */
+    /** Adds the rest of a section that {@link #trySendRows} wrote, after its view id. */
     public void receiveRows(ByteReader body, ColumnCodec codec) {
         Batch part = new Batch(width);
         codec.decodeBatch(body, part, shard.getPool());
@@ -137,6 +157,7 @@ public final class ViewDifference {
     /** Replaces the old sink's delta in {@code deltas}. */
     public void replaceDelta(List<ViewDelta> deltas) {
         deltas.removeIf(delta -> delta.viewId() == viewId);
+        charge.releaseAll();
         DeltaWriter writer = new DeltaWriter(new int[] {viewId}, new DeltaCodec(), shard.getPool(), shard.scratch());
         int[] allRows = Batches.listRange(0, Scratch.CHUNK_ROWS);
         forEachChunk((chunk, _) -> writer.addRows(chunk, allRows, new int[] {chunk.getRowCount()}));
@@ -147,6 +168,7 @@ public final class ViewDifference {
         detachOldSink();
         setObserver(newSide, null);
         scans.forEach(Scan::close);
+        charge.releaseAll();
         shard.store().dropTemporaryTable(rows);
     }
 
@@ -185,11 +207,6 @@ public final class ViewDifference {
         if (scanPosition == RowTable.POSITION_LIMIT) {
             scanPosition = 0;
             scans.removeFirst().close();
-        }
-        if (scans.isEmpty()) {
-            // A delta that exceeds the heap fails the new sink now, while the old one still serves.
-            charge.tryAddEncodedBytes((long) rows.getRowCount() * width * Long.BYTES + rows.getSharedValueBytes());
-            charge.releaseAll();
         }
     }
 

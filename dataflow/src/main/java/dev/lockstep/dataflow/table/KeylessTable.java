@@ -424,7 +424,9 @@ public final class KeylessTable extends BaseTable {
                     LongSummaryStatistics times = Arrays.stream(rows.getColumn(column), 0, rows.getRowCount())
                             .filter(Words::isInline)
                             .summaryStatistics();
-                    ranges.add(new TimeRange(times.getMin(), times.getMax(), times.getCount()));
+                    if (times.getCount() > 0) {
+                        ranges.add(new TimeRange(times.getMin(), times.getMax(), times.getCount()));
+                    }
                 },
                 run -> ranges.add(
                         run.bounds().hasColumn(column)

@@ -176,9 +176,7 @@ final class LogWriter {
     }
 
     private boolean isUnchanged(ChunkRun run) {
-        return capture.replacedSequences()
-                .subSet(run.fromSequence(), run.toSequence())
-                .isEmpty();
+        return !capture.replacedSequences().hasSequenceBetween(run.fromSequence(), run.toSequence());
     }
 
     /** A short last run is rewritten with the chunks that follow it, so that a slow table has few parts. */

@@ -3,19 +3,18 @@ package dev.lockstep.state.chunk;
 import static com.google.common.base.Preconditions.checkState;
 
 import dev.lockstep.core.WordArray;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Objects;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 
 /**
  * By sequence number, the address of the newest version of each chunk that a {@link ChunkLog} has in memory, or 0. The recently
- * appended chunks, the tail, are in a native array, and the few before them in a map.
+ * appended chunks, the tail, are in a native array, and those before them in a map.
  */
 final class ChunkAddresses {
     private final WordArray tail;
-    private final Long2LongOpenHashMap sparseAddresses = new Long2LongOpenHashMap(0);
+    private final SparseAddresses sparseAddresses;
 
     /** The sequence number of the array's first word, which precedes the tail until the array is compacted. */
     private long arrayStart;
@@ -23,8 +22,9 @@ final class ChunkAddresses {
     private long tailStart;
     private long sequenceLimit;
 
-    ChunkAddresses(WordArray tail) {
-        this.tail = tail;
+    ChunkAddresses(Supplier<WordArray> arrayFactory) {
+        this.tail = arrayFactory.get();
+        this.sparseAddresses = new SparseAddresses(arrayFactory.get());
     }
 
     long getTailStart() {
@@ -36,20 +36,18 @@ final class ChunkAddresses {
     }
 
     long getEntryCount() {
-        return sparseAddresses.size() + sequenceLimit - tailStart;
+        return sparseAddresses.getEntryCount() + sequenceLimit - tailStart;
     }
 
     long getAddress(long sequence) {
-        return sequence < tailStart ? sparseAddresses.get(sequence) : tail.getWord(getIndex(sequence));
+        return sequence < tailStart ? sparseAddresses.getAddress(sequence) : tail.getWord(getIndex(sequence));
     }
 
     void setAddress(long sequence, long address) {
         if (sequence >= tailStart) {
             tail.setWord(getIndex(sequence), address);
-        } else if (address == 0) {
-            sparseAddresses.remove(sequence);
         } else {
-            sparseAddresses.put(sequence, address);
+            sparseAddresses.setAddress(sequence, address);
         }
     }
 
@@ -80,13 +78,14 @@ final class ChunkAddresses {
         }
     }
 
-    LongArrayList listSparseSequences() {
-        return new LongArrayList(sparseAddresses.keySet());
+    /** Visits the sequence numbers before the tail that have an address. {@code visitor} may reset that. */
+    void forEachSparseSequence(LongConsumer visitor) {
+        sparseAddresses.forEachSequence(visitor);
     }
 
     /** Visits the sequence numbers that have an address. */
     void forEachSequence(LongConsumer visitor) {
-        sparseAddresses.keySet().forEach(visitor);
+        forEachSparseSequence(visitor);
         LongStream.range(tailStart, sequenceLimit)
                 .filter(sequence -> getAddress(sequence) != 0)
                 .forEach(visitor);
@@ -94,7 +93,7 @@ final class ChunkAddresses {
 
     void free() {
         tail.free();
-        sparseAddresses.clear();
+        sparseAddresses.free();
         tailStart = sequenceLimit;
     }
 

@@ -2,32 +2,21 @@ package dev.lockstep.state.chunk;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Iterables;
-import com.google.common.collect.SortedMultiset;
-import com.google.common.collect.TreeMultiset;
 import dev.lockstep.core.WordArray;
 import dev.lockstep.state.checkpoint.CheckpointManifest;
 import dev.lockstep.state.checkpoint.CheckpointManifest.ChunkRun;
 import dev.lockstep.state.memory.Allocator;
 import dev.lockstep.state.run.BlockIndexCache;
-import java.util.ArrayDeque;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.NavigableSet;
-import java.util.Objects;
-import java.util.Queue;
-import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A large log is offloaded: it keeps in memory only the chunks that have changed since its last complete checkpoint, or that
  * have earlier versions. A chunk that is neither in memory nor replaced since that checkpoint is read from its runs.
+ *
+ * <p>One statement can replace every chunk, so the heap holds no entry for a single one.
  */
 public final class ChunkLog implements ChunkScan {
     /** The leased timestamp of state that reads no checkpoint. */
@@ -55,19 +46,18 @@ public final class ChunkLog implements ChunkScan {
     private final ChunkPartCache parts;
     private final ChunkRuns runs;
     private final ChunkIndexes indexes;
-    private final Queue<Replacement> replacements = new ArrayDeque<>();
+    private final ReplacementQueue replacements;
 
     /** The sequence numbers of {@link #replacements}. */
-    private final SortedMultiset<Long> versionedSequences = TreeMultiset.create();
+    private final SequenceSet versionedSequences = new SequenceSet();
 
-    /** By sequence number and oldest first, the first versions that were left in the runs of an earlier checkpoint. */
-    private final SequencedMap<Long, StoredVersion> storedVersions = new LinkedHashMap<>();
+    private final EarlierRuns earlierRuns = new EarlierRuns();
 
     /** The sequence limit at the start of each readable step that appended a chunk. */
     private final NavigableMap<Long, Long> sequenceLimitByTimestamp = new TreeMap<>();
 
-    private final NavigableSet<Long> replacedSinceMark = new TreeSet<>();
-    private final NavigableSet<Long> replacedBeforeMark = new TreeSet<>();
+    private final SequenceSet replacedSinceMark = new SequenceSet();
+    private final SequenceSet replacedBeforeMark = new SequenceSet();
     private long firstSequence;
     private long rowCount;
     private long stepTimestamp;
@@ -80,15 +70,12 @@ public final class ChunkLog implements ChunkScan {
     private boolean isOffloaded;
     private Supplier<ChunkEncoder> encoderFactory = () -> bytes -> bytes;
 
-    private record Replacement(long timestamp, long sequence, long newAddress) {}
-
-    private record StoredVersion(ChunkRun run, long checkpointTimestamp) {}
-
     public ChunkLog(
             Allocator allocator, Supplier<WordArray> arrayFactory, ChunkPartCache parts, String name, long timestamp) {
         this.stepTimestamp = timestamp;
         this.name = name;
-        this.addresses = new ChunkAddresses(arrayFactory.get());
+        this.addresses = new ChunkAddresses(arrayFactory);
+        this.replacements = new ReplacementQueue(arrayFactory.get());
         this.indexes = new ChunkIndexes(this, arrayFactory);
         this.versions = new ChunkVersions(allocator);
         this.parts = parts;
@@ -158,10 +145,7 @@ public final class ChunkLog implements ChunkScan {
 
     /** Returns the oldest checkpoint whose parts the log may read, or {@link #NO_LEASE}. */
     public long getLeasedTimestamp() {
-        if (!storedVersions.isEmpty()) {
-            return storedVersions.firstEntry().getValue().checkpointTimestamp();
-        }
-        return isOffloaded ? runTimestamp : NO_LEASE;
+        return Math.min(earlierRuns.getLeasedTimestamp(), isOffloaded ? runTimestamp : NO_LEASE);
     }
 
     /** Returns the runs of the last complete checkpoint. */
@@ -200,14 +184,14 @@ public final class ChunkLog implements ChunkScan {
         if (oldAddress == 0 && getMemoryBytes() / MAX_COPIED_SIZE_FACTOR < parts.getMinOffloadBytes()) {
             oldAddress = versions.storeVersion(read(sequence, stepTimestamp), 0, 0);
         } else if (oldAddress == 0) {
-            storedVersions.put(sequence, new StoredVersion(requireNonNull(findCurrentRun(sequence)), runTimestamp));
+            oldAddress = earlierRuns.retainRun(requireNonNull(findCurrentRun(sequence)), runTimestamp);
         }
         long newAddress = versions.storeVersion(chunk, stepTimestamp, oldAddress);
         addresses.setAddress(sequence, newAddress);
-        replacements.add(new Replacement(stepTimestamp, sequence, newAddress));
-        versionedSequences.add(sequence);
+        replacements.addReplacement(stepTimestamp, sequence, newAddress);
+        versionedSequences.addSequence(sequence);
         if (tracksReplacements) {
-            replacedSinceMark.add(sequence);
+            replacedSinceMark.addSequence(sequence);
         }
     }
 
@@ -217,10 +201,10 @@ public final class ChunkLog implements ChunkScan {
             return Chunk.EMPTY;
         }
         long address = versions.findVersion(addresses.getAddress(sequence), timestamp);
-        if (address != 0) {
+        if (address > 0) {
             return versions.readChunk(address);
         }
-        ChunkRun run = findOldestRun(sequence);
+        ChunkRun run = findOldestRun(sequence, address);
         return run == null ? Chunk.EMPTY : parts.readChunk(run, sequence);
     }
 
@@ -233,23 +217,23 @@ public final class ChunkLog implements ChunkScan {
     /** Returns the run from which {@link #read} takes a chunk, if any. */
     @Nullable
     ChunkRun findOffloadedRun(long sequence, long timestamp) {
-        return !isOffloaded || versions.findVersion(addresses.getAddress(sequence), timestamp) != 0
-                ? null
-                : findOldestRun(sequence);
+        long address = isOffloaded ? versions.findVersion(addresses.getAddress(sequence), timestamp) : 0;
+        return address > 0 ? null : findOldestRun(sequence, address);
     }
 
     /** Visits the chunks that have rows at {@code timestamp}, and may differ there from their newest version or their run. */
     void visitChangedChunks(long timestamp, LongConsumer visitor) {
-        for (long sequence : Iterables.concat(listChangedSequences())) {
-            long address = versions.findVersion(addresses.getAddress(sequence), timestamp);
-            if (address == 0 ? storedVersions.containsKey(sequence) : versions.getRowCount(address) > 0) {
-                visitor.accept(sequence);
-            }
-        }
+        listChangedSequences()
+                .forEach(changed -> changed.forEachSequence(sequence -> {
+                    long address = versions.findVersion(addresses.getAddress(sequence), timestamp);
+                    if (address < 0 || (address > 0 && versions.getRowCount(address) > 0)) {
+                        visitor.accept(sequence);
+                    }
+                }));
     }
 
-    private List<NavigableSet<Long>> listChangedSequences() {
-        return List.of(versionedSequences.elementSet(), replacedBeforeMark, replacedSinceMark);
+    private List<SequenceSet> listChangedSequences() {
+        return List.of(versionedSequences, replacedBeforeMark, replacedSinceMark);
     }
 
     long getRunSequenceLimit() {
@@ -275,9 +259,8 @@ public final class ChunkLog implements ChunkScan {
         return run != null
                         && run.fromSequence() == sequence
                         && run.toSequence() <= getSequenceLimitAt(timestamp)
-                        && Stream.of(versionedSequences.elementSet(), replacedBeforeMark, replacedSinceMark)
-                                .allMatch(changed -> changed.subSet(sequence, run.toSequence())
-                                        .isEmpty())
+                        && listChangedSequences().stream()
+                                .noneMatch(changed -> changed.hasSequenceBetween(sequence, run.toSequence()))
                 ? run
                 : null;
     }
@@ -304,8 +287,8 @@ public final class ChunkLog implements ChunkScan {
             return sequence;
         }
         long limit = runSequenceLimit;
-        for (NavigableSet<Long> changed : listChangedSequences()) {
-            limit = Math.min(limit, Objects.requireNonNullElse(changed.ceiling(sequence), limit));
+        for (SequenceSet changed : listChangedSequences()) {
+            limit = Math.min(limit, changed.findCeiling(sequence));
         }
         return runs.skipRuns(sequence, limit, mayMatch);
     }
@@ -366,11 +349,13 @@ public final class ChunkLog implements ChunkScan {
     }
 
     /** Sets a checkpoint mark, and returns the sequence numbers that were replaced since the confirmed one. */
-    public NavigableSet<Long> mark() {
+    public SequenceSet mark() {
         replacedBeforeMark.addAll(replacedSinceMark);
         replacedSinceMark.clear();
         tracksReplacements = true;
-        return new TreeSet<>(replacedBeforeMark);
+        SequenceSet replaced = new SequenceSet();
+        replaced.addAll(replacedBeforeMark);
+        return replaced;
     }
 
     /** Notes that the checkpoint of the last mark is complete, and holds the log as {@code entry}. */
@@ -382,7 +367,7 @@ public final class ChunkLog implements ChunkScan {
         isOffloaded |= runs.isLarge();
         indexes.setStoredIndexes(entry.indexes());
         if (isOffloaded) {
-            addresses.listSparseSequences().forEach((long sequence) -> evictChunk(sequence));
+            addresses.forEachSparseSequence(this::evictChunk);
         }
     }
 
@@ -390,9 +375,7 @@ public final class ChunkLog implements ChunkScan {
     public void beginStep(long timestamp, long horizon) {
         stepTimestamp = timestamp;
         sequenceLimitByTimestamp.headMap(horizon, true).clear();
-        while (!replacements.isEmpty() && replacements.element().timestamp() <= horizon) {
-            freeReplacedVersion(replacements.remove());
-        }
+        replacements.removeThrough(horizon, this::freeReplacedVersion);
         while (firstSequence < getSequenceLimit()
                 && addresses.getAddress(firstSequence) == 0
                 && findCurrentRun(firstSequence) == null) {
@@ -410,6 +393,7 @@ public final class ChunkLog implements ChunkScan {
     public void free() {
         indexes.retainColumns(Set.of());
         addresses.free();
+        replacements.free();
         freeChunks();
     }
 
@@ -418,13 +402,17 @@ public final class ChunkLog implements ChunkScan {
         versions.freeAll();
     }
 
-    private void freeReplacedVersion(Replacement replacement) {
-        long sequence = replacement.sequence();
-        versionedSequences.remove(sequence);
-        if (storedVersions.remove(sequence) == null) {
-            versions.freePrevious(replacement.newAddress());
+    private void freeReplacedVersion(long sequence, long newAddress) {
+        long previousAddress = versions.unlinkPrevious(newAddress);
+        if (previousAddress < 0) {
+            earlierRuns.releaseRun(previousAddress);
+        } else {
+            versions.freeVersion(previousAddress);
         }
-        if (versions.getRowCount(replacement.newAddress()) == 0) {
+        if (addresses.getAddress(sequence) == newAddress) {
+            versionedSequences.removeSequence(sequence);
+        }
+        if (versions.getRowCount(newAddress) == 0) {
             freeChunk(sequence);
         } else {
             evictChunk(sequence);
@@ -435,7 +423,7 @@ public final class ChunkLog implements ChunkScan {
     private void evictChunk(long sequence) {
         if (addresses.getAddress(sequence) != 0
                 && findCurrentRun(sequence) != null
-                && !versionedSequences.contains(sequence)) {
+                && !versionedSequences.containsSequence(sequence)) {
             freeChunk(sequence);
         }
     }
@@ -447,14 +435,15 @@ public final class ChunkLog implements ChunkScan {
 
     /** Returns the run with the chunk's newest version, if the log is offloaded. */
     private @Nullable ChunkRun findCurrentRun(long sequence) {
-        return !isOffloaded || replacedSinceMark.contains(sequence) || replacedBeforeMark.contains(sequence)
+        return !isOffloaded
+                        || replacedSinceMark.containsSequence(sequence)
+                        || replacedBeforeMark.containsSequence(sequence)
                 ? null
                 : runs.findRun(sequence);
     }
 
-    /** Returns the run with the version of a chunk that precedes those in memory. */
-    private @Nullable ChunkRun findOldestRun(long sequence) {
-        StoredVersion stored = storedVersions.get(sequence);
-        return stored == null ? findCurrentRun(sequence) : stored.run();
+    /** Returns the run with the version of a chunk that precedes those in memory, which end with {@code reference} or 0. */
+    private @Nullable ChunkRun findOldestRun(long sequence, long reference) {
+        return reference == 0 ? findCurrentRun(sequence) : earlierRuns.getRun(reference);
     }
 }

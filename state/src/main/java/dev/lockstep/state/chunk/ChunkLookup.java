@@ -53,7 +53,11 @@ public final class ChunkLookup implements ChunkScan {
         this.log = log;
         this.timestamp = timestamp;
         this.segmentReads = new SegmentReads(log.getBlockIndexes());
-        log.visitChangedChunks(timestamp, candidates::add);
+        log.visitChangedChunks(timestamp, sequence -> {
+            if (candidates.size() <= MAX_CANDIDATE_COUNT) {
+                candidates.add(sequence);
+            }
+        });
         keysByColumn.forEach((column, keys) ->
                 addIndex(requireNonNull(log.getIndexes().getIndexesByColumn().get(column)), keys));
     }

@@ -11,7 +11,7 @@ import dev.lockstep.state.memory.Residency;
  * The versions of a {@link ChunkLog}'s chunks that are in native memory. A version is stored as
  *
  * <pre>
- * | first timestamp | address of the previous version, or 0 | sort key | row count | byte count | bytes |
+ * | first timestamp | address of the previous version, 0, or a reference of EarlierRuns | sort key | row count | byte count | bytes |
  * </pre>
  */
 final class ChunkVersions {
@@ -48,10 +48,10 @@ final class ChunkVersions {
         return address;
     }
 
-    /** Returns the address of the version that was current at {@code timestamp}, or 0 if that precedes all versions in memory. */
+    /** Returns the address of the version that was current at {@code timestamp}, or else the 0 or the reference that precedes all versions in memory. */
     long findVersion(long newestAddress, long timestamp) {
         long address = newestAddress;
-        while (address != 0 && readHeaderWord(address, TIMESTAMP_WORD) > timestamp) {
+        while (address > 0 && readHeaderWord(address, TIMESTAMP_WORD) > timestamp) {
             address = readHeaderWord(address, PREVIOUS_WORD);
         }
         return address;
@@ -72,10 +72,12 @@ final class ChunkVersions {
         return readHeaderWord(address, SORT_KEY_WORD);
     }
 
-    void freePrevious(long address) {
-        freeVersion(readHeaderWord(address, PREVIOUS_WORD));
+    /** Unlinks a version from its predecessor, and returns the address of or the reference to that. */
+    long unlinkPrevious(long address) {
+        long previousAddress = readHeaderWord(address, PREVIOUS_WORD);
         wordBuffer[0] = 0;
         Memory.putWords(address + (long) PREVIOUS_WORD * Long.BYTES, wordBuffer, 0, 1);
+        return previousAddress;
     }
 
     void freeVersion(long address) {
