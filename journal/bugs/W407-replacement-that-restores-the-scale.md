@@ -10,4 +10,6 @@ timestamp is still held now reads its rows instead of getting `57P03`.
 
 Ending a feed at every new creation version was rejected: after `REFRESH`, its other views would be unavailable during the whole backfill. That feed already ends when the view has rows again.
 
+**A changed test.** `SchemaChangeTest` expected that `57P03`, which broke the promise that a block keeps its timestamp. It now expects the block's rows, and the refusal of a rewind is tested in the simulation.
+
 **Tests.** `FeedDefinitionTest`, and `HeldTimestampTest.refusesRewindAcrossReplacementsThatRestoreTheScale` and `readsHeldRowsAcrossReplacementWithAnotherScale`.

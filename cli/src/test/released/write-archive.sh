@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Writes an archive that ReleasedDataIT opens: the data directory of a killed cluster of a release, the directories of its
-# PostgreSQL and Kafka servers, and what that cluster answered last. Run it as root, and for build 2bbc5462 with
-# FEED_OPTIONS='&fingerprints=true'.
+# PostgreSQL and Kafka servers, and what that cluster answered last. Run it as root: for build 2bbc5462 with
+# FEED_OPTIONS='&fingerprints=true', and from 0.2.0 on with PRODUCER_EPOCHS=true.
 set -euo pipefail
 if [ $# -ne 3 ]; then
   echo "usage: $0 RELEASE_LAUNCHER KAFKA_CLASSPATH OUTPUT_FILE" >&2
@@ -19,7 +19,10 @@ query_upstream() { psql -qAt -v ON_ERROR_STOP=1 postgresql://postgres@127.0.0.1:
 query_cluster() { psql -qAt -v ON_ERROR_STOP=1 -P null=null "$sql_url" "$@"; }
 get_status() { "$lockstep" cluster status --data-directory cluster --json | jq -r "$1"; }
 submit_increment() {
-  curl -fsS "$http_url/v1/transactions?producer=teller&sequence=$1" \
+  local epoch=""
+  [ -z "${PRODUCER_EPOCHS:-}" ] || epoch=$(curl -fsS "$http_url/v1/producers/teller/epochs" \
+    -H 'Content-Type: application/json' -d "{\"first_sequence\":$1}" | jq -r .producer_epoch)
+  curl -fsS "$http_url/v1/transactions?producer=teller&sequence=$1${epoch:+&producer_epoch=$epoch}" \
     -H 'Content-Type: application/json' \
     -d '{"changes":[{"op":"update","table":"counters","key":{"name":"produced"},"add":{"value":1}}]}'
 }
@@ -95,5 +98,6 @@ kill "$kafka_pid"
 wait "$kafka_pid" || true
 run_postgres pg_ctl stop
 rm -r cluster/run cluster/logs
+find cluster -name 'classes-*' -delete
 tar --sparse --sort=name -c cluster postgres kafka expected | xz -9 >"$output_file"
 rm -r "$PWD"

@@ -28,11 +28,15 @@ final class ReleasedArchives {
         return channel;
     }
 
+    static RunningCluster startCluster(Path clusterDirectory) throws Exception {
+        return new RunningCluster(clusterDirectory, createCommand(clusterDirectory), "");
+    }
+
     /**
-     * Starts the extracted cluster with its clocks at {@link #OUTAGE} after its last write. With the real time, the catch-up would
+     * Returns a command whose clocks are at {@link #OUTAGE} after the last write of the extracted files. With the real time, the catch-up would
      * grow with the archive's age.
      */
-    static RunningCluster startCluster(Path clusterDirectory) throws Exception {
+    static LockstepCommand createCommand(Path clusterDirectory) throws Exception {
         long lastWriteMillis;
         try (Stream<Path> paths = Files.walk(clusterDirectory)) {
             lastWriteMillis = paths.filter(Files::isRegularFile)
@@ -48,11 +52,17 @@ final class ReleasedArchives {
                 "FAKETIME=%+d".formatted(clockOffset.toSeconds()),
                 "FAKETIME_DONT_FAKE_MONOTONIC=1",
                 "FAKETIME_FORCE_MONOTONIC_FIX=0");
-        return new RunningCluster(
-                clusterDirectory, new LockstepCommand(LockstepCommand.CHECKOUT.launcher(), "", environment), "");
+        return new LockstepCommand(LockstepCommand.CHECKOUT.launcher(), "", environment);
     }
 
+    /** Without its {@code directory.identity}, a sequencer does not take the extracted directory for a copy, as in an upgrade in place. */
     static void extractArchive(String fileName, Path outputDirectory) throws Exception {
-        runProgram(List.of("tar", "-xf", DIRECTORY.resolve(fileName).toString(), "-C", outputDirectory.toString()));
+        runProgram(List.of(
+                "tar",
+                "--exclude=directory.identity",
+                "-xf",
+                DIRECTORY.resolve(fileName).toString(),
+                "-C",
+                outputDirectory.toString()));
     }
 }

@@ -45,7 +45,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Opens the data directory of a killed cluster of each release, which {@code write-archive.sh} wrote. */
 @ParameterizedClass(name = "{0}")
-@ValueSource(strings = {"0.1.0", "5d6bf181", "2bbc5462"})
+@ValueSource(strings = {"0.1.0", "5d6bf181", "2bbc5462", "0.2.0"})
 @Tag("fixed-ports")
 @Timeout(600)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)

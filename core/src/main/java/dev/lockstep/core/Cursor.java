@@ -14,7 +14,7 @@ import java.util.regex.Pattern;
  * @param lineageId identifies an epoch of the log that includes the timestamp. A value above {@link #MAX_LINEAGE_ID} is a
  *     fingerprint of build 2bbc5462 instead.
  * @param isResumable false while a view has been in error ever since the feed's snapshot. The subscriber then lacks that view's
- *     rows, so no delta can continue its feed.
+ *     rows, so no delta can continue its feed. The same holds after a script that has returned rows of another timestamp.
  * @param suspendedViewIds the feed's views that were suspended at the timestamp. A suspension is not part of the log at first, so
  *     another cluster of the same history may have published deltas that the subscriber lacks.
  * @param lagMillisByViewId for a view in error, the distance to the timestamp through which the subscriber has its changes, or 0 if

@@ -94,6 +94,8 @@ public enum ErrorCode {
     VIEW_MOVED(450, "57P03", Category.RETRYABLE),
     /** Marks, likewise, a view of the active catalog that is still being backfilled. */
     VIEW_POSTPONED(451, "57P03", Category.RETRYABLE),
+    /** Marks, likewise, a view whose errors come from a pool that computes it without serving it. */
+    VIEW_NOT_SERVED(459, "57P03", Category.RETRYABLE),
 
     // Faults.
     DATA_CORRUPTED(500, "XX001", Category.INTERNAL),

@@ -301,9 +301,13 @@ public final class Shard implements AutoCloseable {
         store.getPool().sweep();
         return createOutput(
                 deltas,
-                configuration.shardIndex() == COORDINATOR_INDEX
-                        ? MovingViews.addMarkers(markPostponedViews(viewErrors), previousCatalog, getLatestCatalog())
-                        : viewErrors,
+                MovingViews.markForeignErrors(
+                        configuration.shardIndex() == COORDINATOR_INDEX
+                                ? MovingViews.addMarkers(
+                                        markPostponedViews(viewErrors), previousCatalog, getLatestCatalog())
+                                : viewErrors,
+                        getLatestCatalog(),
+                        configuration.pool()),
                 checksums.addStep(getActiveCatalog(), configuration.pool(), deltas, viewErrors));
     }
 

@@ -7,6 +7,7 @@ import dev.lockstep.client.session.SeenHistory;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.gateway.binary.ClientPositions;
 import dev.lockstep.sequencer.ClusterHistory;
+import dev.lockstep.sequencer.Standby;
 import org.junit.jupiter.api.Test;
 
 /** A Java client reconnects to a cluster that has begun an epoch after {@link #LAST_SHARED_TIMESTAMP}. */
@@ -44,6 +45,16 @@ class ClientPositionsTest {
         assertRefusedBy(ORIGINAL);
         connectClient(SUCCESSOR, LATER_TIMESTAMP + 1);
         assertThat(client.getPosition().cursor()).isEqualTo(SUCCESSOR.createCursor(LATER_TIMESTAMP + 1));
+    }
+
+    @Test
+    void asksAClientToRetryOnAStandbyThatHasNotImportedItsPosition() {
+        connectClient(ORIGINAL, LATER_TIMESTAMP);
+        ClusterHistory standby = ORIGINAL.withStandby(Standby.FOLLOWING, ORIGINAL.incarnationId());
+
+        assertThatThrownBy(() -> connectClient(standby, LAST_SHARED_TIMESTAMP))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE);
+        connectClient(standby, LATER_TIMESTAMP);
     }
 
     private void connectClient(ClusterHistory history, long strictTimestamp) {

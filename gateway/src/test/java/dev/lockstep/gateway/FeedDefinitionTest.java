@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.client.ChangeEvent;
 import dev.lockstep.client.LockstepClient;
+import dev.lockstep.client.QueryOptions;
 import dev.lockstep.client.Subscription;
 import dev.lockstep.client.SubscriptionRequest;
 import dev.lockstep.core.ErrorCode;
@@ -11,6 +12,7 @@ import dev.lockstep.core.LockstepException;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -38,11 +40,27 @@ class FeedDefinitionTest {
     void endsFeedAndRefusesItsCursorOnceColumnsChange(String script) {
         try (Subscription feed = client.subscribe(request, events::add)) {
             TestCluster.waitUntil(() -> feed.getCursor() != null);
-            long timestamp = execute(script);
+            execute(script);
+            long timestamp = execute("TABLE @");
             verifyEndBefore(feed, timestamp);
             try (Subscription resumed = client.subscribe(request.withCursor(feed.getCursor()), events::add)) {
                 verifyEndBefore(resumed, timestamp);
             }
+        }
+    }
+
+    @Test
+    void continuesAScriptsResultsOnlyIfAllHaveItsTimestamp() {
+        String script = "TABLE %1$s_total; UPDATE %1$s SET balance = 5".formatted(table);
+        String mixedCursor = client.execute(script).cursor();
+        try (Subscription feed = client.subscribe(request.withCursor(mixedCursor), events::add)) {
+            TestCluster.waitUntil(() -> feed.getCompletion().isDone() || !events.isEmpty());
+            assertThat(events).isEmpty();
+        }
+        client.query(List.of("TABLE " + table), new QueryOptions(null, null).withMinCursor(mixedCursor));
+
+        for (String uniform : List.of("UPDATE @ SET balance = 6; SELECT 1", "BEGIN; TABLE @; TABLE @_total; COMMIT")) {
+            assertThat(client.execute(uniform.replace("@", table)).cursor()).doesNotStartWith("0");
         }
     }
 

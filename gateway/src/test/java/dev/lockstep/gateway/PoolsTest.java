@@ -299,6 +299,24 @@ class PoolsTest {
     }
 
     @Test
+    void continuesFeedOverBothPoolsThroughFailedMove() {
+        execute("CREATE MATERIALIZED VIEW %2$s_small WITH (pool = 'small') AS SELECT count(*) FROM %1$s");
+        execute(
+                "CREATE MATERIALIZED VIEW %2$s_large AS SELECT count(*) FROM %1$s a JOIN %1$s b ON a.balance = b.balance AND a.note <> b.note");
+        List<ChangeEvent> events = new CopyOnWriteArrayList<>();
+        try (Subscription feed =
+                client.subscribe(SubscriptionRequest.of(view + "_small", view + "_large"), events::add)) {
+            TestCluster.waitUntil(() -> feed.getCursor() != null);
+            assertThatThrownBy(() -> execute("ALTER MATERIALIZED VIEW %2$s_large SET (pool = 'small')"))
+                    .hasMessageContaining("pool=small");
+            execute("DELETE FROM %1$s WHERE id = 1");
+            TestCluster.waitUntil(() -> feed.getCompletion().isDone() || countChanges(events, view + "_large") == 3);
+            assertThat(feed.getCompletion()).isNotDone();
+        }
+        assertThat(events).allMatch(event -> event.getErrors().isEmpty());
+    }
+
+    @Test
     void placesViewInThePoolOfItsInputAndRefusesUnknownPools() {
         execute("CREATE MATERIALIZED VIEW %2$s_doubled AS SELECT 2 * total FROM %2$s");
         assertThat(getPool(view + "_doubled")).isEqualTo("risk");

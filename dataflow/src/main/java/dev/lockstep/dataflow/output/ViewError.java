@@ -54,7 +54,7 @@ public record ViewError(
 
     /** Returns whether this only informs the gateways, and puts no view in error. */
     public boolean isMarker() {
-        return code == ErrorCode.VIEW_MOVED || code == ErrorCode.VIEW_POSTPONED;
+        return code == ErrorCode.VIEW_MOVED || code == ErrorCode.VIEW_POSTPONED || code == ErrorCode.VIEW_NOT_SERVED;
     }
 
     /** Returns the text that clients see. */

@@ -1,5 +1,7 @@
 package dev.lockstep.dataflow.read;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.ByteWriter;
 import dev.lockstep.core.Handles;
@@ -42,6 +44,9 @@ public final class StoredRowWriter {
     private final List<SharedRun> sharedRuns = new ArrayList<>();
     private long rowCount;
 
+    /** The first row of the sorted buffer that is not written yet, or -1 while the buffer fills. */
+    private int nextRow = -1;
+
     public StoredRowWriter(Catalog catalog, int relationId, long bufferBytes, Function<byte[], Extent> output) {
         int columnCount = catalog.getRelation(relationId).columns().size();
         List<Integer> key = findKey(catalog, relationId);
@@ -53,17 +58,43 @@ public final class StoredRowWriter {
         this.buffer = new Batch(columnCount);
     }
 
+    /** Requires that {@link #writeNextPart} has returned false since the last page. */
     public void addPage(ReadPage page) {
+        checkState(nextRow < 0, "the sorted buffer is unwritten from nextRow=%s", nextRow);
         page.appendTo(buffer, pool);
         sharedRuns.addAll(SharedRun.decodeList(page.sharedRuns()));
         long wordCount = buffer.getRowCount() * (buffer.getColumnCount() + keyColumns.size() + 2L);
         if (wordCount * Long.BYTES + pool.getSizeBytes() >= bufferBytes) {
-            flushBuffer();
+            closeBuffer();
         }
     }
 
+    /** Makes the buffered rows available to {@link #writeNextPart}. */
+    public void closeBuffer() {
+        sortBuffer();
+        nextRow = 0;
+    }
+
+    /**
+     * Writes one part of a closed buffer, or returns false if none is left. Each block stores its own texts, so the parts together
+     * can be far larger than the buffer.
+     */
+    public boolean writeNextPart() {
+        if (nextRow == buffer.getRowCount()) {
+            rowCount += buffer.getRowCount();
+            buffer.clear();
+            pool = new ValuePool();
+            nextRow = -1;
+        }
+        if (nextRow < 0) {
+            return false;
+        }
+        nextRow = writePart(nextRow);
+        return true;
+    }
+
     public StoredRelation finishRows() {
-        flushBuffer();
+        checkState(buffer.isEmpty(), "rowCount=%s rows are unwritten", buffer.getRowCount());
         return new StoredRelation(keyColumns, parts, sharedRuns);
     }
 
@@ -108,16 +139,6 @@ public final class StoredRowWriter {
             default -> Stream.empty();
         };
         return sourceKey.map(sourceColumns::indexOf).filter(index -> index >= 0).toList();
-    }
-
-    private void flushBuffer() {
-        sortBuffer();
-        for (int row = 0; row < buffer.getRowCount(); ) {
-            row = writePart(row);
-        }
-        rowCount += buffer.getRowCount();
-        buffer.clear();
-        pool = new ValuePool();
     }
 
     private void sortBuffer() {

@@ -257,7 +257,9 @@ final class BinaryConnection extends ChannelDuplexHandler implements ProducerSes
             channel.closeFuture().addListener(_ -> session.close());
         } else if (message instanceof Message.Subscribe subscribe) {
             state = State.STREAMING;
-            fetchCatalog(catalog -> BinaryFeedSink.subscribe(this, catalog, subscribe));
+            runWhenDone(
+                    context.gateway().fetchStrictSnapshot(),
+                    strict -> BinaryFeedSink.subscribe(this, strict, subscribe));
         } else {
             if (requests == null) {
                 consolidateFlushes();

@@ -9,7 +9,9 @@ import dev.lockstep.gateway.connection.ChannelFeedSink;
 import dev.lockstep.gateway.connection.ConnectionContext;
 import dev.lockstep.gateway.feed.ColumnarFormat;
 import dev.lockstep.gateway.feed.FeedViews;
+import dev.lockstep.gateway.read.CursorValidator;
 import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.query.Snapshot;
 import dev.lockstep.query.feed.FeedEvent;
 import dev.lockstep.query.feed.FeedFormat;
 import dev.lockstep.query.feed.FeedRequest;
@@ -29,18 +31,23 @@ final class BinaryFeedSink extends ChannelFeedSink {
     }
 
     /** Opens the feed. Filters are bound on a virtual thread, because folding their constants can take any time. */
-    static void subscribe(BinaryConnection connection, Catalog catalog, Message.Subscribe request) {
+    static void subscribe(BinaryConnection connection, Snapshot strict, Message.Subscribe request) {
         connection.runWhenDone(
                 CompletableFuture.supplyAsync(
                         () -> ConnectionContext.runStatement(
                                 connection.getUserName(),
                                 connection.channel,
-                                () -> bindViews(connection, catalog, request)),
+                                () -> bindViews(connection, strict, request)),
                         Thread::startVirtualThread),
                 views -> startFeed(connection, views, request));
     }
 
-    private static List<FeedView> bindViews(BinaryConnection connection, Catalog catalog, Message.Subscribe request) {
+    private static List<FeedView> bindViews(BinaryConnection connection, Snapshot strict, Message.Subscribe request) {
+        if (request.cursor() != null) {
+            CursorValidator.checkImported(
+                    connection.context.gateway().getHistory(), request.cursor().timestamp(), strict.timestamp());
+        }
+        Catalog catalog = strict.catalog();
         for (int viewId : request.viewIds()) {
             if (catalog.findRelation(viewId) == null) {
                 throw LockstepException.format(ErrorCode.VIEW_DROPPED, "the view with id=%d was dropped", viewId);

@@ -3,6 +3,7 @@ package dev.lockstep.gateway.binary;
 import dev.lockstep.client.protocol.Message;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.gateway.read.CursorValidator;
 import dev.lockstep.sequencer.ClusterHistory;
 
 /** Compares what a Java client has seen with the cluster's history. */
@@ -20,6 +21,9 @@ public final class ClientPositions {
      * @param strictTimestamp acquired after the client sent seen
      */
     public static Message.Position checkPosition(ClusterHistory history, long strictTimestamp, Message.Position seen) {
+        if (seen.clusterId() == history.clusterId()) {
+            CursorValidator.checkImported(history, seen.cursor().timestamp(), strictTimestamp);
+        }
         boolean isIncluded = seen.clusterId() == history.clusterId()
                 && seen.cursor().timestamp() <= strictTimestamp
                 && history.containsCursor(seen.cursor());

@@ -15,6 +15,7 @@ import dev.lockstep.expression.ExpressionCodec;
 import dev.lockstep.gateway.Gateway;
 import dev.lockstep.gateway.connection.BlockingWriter;
 import dev.lockstep.gateway.connection.ConnectionContext;
+import dev.lockstep.gateway.connection.ResultTimestamps;
 import dev.lockstep.gateway.ingest.ProducerIds;
 import dev.lockstep.gateway.ingest.ValidSegment;
 import dev.lockstep.plan.catalog.Catalog;
@@ -203,12 +204,13 @@ final class RequestSession {
             SqlSession session,
             ToLongBiFunction<SqlSession, Consumer<StatementResult.Rows>> statements) {
         List<List<Column>> schemas = new ArrayList<>();
-        long timestamp = statements.applyAsLong(session, rows -> {
+        ResultTimestamps handler = new ResultTimestamps(session, rows -> {
             sendRows(requestId, schemas.size(), rows.cursor());
             schemas.add(rows.columns());
         });
+        long timestamp = statements.applyAsLong(session, handler);
         seenTimestamp.accumulate(timestamp);
-        return new Message.ResultEnd(requestId, timestamp, session.findCursor(timestamp), schemas, List.of());
+        return new Message.ResultEnd(requestId, timestamp, handler.findCursor(timestamp), schemas, List.of());
     }
 
     private void sendRows(long requestId, int resultIndex, RowCursor cursor) {

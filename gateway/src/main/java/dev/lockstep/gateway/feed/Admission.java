@@ -125,7 +125,7 @@ final class Admission {
         if (cursor != null && !cursor.isResumable()) {
             throw LockstepException.format(
                     ErrorCode.CURSOR_EXPIRED,
-                    "cursor=%s is from a feed whose snapshot withheld a view in error; subscribe without a cursor",
+                    "cursor=%s is from a feed whose snapshot withheld a view in error, or from a script with rows of another timestamp; subscribe without a cursor",
                     cursor);
         }
         if (cursor != null && (cursor.timestamp() < 0 || cursor.timestamp() > snapshot.timestamp())) {
@@ -171,6 +171,10 @@ final class Admission {
     private CompletableFuture<?> positionViewInError(Subscriber subscriber, int viewIndex, Cursor cursor) {
         FeedView view = subscriber.views.get(viewIndex);
         Long lagMillis = cursor.lagMillisByViewId().get(view.id());
+        if (lagMillis != null && lagMillis == EvictableFeed.LAG_OF_MISSING_VIEW) {
+            subscriber.withheldSnapshots.put(viewIndex, new ArrayList<>());
+            return CompletableFuture.completedFuture(null);
+        }
         if (lagMillis != null && (lagMillis <= 0 || lagMillis > cursor.timestamp())) {
             subscriber.abandonWithheldChanges(viewIndex);
             return CompletableFuture.completedFuture(null);

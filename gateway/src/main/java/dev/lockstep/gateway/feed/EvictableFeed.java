@@ -8,16 +8,25 @@ import dev.lockstep.query.feed.FeedRequest;
 import dev.lockstep.query.feed.FeedService;
 import dev.lockstep.query.feed.FeedSink;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** A feed that continues from its cursor in a fallback service if it exceeds the {@link OverlapBudget}. Its sink notices nothing. */
 final class EvictableFeed implements FeedSink, FeedService.Feed {
+    /** In {@link Cursor#lagMillisByViewId}, asks for a new withheld snapshot. No cursor's text has this value. */
+    static final long LAG_OF_MISSING_VIEW = -1;
+
     private final FeedService fallback;
     private final FeedRequest request;
     private final FeedSink sink;
     private final List<FeedService.Feed> sources = new CopyOnWriteArrayList<>();
     private volatile @Nullable Cursor cursor;
+
+    /** The views that have been in error ever since the snapshot. */
+    private volatile List<Integer> missingViewIds = List.of();
+
     private volatile boolean isStarted;
     private volatile boolean isClosed;
 
@@ -67,6 +76,12 @@ final class EvictableFeed implements FeedSink, FeedService.Feed {
     public void handleEvent(FeedEvent event) {
         if (event.isComplete()) {
             cursor = event.getCursor();
+            missingViewIds = event.isResumable()
+                    ? List.of()
+                    : event.errors().stream()
+                            .map(error -> request.views().get(error.viewIndex()).id())
+                            .filter(viewId -> event.isSnapshot() || missingViewIds.contains(viewId))
+                            .toList();
         }
         sink.handleEvent(event);
     }
@@ -79,12 +94,22 @@ final class EvictableFeed implements FeedSink, FeedService.Feed {
             return;
         }
         sources.forEach(FeedService.Feed::close);
-        FeedService.Feed successor = fallback.openFeed(request.withCursor(cursor), this);
+        FeedService.Feed successor = fallback.openFeed(request.withCursor(createSuccessorCursor()), this);
         sources.add(successor);
         // A concurrent resume or close may have missed the successor.
         successor.resume();
         if (isClosed) {
             successor.close();
         }
+    }
+
+    private @Nullable Cursor createSuccessorCursor() {
+        Cursor last = cursor;
+        if (last == null || missingViewIds.isEmpty()) {
+            return last;
+        }
+        Map<Integer, Long> lagMillisByViewId = new TreeMap<>(last.lagMillisByViewId());
+        missingViewIds.forEach(viewId -> lagMillisByViewId.put(viewId, LAG_OF_MISSING_VIEW));
+        return new Cursor(last.timestamp(), last.lineageId(), true, last.suspendedViewIds(), lagMillisByViewId);
     }
 }

@@ -227,7 +227,7 @@ public final class FeedHub implements FeedService {
             snapshotLeases.removeSubscriber(subscriber);
             dispatcher.addSubscriber(subscriber);
         };
-        if (subscriber.request.cursor() == null) {
+        if (subscriber.request.cursor() == null || !subscriber.withheldSnapshots.isEmpty()) {
             snapshotLeases.addSubscriber(subscriber);
             new SnapshotStream(context, snapshotPages, subscriber, errors, this::runWhenWritable, dispatch).start();
         } else {

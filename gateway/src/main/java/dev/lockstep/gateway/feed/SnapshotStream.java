@@ -26,6 +26,10 @@ final class SnapshotStream {
     private final BiConsumer<Subscriber, Runnable> writabilityWaiter;
     private final List<FeedEvent.ViewError> errors;
     private final Runnable completionHandler;
+
+    /** Whether the subscriber lacks only the views whose snapshots are withheld. */
+    private final boolean isResuming;
+
     private long withheldBytes;
     private long reservedBytes;
 
@@ -42,20 +46,27 @@ final class SnapshotStream {
         this.errors = errors;
         this.writabilityWaiter = writabilityWaiter;
         this.completionHandler = completionHandler;
-        errors.forEach(error -> subscriber.withheldSnapshots.put(error.viewIndex(), new ArrayList<>()));
+        this.isResuming = subscriber.request.cursor() != null;
+        if (!isResuming) {
+            errors.forEach(error -> subscriber.withheldSnapshots.put(error.viewIndex(), new ArrayList<>()));
+        }
     }
 
     void start() {
         sendView(0);
     }
 
-    private void sendView(int viewIndex) {
-        if (viewIndex < subscriber.views.size()) {
-            sendPage(viewIndex, null);
-        } else {
-            subscriber.completeTimestamp(true, List.of(), errors);
-            completionHandler.run();
+    private void sendView(int firstViewIndex) {
+        for (int viewIndex = firstViewIndex; viewIndex < subscriber.views.size(); viewIndex++) {
+            if (!isResuming || subscriber.withheldSnapshots.containsKey(viewIndex)) {
+                sendPage(viewIndex, null);
+                return;
+            }
         }
+        if (!isResuming) {
+            subscriber.completeTimestamp(true, List.of(), errors);
+        }
+        completionHandler.run();
     }
 
     private void sendPage(int viewIndex, @Nullable Supplier<CompletableFuture<RowPage>> continuation) {

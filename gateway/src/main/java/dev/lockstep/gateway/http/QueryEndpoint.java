@@ -11,6 +11,7 @@ import dev.lockstep.expression.text.JsonOutput;
 import dev.lockstep.gateway.access.Principal;
 import dev.lockstep.gateway.connection.BlockingWriter;
 import dev.lockstep.gateway.connection.ConnectionContext;
+import dev.lockstep.gateway.connection.ResultTimestamps;
 import dev.lockstep.gateway.json.JsonSupport;
 import dev.lockstep.query.ReadOptions;
 import dev.lockstep.query.SqlSession;
@@ -135,9 +136,10 @@ record QueryEndpoint(ConnectionContext context) {
         context.acquireRequestPermit();
         exchange.channel.closeFuture().addListener(canceller);
         try {
-            long timestamp = statements.applyAsLong(session, results::writeResult);
+            ResultTimestamps handler = new ResultTimestamps(session, results::writeResult);
+            long timestamp = statements.applyAsLong(session, handler);
             exchange.seenTimestamp.accumulate(timestamp);
-            results.finishResponse(timestamp, session.findCursor(timestamp), rowCounts);
+            results.finishResponse(timestamp, handler.findCursor(timestamp), rowCounts);
         } finally {
             exchange.channel.closeFuture().removeListener(canceller);
             context.requestPermits().release();

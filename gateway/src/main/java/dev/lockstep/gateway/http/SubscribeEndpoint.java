@@ -6,6 +6,7 @@ import dev.lockstep.core.LockstepException;
 import dev.lockstep.gateway.access.Principal;
 import dev.lockstep.gateway.connection.ConnectionContext;
 import dev.lockstep.gateway.feed.FeedViews;
+import dev.lockstep.gateway.read.CursorValidator;
 import dev.lockstep.gateway.read.ViewState;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.query.Snapshot;
@@ -52,6 +53,10 @@ record SubscribeEndpoint(ConnectionContext context) {
         Snapshot strict = context.gateway().fetchStrictSnapshot().join();
         Catalog catalog = strict.catalog();
         principal.checkCredentials(catalog, context.gateway());
+        if (cursor != null) {
+            // The views may be newer than a standby's catalog.
+            CursorValidator.checkImported(context.gateway().getHistory(), cursor.timestamp(), strict.timestamp());
+        }
         exchange.detectDisconnect();
         List<FeedView> views = ConnectionContext.runStatement(
                 principal.userName(),

@@ -1,5 +1,6 @@
 package dev.lockstep.gateway.pool;
 
+import dev.lockstep.dataflow.output.MovingViews;
 import dev.lockstep.dataflow.output.OutputChecksum;
 import dev.lockstep.dataflow.output.ViewDelta;
 import dev.lockstep.dataflow.output.ViewError;
@@ -136,11 +137,12 @@ final class TimestampMerger {
 
     /** A view loses its rows when it fails. If the last output no longer shows that, or that it reached back, the view's feeds must end. */
     private static List<ViewError> mergeErrors(List<CompletedTimestamp> outputs) {
-        Set<Integer> failedViewIds =
-                ViewError.listFailures(outputs.getLast().errors()).keySet();
+        List<ViewError> lastErrors =
+                MovingViews.removeForeignErrors(outputs.getLast().errors());
+        Set<Integer> failedViewIds = ViewError.listFailures(lastErrors).keySet();
         Map<Integer, ViewError> hiddenFailures = new TreeMap<>();
         for (CompletedTimestamp output : outputs) {
-            for (ViewError error : output.errors()) {
+            for (ViewError error : MovingViews.removeForeignErrors(output.errors())) {
                 if (error.failure() != null
                         && (error.failure().isRetroactive() || !failedViewIds.contains(error.viewId()))) {
                     hiddenFailures.put(
@@ -153,7 +155,7 @@ final class TimestampMerger {
                 }
             }
         }
-        return Stream.concat(hiddenFailures.values().stream(), outputs.getLast().errors().stream())
+        return Stream.concat(hiddenFailures.values().stream(), lastErrors.stream())
                 .toList();
     }
 

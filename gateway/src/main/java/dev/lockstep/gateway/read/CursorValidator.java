@@ -6,6 +6,7 @@ import dev.lockstep.core.Cursor;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.sequencer.ClusterHistory;
+import dev.lockstep.sequencer.Standby;
 import dev.lockstep.worker.output.CompletedTimestamp;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
@@ -41,6 +42,13 @@ public final class CursorValidator {
                 ErrorCode.CURSOR_EXPIRED,
                 "cursor=%s is from another cluster or from a history that a restore has discarded; subscribe without a cursor",
                 cursor);
+    }
+
+    /** Throws a retryable error if a standby has yet to import {@code timestamp}, which a client has seen. Thread-safe. */
+    public static void checkImported(ClusterHistory history, long timestamp, long strictTimestamp) {
+        if (timestamp > strictTimestamp && history.mayImport(timestamp)) {
+            throw Standby.createLagError(timestamp, strictTimestamp);
+        }
     }
 
     /** Records a timestamp. Call it before the timeline publishes that timestamp. */

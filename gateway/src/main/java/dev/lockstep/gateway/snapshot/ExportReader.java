@@ -4,13 +4,16 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.primitives.Ints;
 import dev.lockstep.dataflow.read.Extent;
 import dev.lockstep.dataflow.read.ReadRequest;
 import dev.lockstep.dataflow.read.StoredRelation;
 import dev.lockstep.dataflow.read.StoredRowReader;
 import dev.lockstep.gateway.read.ComputeThreads;
 import dev.lockstep.log.BlobId;
+import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogRelation;
+import dev.lockstep.plan.catalog.DefinitionLimits;
 import dev.lockstep.query.RowScan;
 import dev.lockstep.storage.Lease;
 import dev.lockstep.storage.ObjectClient;
@@ -18,6 +21,8 @@ import dev.lockstep.storage.ObjectLocator;
 import dev.lockstep.storage.manifest.ManifestTree;
 import dev.lockstep.transport.Environment;
 import dev.lockstep.transport.Lane;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -26,7 +31,7 @@ import java.util.function.Supplier;
 public final class ExportReader {
     private static final int HEAP_SHARE_DIVISOR = 32;
     private static final int HEAP_BYTES_PER_ENCODED_BYTE = 4;
-    private static final int ENTRY_BYTES = 256;
+    private static final int ENTRY_BYTES = 1024;
 
     private final ObjectClient objects;
     private final ComputeThreads threads;
@@ -34,11 +39,23 @@ public final class ExportReader {
     /** The keys name immutable blobs. */
     private final Cache<Object, Decoded> cache = CacheBuilder.newBuilder()
             .concurrencyLevel(1)
-            .maximumWeight(Runtime.getRuntime().maxMemory() / HEAP_SHARE_DIVISOR / HEAP_BYTES_PER_ENCODED_BYTE)
-            .<Object, Decoded>weigher((_, decoded) -> ENTRY_BYTES + decoded.encodedBytes)
+            .maximumWeight(Runtime.getRuntime().maxMemory() / HEAP_SHARE_DIVISOR)
+            .<Object, Decoded>weigher((_, decoded) -> Ints.saturatedCast(ENTRY_BYTES + decoded.heapBytes))
             .build();
 
-    private record Decoded(Object value, int encodedBytes) {}
+    /** Concurrent readers share one decoded value, also if it is too large for the cache. */
+    private final Map<Object, CompletableFuture<Decoded>> pendingLoads = new HashMap<>();
+
+    private record Decoded(Object value, long heapBytes) {
+        /** A catalog's encoding is compressed, so its length says little about the heap. */
+        static Decoded of(Object value, int encodedBytes) {
+            return new Decoded(
+                    value,
+                    value instanceof Catalog catalog
+                            ? DefinitionLimits.estimateHeapBytes(catalog)
+                            : (long) HEAP_BYTES_PER_ENCODED_BYTE * encodedBytes);
+        }
+    }
 
     record ByteRange(ObjectLocator object, int offset, int length) {
         static ByteRange of(ExportManifest manifest, Extent extent) {
@@ -91,11 +108,14 @@ public final class ExportReader {
         if (cached != null) {
             return completedFuture(type.cast(cached.value));
         }
-        return reader.get()
-                .thenCompose(bytes -> threads.submitTask(() -> new Decoded(decoder.apply(bytes), bytes.length)))
-                .thenApply(decoded -> {
-                    cache.put(key, decoded);
-                    return type.cast(decoded.value);
-                });
+        CompletableFuture<Decoded> load = pendingLoads.computeIfAbsent(
+                key,
+                _ -> reader.get()
+                        .thenCompose(
+                                bytes -> threads.submitTask(() -> Decoded.of(decoder.apply(bytes), bytes.length))));
+        return load.whenComplete((_, _) -> pendingLoads.remove(key, load)).thenApply(decoded -> {
+            cache.put(key, decoded);
+            return type.cast(decoded.value);
+        });
     }
 }

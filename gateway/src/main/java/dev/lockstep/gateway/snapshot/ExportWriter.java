@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.dataflow.read.Extent;
+import dev.lockstep.dataflow.read.ReadPage;
 import dev.lockstep.dataflow.read.ReadRequest;
 import dev.lockstep.dataflow.read.StoredRelation;
 import dev.lockstep.dataflow.read.StoredRowWriter;
@@ -32,6 +33,8 @@ import dev.lockstep.transport.Environment;
 import dev.lockstep.worker.rpc.Futures;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -136,7 +139,12 @@ final class ExportWriter implements AutoCloseable {
         StoredRowWriter writer =
                 new StoredRowWriter(snapshot.catalog(), relation.id(), SORT_BUFFER_BYTES, packer::appendBytes);
         return copyPages(scan, scan.fetchPages(), writer)
-                .thenCompose(_ -> runEncoder(writer::finishRows))
+                .thenCompose(_ -> runEncoder(() -> {
+                    writer.closeBuffer();
+                    return true;
+                }))
+                .thenCompose(_ -> writePages(Collections.emptyIterator(), writer))
+                .thenApply(_ -> writer.finishRows())
                 .thenCompose(rows -> {
                     rows.sharedRuns()
                             .forEach(run -> sharedBlobs.addAll(
@@ -224,12 +232,26 @@ final class ExportWriter implements AutoCloseable {
             RowScan scan, CompletableFuture<RowScan.Result> fetch, StoredRowWriter writer) {
         return fetch.thenCompose(result -> {
             CompletableFuture<RowScan.Result> next = result.isLast() ? null : scan.fetchPages();
-            return runEncoder(() -> {
-                        result.pages().forEach(writer::addPage);
-                        return true;
-                    })
+            return writePages(result.pages().iterator(), writer)
                     .thenCompose(_ -> next == null ? completedFuture(true) : copyPages(scan, next, writer));
         });
+    }
+
+    /** Uploads after every few parts, so the heap that they take does not depend on how often the rows repeat a text. */
+    private CompletableFuture<Boolean> writePages(Iterator<ReadPage> pages, StoredRowWriter writer) {
+        return runEncoder(() -> {
+                    for (int partCount = 0; partCount < MAX_PARALLEL_UPLOAD_COUNT; ) {
+                        if (writer.writeNextPart()) {
+                            partCount++;
+                        } else if (pages.hasNext()) {
+                            writer.addPage(pages.next());
+                        } else {
+                            return true;
+                        }
+                    }
+                    return false;
+                })
+                .thenCompose(isComplete -> isComplete ? completedFuture(true) : writePages(pages, writer));
     }
 
     private <T> CompletableFuture<T> runEncoder(Supplier<T> encoder) {

@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.dataflow.control.FailureCause;
+import dev.lockstep.dataflow.output.MovingViews;
 import dev.lockstep.dataflow.output.OutputChecksum;
 import dev.lockstep.dataflow.output.ViewDelta;
 import dev.lockstep.dataflow.output.ViewError;
+import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.catalog.ViewPlacement;
 import dev.lockstep.worker.output.CompletedTimestamp;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,6 +29,26 @@ class TimestampMergerTest {
         assertThat(merged.getFirst().deltas()).hasSize(3);
         assertThat(ViewError.listFailures(merged.getFirst().errors()).get(1).isRetroactive())
                 .isTrue();
+    }
+
+    @Test
+    void ignoresErrorsOfViewThatHasLeftThePool() {
+        ViewError stale = new ViewError(1, ErrorCode.DIVISION_BY_ZERO, 1);
+        ViewError served = new ViewError(2, ErrorCode.DIVISION_BY_ZERO, 1);
+        Catalog catalog = Catalog.EMPTY
+                .buildNextVersion()
+                .setPlacement(2, ViewPlacement.of("risk"))
+                .build();
+        merger.addOutput(0, createOutput(0, 10));
+        merger.addOutput(
+                1,
+                createOutput(
+                        0,
+                        10,
+                        MovingViews.markForeignErrors(List.of(stale, served), catalog, "risk")
+                                .toArray(ViewError[]::new)));
+
+        assertThat(merged.getFirst().errors()).containsExactly(served);
     }
 
     @Test

@@ -16,8 +16,8 @@ public final class DefinitionLimits {
     private static final long MAX_DEFINITION_BYTES = 32 << 20;
     private static final long MAX_TOTAL_BYTES = 128 << 20;
 
-    /** A grant takes about 150 bytes on a worker or sequencer. */
     private static final long MAX_GRANT_COUNT = 500_000;
+    private static final long BYTES_PER_GRANT = 150;
 
     /** A constant is held by the definition and by the plan, both decoded and encoded. */
     private static final int BYTES_PER_ENCODED_BYTE = 4;
@@ -60,6 +60,17 @@ public final class DefinitionLimits {
                     sizeBytes,
                     limitBytes);
         }
+    }
+
+    /** Returns the heap that a decoded {@code catalog} takes if it shares nothing with another. */
+    public static long estimateHeapBytes(Catalog catalog) {
+        return catalog.relations.listValues().stream()
+                        .mapToLong(DefinitionLimits::estimateBytes)
+                        .sum()
+                + BYTES_PER_GRANT
+                        * catalog.users.listValues().stream()
+                                .mapToLong(DefinitionLimits::countGrants)
+                                .sum();
     }
 
     private static void checkGrantCount(Catalog base, Catalog next) {
