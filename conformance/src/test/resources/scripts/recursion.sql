@@ -70,3 +70,14 @@ REFUSE WITH RECURSIVE t (n) AS (SELECT 1 UNION ALL SELECT n FROM t) CYCLE n SET 
 REFUSE WITH RECURSIVE t (n) AS (SELECT 1 UNION SELECT n FROM t) SEARCH DEPTH FIRST BY n SET position TABLE t
 REFUSE WITH RECURSIVE t (n) AS (SELECT 1 UNION SELECT (WITH RECURSIVE u (m) AS (SELECT n UNION TABLE u) TABLE u) FROM t) TABLE t
 REFUSE WITH RECURSIVE t (n) AS (SELECT 1 UNION (WITH RECURSIVE w AS (TABLE t), u (m) AS (SELECT 1 UNION SELECT n FROM u, w) TABLE u)) TABLE t
+
+-- These first terms have no precision or length, so the recursive term may have other values.
+CREATE TABLE shares (parent integer, child integer, share numeric(5,4), name varchar(5)); INSERT INTO shares VALUES (1, 2, 0.5, 'ab'), (2, 3, 0.3333, 'cdefg');
+
+WITH RECURSIVE r (id, value) AS (SELECT child, share::numeric FROM shares UNION ALL SELECT child, value * share FROM r JOIN shares ON parent = id) TABLE r;
+WITH RECURSIVE r (id, value) AS (SELECT 1, max(share) FROM shares UNION ALL SELECT child, value * share FROM r JOIN shares ON parent = id) TABLE r;
+WITH RECURSIVE r (id, value) AS (SELECT child, CASE WHEN child > 2 THEN share END FROM shares UNION ALL SELECT child, value * share FROM r JOIN shares ON parent = id) TABLE r;
+WITH RECURSIVE r (id, path) AS (SELECT child, name::varchar FROM shares UNION ALL SELECT child, path || name FROM r JOIN shares ON parent = id) TABLE r;
+WITH RECURSIVE r (id, path) AS (SELECT child, ARRAY[name::text] FROM shares UNION ALL SELECT child, path || name FROM r JOIN shares ON parent = id) SELECT array_to_string(path, '/') FROM r;
+
+UPDATE shares SET share = 0.0007 WHERE parent = 2;

@@ -28,3 +28,14 @@ REFUSE SELECT id FROM t WHERE name = N'Sato '
 REFUSE SELECT id FROM t WHERE name::varchar = N'Sato'
 
 DELETE FROM t WHERE id = 9;
+
+-- BETWEEN is the same key as its two comparisons.
+CREATE TABLE ranged (a integer); INSERT INTO ranged VALUES (0), (1), (2), (3), (NULL);
+
+SELECT a >= 1 AND a <= 2, count(*) FROM ranged GROUP BY GROUPING SETS ((a BETWEEN 1 AND 2), (a >= 1));
+SELECT a BETWEEN 1 AND 2, count(*) FROM ranged GROUP BY GROUPING SETS ((a >= 1 AND a <= 2), (a >= 1));
+SELECT a BETWEEN 1 AND 2, count(*) FROM ranged GROUP BY GROUPING SETS ((a >= 1), (a <= 2));
+SELECT count(*) FROM ranged GROUP BY DISTINCT ROLLUP (a BETWEEN 1 AND 2, a >= 1 AND a <= 2);
+SELECT DISTINCT a BETWEEN 1 AND 2 FROM ranged GROUP BY ROLLUP (a BETWEEN 1 AND 2) ORDER BY a >= 1 AND a <= 2;
+
+DELETE FROM ranged WHERE a = 1;

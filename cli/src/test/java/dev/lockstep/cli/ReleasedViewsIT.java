@@ -46,6 +46,7 @@ final class ReleasedViewsIT {
             converted_count; *;                            1
             reachable;       *;                            1 2
             fees;            *;                            10.00 2.50
+            paired;          *;                            1,2|USD,GBP
             deposit_values;  count(*), count(DISTINCT id); 20000|20000
             """)
     void rebuildsAWrongViewAndExpiresItsCursors(String name, String outputs, String expectedRows) throws Exception {

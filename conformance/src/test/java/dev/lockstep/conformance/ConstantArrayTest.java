@@ -18,6 +18,10 @@ class ConstantArrayTest {
             SELECT id FROM events WHERE ARRAY[at] || '{2024-01-02 19:00}' = ARRAY[at, at]
             SELECT '{t}'::bool[]::text[]::text, '{0.1}'::real[]::float8[]::text, '{1.5, NULL}'::numeric[]::int[]::text, '{}'::date[]::text[]::text
             SELECT '{2024-01-01}'::date[]::timestamp[]::text, '{2024-01-01 23:00Z}'::timestamptz[]::date[]::text
+            SELECT ARRAY(SELECT n FROM (VALUES (3), (1), (2)) v (n))::text, ARRAY(SELECT * FROM generate_series(3, 1, -1))::text
+            SELECT (array_agg(at))[array_position(array_agg(-id), -1)] = '2024-01-01 10:00Z' FROM events
+            SELECT (ARRAY[1] || 2.5)::text, (ARRAY[date '2024-01-01'] || timestamp '2024-01-02 03:00')::text
+            SELECT unnest('{1, 2, 3}'::int[]), unnest('{1.5, 2.25}'::numeric[]), unnest(NULL::text[])
             SELECT * FROM recursive_times""";
 
     @Test
@@ -33,6 +37,8 @@ class ConstantArrayTest {
             QUERIES.lines().forEach(comparison::compareAdHocQuery);
 
             assertThat(comparison.getMismatches()).isEmpty();
+            assertThat(comparison.getLockstep().query("SELECT unnest(array_agg(id)) FROM events"))
+                    .hasFieldOrPropertyWithValue("sqlState", "0A000");
             assertThat(comparison.getNonemptyQueryCount())
                     .isEqualTo(QUERIES.lines().count());
         }

@@ -172,6 +172,14 @@ class NestedGuardTest {
         compareGuardedView("CASE WHEN id > 2 THEN (SELECT count(*) FROM t c JOIN t d ON d.id / c.divisor > 0) END");
     }
 
+    @Test
+    @KnownBug(id = "R106", failure = "expected Succeeded.*actual Failed\\[sqlState=22012")
+    void guardsTheOutputOfASubqueryByTheOtherSideOfAFullJoin() {
+        compareView("""
+                SELECT a.id FROM t a FULL JOIN t b
+                ON a.id = b.id AND (a.divisor = 0 OR (SELECT c.id FROM t c ORDER BY c.id / b.divisor LIMIT 1) > 0)""");
+    }
+
     private static void compareGuardedView(String expression) {
         compareView("SELECT %s AS result FROM t".formatted(expression));
     }

@@ -19,6 +19,7 @@ import dev.lockstep.expression.text.TextOutput;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Prints expressions in SQL syntax, for plans and messages. */
 public final class ExpressionFormatter {
@@ -41,14 +42,24 @@ public final class ExpressionFormatter {
 
     /** Prints a column default for a dump, with the types of the literals that a parser would take for another type. */
     public static String formatDefinition(Expression expression) {
-        return new ExpressionFormatter(index -> "#" + index, true).formatNode(expression);
+        return expression instanceof Literal literal && isTypedByColumn(literal)
+                ? formatLiteral(literal)
+                : new ExpressionFormatter(index -> "#" + index, true).formatNode(expression);
+    }
+
+    private static boolean isTypedByColumn(Literal literal) {
+        return switch (literal.type().kind()) {
+            case DATE, TIMESTAMP, TIMESTAMPTZ, UUID -> true;
+            default -> false;
+        };
     }
 
     private String formatNode(Expression expression) {
         return switch (expression) {
             case ColumnReference column -> columnNames.apply(column.index());
             case Literal literal
-            when isDefinition && literal.type().equals(DataType.INTERVAL) -> formatLiteral(literal) + "::interval";
+            when isDefinition && (literal.type().equals(DataType.INTERVAL) || isTypedByColumn(literal)) ->
+                formatLiteral(literal) + "::" + literal.type();
             case Literal(Double value, DataType type)
             when isDefinition && !Double.isFinite(value) -> "'%s'::%s".formatted(value, type);
             case Literal literal -> formatLiteral(literal);
@@ -67,18 +78,37 @@ public final class ExpressionFormatter {
     private String formatCall(Call call) {
         if (call.function() == ScalarFunction.CHECK_INPUT
                 || call.function() == ScalarFunction.CHECK_DATETIME_INPUT
-                || call.function() == ScalarFunction.CHECK_DATE_INPUT) {
+                || call.function() == ScalarFunction.CHECK_DATE_INPUT
+                || call.function() == ScalarFunction.CHECK_TIME_INPUT) {
             return formatNode(call.arguments().getFirst());
         }
-        if (isDefinition
-                && call.function() == ScalarFunction.EXTRACT
-                && call.arguments().size() == 2) {
-            return "extract" + formatList(call.arguments(), " FROM ");
+        String template = isDefinition ? findSqlTemplate(call) : null;
+        if (template != null) {
+            return template.formatted(
+                    call.arguments().stream().map(this::formatNode).toArray());
         }
         String name = call.function().getDisplayName();
         return call.function().isOperator() && call.arguments().size() == 2
                 ? formatList(call.arguments(), " " + name + " ")
                 : name + formatList(call.arguments(), ", ");
+    }
+
+    /** Returns the SQL syntax of a call that cannot be written with its function's name, or null. */
+    private static @Nullable String findSqlTemplate(Call call) {
+        int argumentCount = call.arguments().size();
+        return switch (call.function()) {
+            case NOT -> "(NOT %s)";
+            case IS_NULL -> "(%s IS NULL)";
+            case IS_NOT_DISTINCT_FROM -> "(%s IS NOT DISTINCT FROM %s)";
+            case NEGATE -> "(- %s)";
+            case BIT_NOT -> "(~ %s)";
+            case NORMALIZE -> "%s";
+            case WITH_SCALE -> "round(%s, %s)";
+            case EXTRACT -> argumentCount == 2 ? "extract(%s FROM %s)" : null;
+            case LIKE -> argumentCount == 3 ? "(%s LIKE %s ESCAPE %s)" : null;
+            case ILIKE -> argumentCount == 3 ? "(%s ILIKE %s ESCAPE %s)" : null;
+            default -> null;
+        };
     }
 
     private String formatCase(Case conditional) {

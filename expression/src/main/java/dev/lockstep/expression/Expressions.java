@@ -28,6 +28,9 @@ public final class Expressions {
     public static final Literal TRUE = new Literal(true, DataType.BOOLEAN);
     public static final Literal FALSE = new Literal(false, DataType.BOOLEAN);
 
+    /** The depth that the binder accepts, and beyond which the planner inlines no column. */
+    public static final int MAX_DEPTH = 500;
+
     private Expressions() {}
 
     /** Returns the flat conjunction of boolean operands, without duplicates and constant operands. */

@@ -132,6 +132,8 @@ public enum ScalarFunction {
     CHECK_DATETIME_INPUT,
     /** The same for a cast to a date or timestamp, which also fails where {@code TextInput.checkDateSpelling} does. */
     CHECK_DATE_INPUT,
+    /** A further check for a cast to a timestamp, which fails where {@code TextInput.checkTimeSeparator} does. */
+    CHECK_TIME_INPUT,
     /** Takes a number with a static scale, and the scale that the result has. */
     WITH_SCALE,
     /** A square root with the scale of its operand, as in a standard deviation. */

@@ -25,7 +25,17 @@ final class CopyLayoutTest {
             id int, code text      @ CSV HEADER               @ id, code/1,A7/2, A7/           @ [1|A7, 2| A7]
             id int, code text      @ CSV HEADER               @ id, code/1,A7/2, A7//          @ [1|A7, 2| A7]
             a text, b text         @ CSV HEADER DELIMITER '|' @ a,b/Smith, J|rent/             @ [Smith, J|rent]
-            a text, b text         @ CSV HEADER DELIMITER '|' @ a,b/Smith, J|rent/x,y/         @ line 3: expected 2 fields
+            a text, b text         @ CSV HEADER DELIMITER '|' @ a,b/Smith, J|rent/x,y/         @ divided by '|' or by ','
+            code text, rate numeric @ CSV HEADER              @ Rates/code;rate/USD;0,92/      @ divided by ',' or by ';'
+            code text, rate numeric @ CSV HEADER              @ sep=;/code;rate/USD;0,92/      @ divided by ',' or by ';'
+            code text, rate numeric @ CSV HEADER              @ code;rate/USD;0,92//           @ divided by ',' or by ';'
+            code text, rate numeric @ CSV HEADER              @ ccy;px/USD;0,92/,,/            @ divided by ',' or by ';'
+            code text, rate numeric @ CSV                     @ USD;0,92/GBP;1,17//            @ divided by ',' or by ';'
+            code text, rate numeric @ CSV HEADER              @ Rates/code;rate/USD;0.92//     @ [USD|0.92]
+            code text, rate numeric @ CSV HEADER              @ code,rate/USD;EUR,0.92//       @ [USD;EUR|0.92]
+            a int, b int, c int    @ CSV HEADER               @ ,a,b,c/0,47,25,/               @ the header has the 4 fields
+            a int, b text, c text  @ CSV HEADER               @ n,a,b,c/0,47,"x,y",/           @ the header has the 4 fields
+            a int, b int           @ CSV HEADER               @ a,b,note/1,2,/                 @ [1|2]
             name text, value text  @ CSV HEADER               @ settings,/Name,Value/a,b/      @ [Name|Value, a|b]
             name text, value text  @ CSV HEADER               @ settings//Name,Value/a,b/      @ [a|b]
             id int, code text      @ CSV HEADER               @ /1,a/2,b/                      @ [1|a, 2|b]

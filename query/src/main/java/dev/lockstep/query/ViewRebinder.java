@@ -1,7 +1,5 @@
 package dev.lockstep.query;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
@@ -9,6 +7,8 @@ import dev.lockstep.core.TableDefinition;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.Failure;
 import dev.lockstep.expression.Expression.Literal;
+import dev.lockstep.expression.Expressions;
+import dev.lockstep.expression.ScalarFunction;
 import dev.lockstep.expression.binding.LenientBinding;
 import dev.lockstep.expression.value.SqlTimeZone;
 import dev.lockstep.optimizer.Optimizer;
@@ -21,7 +21,6 @@ import dev.lockstep.plan.logical.LogicalPlans;
 import dev.lockstep.sql.binder.Binder;
 import dev.lockstep.sql.parser.SqlParser;
 import dev.lockstep.sql.query.ViewText;
-import dev.lockstep.sql.statement.Statement.ChangeCatalog;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -127,22 +126,31 @@ final class ViewRebinder {
                         ViewText.quoteName(TEMPORARY_NAME),
                         ViewText.formatColumnList(view),
                         view.queryText());
-        Supplier<CatalogView> binder = () -> {
-            ChangeCatalog change =
-                    (ChangeCatalog) Binder.bind(catalog, SqlParser.parse(sql).getFirst(), List.of(), zone)
-                            .statement();
-            return (CatalogView) requireNonNull(change.catalog()).getRelation(TEMPORARY_NAME);
-        };
+        Supplier<CatalogView> binder =
+                () -> Binder.bindCreatedView(catalog, SqlParser.parse(sql).getFirst(), TEMPORARY_NAME, zone);
         CatalogView lenient = bindWithinLimits(binder);
         if (view.bindingRevision() < FIRST_STRICT_REVISION || LogicalPlans.areEqual(lenient.plan(), view.plan())) {
             return lenient;
         }
         try {
-            return binder.get();
+            CatalogView strict = LenientBinding.callWithComputedBounds(binder);
+            return callsCheck(strict, ScalarFunction.CHECK_DATE_INPUT)
+                            && !callsCheck(view, ScalarFunction.CHECK_DATE_INPUT)
+                            && callsCheck(view, ScalarFunction.CHECK_DATETIME_INPUT)
+                    ? lenient
+                    : strict;
         } catch (LockstepException _) {
             // An earlier upgrade has given the view its revision.
             return lenient;
         }
+    }
+
+    /** Only a lenient binding converts a text to a date after CHECK_DATETIME_INPUT, and only a strict one after CHECK_DATE_INPUT. */
+    private static boolean callsCheck(CatalogView view, ScalarFunction check) {
+        return LogicalPlans.listNodes(view.plan()).stream()
+                .flatMap(node -> LogicalPlans.getExpressions(node).stream())
+                .anyMatch(expression -> Expressions.containsNode(
+                        expression, part -> part instanceof Expression.Call call && call.function() == check));
     }
 
     /** The guards that this release adds can make a plan too deep. They only hide errors, so the view has the same rows without them. */

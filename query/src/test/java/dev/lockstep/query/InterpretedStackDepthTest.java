@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.lockstep.testing.KnownBug;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
@@ -14,7 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A new gateway interprets its code, whose stack frames are larger. A child JVM with {@code -Xint} stays in that state. */
 final class InterpretedStackDepthTest {
@@ -41,20 +42,57 @@ final class InterpretedStackDepthTest {
                 .contains("outcome=ok");
     }
 
+    @Test
+    void refusesADeeperExpressionWhateverTheStackHolds() {
+        try (EmbeddedBackend backend = new EmbeddedBackend(1)) {
+            SqlSession session = backend.openSession();
+            String statement = "DELETE FROM items WHERE %s < 0";
+            Scripts.runScript(session, "CREATE TABLE items (id integer PRIMARY KEY)");
+            Scripts.runScript(session, statement.formatted(formatExpression(490)));
+            assertThatThrownBy(() -> Scripts.runScript(session, statement.formatted(formatExpression(500))))
+                    .hasMessage("expression depth 501 exceeds the limit of 500");
+        }
+    }
+
+    /** Each level adds 100 to the depth, so that one inlined expression would overflow any session's stack. */
     @ParameterizedTest
-    @CsvSource(
-            delimiter = ';',
-            value = {
-                "DELETE FROM items WHERE %s < 0; 500",
-                "SELECT %1$s FROM (SELECT %1$s AS id FROM items UNION ALL SELECT 1) s; 250"
+    @ValueSource(
+            strings = {
+                "SELECT %s AS id FROM s%d",
+                "SELECT %s AS id FROM s%d WHERE id / 2 >= 0",
+                "SELECT %s AS id FROM s%d UNION ALL SELECT 1 WHERE false",
+                "SELECT %s AS id FROM s%d GROUP BY 1",
+                "SELECT %s AS id FROM s%d JOIN (SELECT id AS other FROM items) i ON other = 1"
             })
-    void refusesADeeperExpressionWhateverTheStackHolds(String statement, int callDepth) {
+    void inlinesNoColumnBeyondTheLimit(String level) {
+        String commonTables = IntStream.range(0, 30)
+                .mapToObj(index ->
+                        "s%d AS (%s)".formatted(index + 1, level.formatted("id" + " + 1".repeat(100), index)))
+                .collect(joining(", "));
+        try (EmbeddedBackend backend = new EmbeddedBackend(1)) {
+            SqlSession session = backend.openSession();
+            Scripts.runScript(session, "CREATE TABLE items (id integer PRIMARY KEY); INSERT INTO items VALUES (1)");
+            for (String output : List.of("id", "sum(id)")) {
+                String query =
+                        "WITH s0 AS (TABLE items), %s SELECT %s FROM s30 WHERE id > 0".formatted(commonTables, output);
+                Scripts.runScript(
+                        session, "DROP MATERIALIZED VIEW IF EXISTS v; CREATE MATERIALIZED VIEW v AS " + query);
+
+                assertThat(Scripts.runScript(session, "TABLE v; " + query)).containsExactly("3001", "3001");
+            }
+        }
+    }
+
+    @Test
+    @KnownBug(id = "R142", failure = "expression depth 501 exceeds")
+    void acceptsDeeplyNestedConcatenations() {
         try (EmbeddedBackend backend = new EmbeddedBackend(1)) {
             SqlSession session = backend.openSession();
             Scripts.runScript(session, "CREATE TABLE items (id integer PRIMARY KEY)");
-            Scripts.runScript(session, statement.formatted(formatExpression(callDepth - 10)));
-            assertThatThrownBy(() -> Scripts.runScript(session, statement.formatted(formatExpression(callDepth))))
-                    .hasMessage("expression depth 501 exceeds the limit of 500");
+
+            Scripts.runScript(
+                    session,
+                    "SELECT %s id %s FROM items".formatted("concat_ws(',', ".repeat(150), ", 'x')".repeat(150)));
         }
     }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.TableDefinition;
+import dev.lockstep.expression.binding.LenientBinding;
 import dev.lockstep.optimizer.Optimizer;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogTable;
@@ -312,6 +313,19 @@ final class ViewUpgradeTest {
                 .filteredOn(view -> catalog.getCreationVersion(view.id()) == catalog.getVersion())
                 .extracting(CatalogView::name)
                 .containsExactlyInAnyOrder("direct", "indirect");
+    }
+
+    @Test
+    void keepsTheBoundsOfAnOldViewUntilItIsReplaced() {
+        String query = "SELECT max(amount) FROM t";
+        LenientBinding.callLeniently(() -> runScript(session, "CREATE MATERIALIZED VIEW v AS " + query));
+        storeOldView("v", query, 4);
+
+        upgradeViews();
+
+        assertThat(backend.getCachedCatalog().getRelation("v").getColumnTypes()).hasToString("[numeric(12,2)]");
+        runScript(session, "CREATE OR REPLACE MATERIALIZED VIEW v AS " + query);
+        assertThat(backend.getCachedCatalog().getRelation("v").getColumnTypes()).hasToString("[numeric]");
     }
 
     private void storeOldView(String name, String queryText) {

@@ -1,6 +1,5 @@
 package dev.lockstep.query;
 
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.expression.value.SqlTimeZone;
@@ -8,7 +7,6 @@ import dev.lockstep.expression.value.TimeZoneNames;
 import dev.lockstep.plan.catalog.CatalogView;
 import dev.lockstep.sql.binder.Binder;
 import dev.lockstep.sql.parser.SqlParser;
-import dev.lockstep.sql.statement.Statement.ChangeCatalog;
 import dev.lockstep.testing.KnownBug;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
@@ -115,9 +113,7 @@ final class ZoneInferenceTest {
 
     private CatalogView bindView(String kind, String query, SqlTimeZone zone) {
         String sql = "CREATE %s v AS %s".formatted(kind, query);
-        ChangeCatalog change = (ChangeCatalog)
-                Binder.bind(backend.getCachedCatalog(), SqlParser.parse(sql).getFirst(), List.of(), zone)
-                        .statement();
-        return (CatalogView) requireNonNull(change.catalog()).getRelation("v");
+        return Binder.bindCreatedView(
+                backend.getCachedCatalog(), SqlParser.parse(sql).getFirst(), "v", zone);
     }
 }

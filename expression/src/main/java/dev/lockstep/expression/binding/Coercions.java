@@ -239,8 +239,12 @@ public final class Coercions {
         ScalarFunction check = TextInput.getSyntaxErrorCode(target) == ErrorCode.INVALID_DATETIME_FORMAT
                 ? ScalarFunction.CHECK_DATETIME_INPUT
                 : ScalarFunction.CHECK_INPUT;
-        return ConstantFolder.foldNode(new Call(
-                checksDateSpelling(target) ? ScalarFunction.CHECK_DATE_INPUT : check, List.of(operand), DataType.TEXT));
+        Expression checked = callCheck(checksDateSpelling(target) ? ScalarFunction.CHECK_DATE_INPUT : check, operand);
+        return TextInput.hasTime(target) ? callCheck(ScalarFunction.CHECK_TIME_INPUT, checked) : checked;
+    }
+
+    private static Expression callCheck(ScalarFunction check, Expression text) {
+        return ConstantFolder.foldNode(new Call(check, List.of(text), DataType.TEXT));
     }
 
     private static boolean checksDateSpelling(DataType target) {

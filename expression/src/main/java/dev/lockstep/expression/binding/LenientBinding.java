@@ -10,7 +10,18 @@ public final class LenientBinding {
     private static final ScopedValue<Boolean> IS_ENABLED = ScopedValue.newInstance();
     private static final ScopedValue<Boolean> HAS_REDUCED_GUARDS = ScopedValue.newInstance();
 
+    private static final ScopedValue<Boolean> KEEPS_COMPUTED_BOUNDS = ScopedValue.newInstance();
+
     private LenientBinding() {}
+
+    /** Is strict, but leaves a column such as {@code max(amount)} the precision that it has in the views of earlier releases. */
+    public static <T> T callWithComputedBounds(Supplier<T> binder) {
+        return ScopedValue.where(KEEPS_COMPUTED_BOUNDS, true).call(binder::get);
+    }
+
+    public static boolean keepsComputedBounds() {
+        return isEnabled() || KEEPS_COMPUTED_BOUNDS.isBound();
+    }
 
     public static <T> T callLeniently(Supplier<T> binder) {
         return ScopedValue.where(IS_ENABLED, true).call(binder::get);

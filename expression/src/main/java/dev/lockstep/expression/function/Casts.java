@@ -94,6 +94,13 @@ public final class Casts {
         return checked;
     }
 
+    @SqlFunction(value = ScalarFunction.CHECK_TIME_INPUT, types = "text -> text")
+    public static long checkTimeInput(long text, ValuePool pool) {
+        byte[] bytes = TextWords.toUtf8(text, pool);
+        TextInput.checkTimeSeparator(bytes, 0, bytes.length);
+        return text;
+    }
+
     private static long checkCharacters(long text, ErrorCode code, ValuePool pool) {
         byte[] bytes = TextWords.toUtf8(text, pool);
         if (!TextInput.hasValidCharacters(bytes, 0, bytes.length)) {

@@ -32,6 +32,9 @@ final class DateTimeParser {
             + ")(?: (?<dateEra>bc))?(?:(?:t|,? +)" + TIME + ")? *(?:" + ZONE + ")? *(?<era>bc|ad)?");
     private static final Pattern ISO_DATE = Pattern.compile("\\d{4}-\\d");
     private static final Pattern TIME_AFTER_NAMED_MONTH = Pattern.compile("[a-z]{3}[-/.]\\d+(?:[-/.]\\d+)?t\\d");
+    /** Starts with the character before the zone. */
+    private static final Pattern TIME_IN_PLACE_OF_ZONE = Pattern.compile("[^ ]-|.[-+] |.[a-z]{1,2}[-+:_/]?\\d");
+
     private static final int MAX_TEXT_LENGTH = 128;
 
     private final String text;
@@ -95,6 +98,30 @@ final class DateTimeParser {
             throw LockstepException.format(
                     ErrorCode.INVALID_DATETIME_FORMAT,
                     "a T may precede the time only after a numeric date: %s",
+                    TextInput.quoteValue(text));
+        }
+    }
+
+    /**
+     * Throws if a date is followed only by what {@link #parse} takes for a zone but may be a time, as in {@code 20270104-09:15:00} or
+     * {@code 2027-01-04T09}. PostgreSQL reads none of these as a zone.
+     */
+    static void checkTimeSeparator(String text) {
+        if (text.length() > MAX_TEXT_LENGTH) {
+            return;
+        }
+        Matcher fields = DATE_TIME.matcher(Ascii.toLowerCase(text.strip()));
+        if (!fields.matches() || fields.group("hour") != null) {
+            return;
+        }
+        int zoneStart = Math.max(fields.start("sign"), fields.start("zone"));
+        if (zoneStart >= 0
+                && TIME_IN_PLACE_OF_ZONE
+                        .matcher(fields.group().substring(zoneStart - 1))
+                        .lookingAt()) {
+            throw LockstepException.format(
+                    ErrorCode.INVALID_DATETIME_FORMAT,
+                    "the end of %s may be a time or a zone; write YYYY-MM-DD HH:MM:SS",
                     TextInput.quoteValue(text));
         }
     }

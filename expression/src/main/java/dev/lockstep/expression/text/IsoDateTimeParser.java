@@ -47,6 +47,20 @@ final class IsoDateTimeParser {
                 : tryAddTime(midnight, bytes, offset + DATE_LENGTH, offset + length, defaultZone);
     }
 
+    /** Returns whether the text is an ISO date that ends, or that a space or {@code T} and {@code HH:} follow. */
+    static boolean hasNoOrSeparatedTime(byte[] bytes, int offset, int length) {
+        if (length < DATE_LENGTH || bytes[offset + 4] != '-' || bytes[offset + 7] != '-') {
+            return false;
+        }
+        int start = offset + DATE_LENGTH;
+        return length == DATE_LENGTH
+                || (length >= DATE_TIME_LENGTH
+                        && (bytes[start] == ' ' || bytes[start] == 'T')
+                        && parseDigits(bytes, start + 1, 2) != INVALID
+                        && bytes[start + 3] == ':'
+                        && parseDigits(bytes, start + 4, 2) != INVALID);
+    }
+
     /** Returns whether the text is February 29 of a year BC, which {@link #tryParse} refuses, as it checks the day for the year AD. */
     static boolean isLeapDayBeforeCommonEra(byte[] bytes, int offset, int length) {
         return length > DATE_LENGTH

@@ -8,6 +8,7 @@ import dev.lockstep.core.DataType;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TextWords;
+import dev.lockstep.core.TypeKind;
 import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Words;
 import dev.lockstep.expression.value.SqlTimeZone;
@@ -46,6 +47,9 @@ public final class TextInput {
         if (!type.isText() && !hasValidCharacters(bytes, offset, length)) {
             throw createSyntaxError(getSyntaxErrorCode(type), type, new String(bytes, offset, length, UTF_8));
         }
+        if (hasTime(type)) {
+            checkTimeSeparator(bytes, offset, length);
+        }
         return !type.isText() && IsoDateTimeParser.isLeapDayBeforeCommonEra(bytes, offset, length)
                 ? parseGeneral(new String(bytes, offset, length, UTF_8), type, zone, pool)
                 : parseUnchecked(bytes, offset, length, type, zone, pool);
@@ -82,6 +86,17 @@ public final class TextInput {
     /** Throws for a date that {@code parse} accepts for the sake of files, but that PostgreSQL rejects in SQL. */
     public static void checkDateSpelling(String text) {
         DateTimeParser.checkSpelling(text);
+    }
+
+    public static boolean hasTime(DataType type) {
+        return type.kind() == TypeKind.TIMESTAMP || type.kind() == TypeKind.TIMESTAMPTZ;
+    }
+
+    /** Throws for the text of a timestamp whose time {@link #parseUnchecked} would take for a zone. */
+    public static void checkTimeSeparator(byte[] bytes, int offset, int length) {
+        if (!IsoDateTimeParser.hasNoOrSeparatedTime(bytes, offset, length)) {
+            DateTimeParser.checkTimeSeparator(new String(bytes, offset, length, UTF_8));
+        }
     }
 
     public static ErrorCode getSyntaxErrorCode(DataType type) {

@@ -6,8 +6,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lockstep.core.ByteWriter;
 import dev.lockstep.core.DataType;
+import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.TextWords;
 import dev.lockstep.core.TypeKind;
 import dev.lockstep.core.ValuePool;
+import dev.lockstep.core.Words;
+import dev.lockstep.expression.Expression;
+import dev.lockstep.expression.Expression.ColumnReference;
+import dev.lockstep.expression.binding.CoercionContext;
+import dev.lockstep.expression.binding.Coercions;
+import dev.lockstep.expression.evaluation.Evaluator;
 import dev.lockstep.expression.value.SqlTimeZone;
 import java.time.LocalDate;
 import java.util.List;
@@ -54,5 +62,33 @@ class TextInputTest {
         TextOutput.writeIso(
                 TextInput.parse(text, DataType.of(kind), pool), DataType.of(kind), SqlTimeZone.UTC, pool, writer);
         assertThat(writer.toByteArray()).asString(UTF_8).isEqualTo(text);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "20270104-09:15:00",
+                "2027-01-04-09:15",
+                "04-Jan-2027-09:15:00",
+                "20270104-0915",
+                "13/01/2027 - 09:15",
+                "2027-03-14T13",
+                "2027-03-14 T13:00"
+            })
+    void rejectsATimeThatWouldBeTakenForAZone(String text) {
+        Expression cast =
+                Coercions.coerce(new ColumnReference(0, DataType.TEXT), DataType.TIMESTAMP, CoercionContext.EXPLICIT);
+
+        assertThatThrownBy(() -> TextInput.parse(text, DataType.TIMESTAMPTZ, pool))
+                .hasMessageContainingAll(text, "a time or a zone");
+        assertThat(Evaluator.create(cast, pool).evaluate(new long[] {TextWords.fromString(text, pool)}))
+                .isEqualTo(Words.fromError(ErrorCode.INVALID_DATETIME_FORMAT));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"2027-01-04 -05", "2027-01-04 EST5EDT", "20270104 00:00-05", "2027-01-04 UTC+5"})
+    void acceptsAZoneAfterADate(String text) {
+        assertThat(TextInput.parse(text, DataType.TIMESTAMPTZ, pool))
+                .isEqualTo(TextInput.parse("2027-01-04T05:00:00Z", DataType.TIMESTAMPTZ, pool));
     }
 }

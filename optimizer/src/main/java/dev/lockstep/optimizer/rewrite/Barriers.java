@@ -12,7 +12,7 @@ import java.util.Set;
 
 /**
  * Finds the subplans that are planned once, with all their rows, instead of being merged into each consumer:
- * shared subplans that need state, and projections whose inlining would grow expressions exponentially.
+ * shared subplans that need state, and projections whose inlining would grow expressions exponentially or make them too deep.
  */
 final class Barriers {
     private static final long MAX_INLINED_SIZE = 1_000;
@@ -46,6 +46,7 @@ final class Barriers {
             }
             columnSizes.put(node, barriers.contains(node) ? 1 : Math.max(1, size));
         }
+        InlinedDepths.addBarriers(nodes, barriers);
         return barriers;
     }
 

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * failure names the line, and the column and value where there is one.
  */
 public final class CopyLoader implements CopyInput {
+    static final int BYTE_ORDER_MARK_LENGTH = 3;
     private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
     private static final int MAX_SAMPLE_RECORD_COUNT = 16;
     private static final int MAX_SAMPLE_BYTES = 64 << 10;
@@ -104,8 +105,13 @@ public final class CopyLoader implements CopyInput {
         if (end > start && (bytes[start] & 0xFE) == 0xFE) {
             throw new LockstepException(ErrorCode.BAD_COPY_FORMAT, "the input is UTF-16 or UTF-32; save it as UTF-8");
         }
-        int markEnd = Math.min(end, start + BYTE_ORDER_MARK.length);
-        return Arrays.equals(bytes, start, markEnd, BYTE_ORDER_MARK, 0, BYTE_ORDER_MARK.length) ? markEnd : start;
+        return startsWithByteOrderMark(bytes, start, end) ? start + BYTE_ORDER_MARK_LENGTH : start;
+    }
+
+    static boolean startsWithByteOrderMark(byte[] bytes, int start, int end) {
+        return end - start >= BYTE_ORDER_MARK_LENGTH
+                && Arrays.equals(
+                        bytes, start, start + BYTE_ORDER_MARK_LENGTH, BYTE_ORDER_MARK, 0, BYTE_ORDER_MARK_LENGTH);
     }
 
     private void loadSample() {

@@ -28,13 +28,15 @@ public record CopyRowEncoder(List<Column> columns, CopyOptions options, SqlTimeZ
 
     static final String CONTROL_LETTERS = "bfnrtv";
 
+    /** COPY FROM would skip the character U+FEFF at the start of a file. */
+    private static final String ESCAPED_BYTE_ORDER_MARK = "\\357\\273\\277";
+
     /** Writes the header of the binary format, or the line of column names if the options ask for it. */
     public void writeHeader(MessageBuffer output) {
         if (options.isBinary()) {
-            output.beginMessage('d')
-                    .getBytes()
-                    .writeRaw(BinaryCopyLoader.SIGNATURE.getBytes(StandardCharsets.ISO_8859_1));
-            output.writeInt(0).writeInt(0).endMessage();
+            // As in PostgreSQL, it shares a message with the first row. It has no flags and no extension.
+            byte[] signature = BinaryCopyLoader.SIGNATURE.getBytes(StandardCharsets.ISO_8859_1);
+            output.prefixNextCopyData(Arrays.copyOf(signature, signature.length + 2 * Integer.BYTES));
         } else if (options.header()) {
             ValuePool pool = new ValuePool();
             Batch names = new Batch(columns.size());
@@ -90,6 +92,9 @@ public record CopyRowEncoder(List<Column> columns, CopyOptions options, SqlTimeZ
     private boolean needsEscaping(byte[] bytes, int start, int end) {
         boolean isCsv = options.format() == CopyOptions.Format.CSV;
         char special = isCsv ? options.quote() : '\\';
+        if (CopyLoader.startsWithByteOrderMark(bytes, start, end)) {
+            return true;
+        }
         for (int index = start; index < end; index++) {
             byte character = bytes[index];
             if (character == special || character == options.delimiter() || isEscapedControl(character, isCsv)) {
@@ -129,7 +134,13 @@ public record CopyRowEncoder(List<Column> columns, CopyOptions options, SqlTimeZ
     }
 
     private void writeBackslashEscaped(byte[] value, ByteWriter bytes) {
-        for (byte character : value) {
+        int start = 0;
+        if (CopyLoader.startsWithByteOrderMark(value, 0, value.length)) {
+            bytes.writeRaw(ESCAPED_BYTE_ORDER_MARK.getBytes(UTF_8));
+            start = CopyLoader.BYTE_ORDER_MARK_LENGTH;
+        }
+        for (int index = start; index < value.length; index++) {
+            byte character = value[index];
             int controlIndex = CONTROL_CHARACTERS.indexOf(character);
             if (controlIndex >= 0 || character == '\\' || character == options.delimiter()) {
                 bytes.writeByte('\\');

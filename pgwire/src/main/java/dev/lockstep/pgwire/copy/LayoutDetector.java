@@ -1,15 +1,19 @@
 package dev.lockstep.pgwire.copy;
 
+import com.google.common.collect.Lists;
 import dev.lockstep.core.Column;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.expression.value.SqlTimeZone;
 import dev.lockstep.sql.statement.CopyOptions;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the {@link CopyLayout} of a file from its first {@code records}. It is the one that the options declare unless
@@ -19,11 +23,65 @@ record LayoutDetector(List<byte[]> records, List<Column> columns, CopyOptions op
     private static final String COMMON_DELIMITERS = ",;\t|";
 
     CopyLayout detectLayout() {
-        CopyLayout declared = new CopyLayout(options.delimiter(), false, options.header() ? 1 : 0, 0);
+        CopyLayout layout = chooseLayout();
+        checkHeaderWidth(layout);
+        return new CopyLayout(
+                layout.delimiter(),
+                layout.hasSpaceAfterDelimiter(),
+                layout.skippedRecordCount(),
+                layout.paddedFieldCount(),
+                findOtherDelimiter(layout));
+    }
+
+    /** Returns a delimiter that also gives the header, or without one each row, enough fields. It is never the comma, which is common within values. */
+    private @Nullable Character findOtherDelimiter(CopyLayout layout) {
+        int headerIndex = layout.skippedRecordCount() - 1;
+        int[] indexes = listRowIndexes(Math.max(0, headerIndex))
+                .limit(headerIndex < 0 ? Long.MAX_VALUE : 1)
+                .toArray();
+        Predicate<Character> fitsRecords = delimiter -> Arrays.stream(indexes)
+                .allMatch(index -> splitRecord(index, delimiter).size() >= columns.size());
+        if (columns.size() == 1 || indexes.length == 0 || (headerIndex >= 0 && fitsRecords.test(layout.delimiter()))) {
+            return null;
+        }
+        return Lists.charactersOf(COMMON_DELIMITERS).stream()
+                .filter(delimiter -> delimiter != ',' && delimiter != layout.delimiter())
+                .filter(fitsRecords)
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** Empty fields at the end of the rows are no padding if the header names them, since the extra column may be any other. */
+    private void checkHeaderWidth(CopyLayout layout) {
+        int headerIndex = layout.skippedRecordCount() - 1;
+        if (headerIndex < 0 || headerIndex >= records.size()) {
+            return;
+        }
+        List<String> header = normalizeNames(splitRecord(headerIndex, layout.delimiter()));
+        if (header.size() > columns.size()
+                && !header.subList(0, columns.size()).equals(listColumnNames())
+                && listRowIndexes(headerIndex + 1)
+                        .anyMatch(
+                                index -> splitRecord(index, layout.delimiter()).size() > columns.size())) {
+            throw LockstepException.format(
+                    ErrorCode.BAD_COPY_FORMAT,
+                    "the header has the %d fields %s, but the columns are %s; remove the others from the file",
+                    header.size(),
+                    header,
+                    listColumnNames());
+        }
+    }
+
+    private List<String> listColumnNames() {
+        return normalizeNames(columns.stream().map(Column::name).toList());
+    }
+
+    private CopyLayout chooseLayout() {
+        CopyLayout declared = new CopyLayout(options.delimiter(), options.header() ? 1 : 0);
         if (!options.header()) {
             return fitsRows(declared) ? declared : createLayout(detectDelimiter(0), false, 0);
         }
-        List<String> names = normalizeNames(columns.stream().map(Column::name).toList());
+        List<String> names = listColumnNames();
         RowParser declaredParser = createParser(declared);
         boolean isValidAsDeclared = true;
         for (int index = 0; index < records.size(); index++) {
@@ -50,11 +108,13 @@ record LayoutDetector(List<byte[]> records, List<Column> columns, CopyOptions op
                 && listRowIndexes(headerIndex + 1)
                         .anyMatch(
                                 index -> splitRecord(index, options.delimiter()).size() == columns.size());
-        char chosen = fitsDeclaredDelimiter ? options.delimiter() : delimiter;
-        CopyLayout plain = createLayout(chosen, false, headerIndex + 1);
-        List<String> header = splitRecord(headerIndex, chosen);
+        if (fitsDeclaredDelimiter && delimiter != options.delimiter()) {
+            throw CopyLayout.createAmbiguityError(options.delimiter(), delimiter);
+        }
+        CopyLayout plain = createLayout(delimiter, false, headerIndex + 1);
+        List<String> header = splitRecord(headerIndex, delimiter);
         boolean hasSpaces = header.size() > 1 && header.stream().skip(1).allMatch(field -> field.startsWith(" "));
-        CopyLayout spaced = createLayout(chosen, true, headerIndex + 1);
+        CopyLayout spaced = createLayout(delimiter, true, headerIndex + 1);
         return hasSpaces && fitsRows(spaced) ? spaced : plain;
     }
 
@@ -80,7 +140,7 @@ record LayoutDetector(List<byte[]> records, List<Column> columns, CopyOptions op
      * texts in half of the columns, and each other line has one field that is no value of its column.
      */
     private void checkTitle(int headerIndex, char delimiter) {
-        RowParser parser = createParser(new CopyLayout(delimiter, false, 0, 0));
+        RowParser parser = createParser(new CopyLayout(delimiter, 0));
         for (int index = 0; index < headerIndex; index++) {
             long valueCount = splitRecord(index, delimiter).stream()
                     .filter(field -> !field.isBlank())
@@ -122,7 +182,8 @@ record LayoutDetector(List<byte[]> records, List<Column> columns, CopyOptions op
                 .toArray();
         boolean isPadded =
                 fieldCounts.length == 1 && fieldCounts[0] > columns.size() && (options.header() || delimiter != ',');
-        return new CopyLayout(delimiter, hasSpaceAfterDelimiter, skippedRecordCount, isPadded ? fieldCounts[0] : 0);
+        return new CopyLayout(
+                delimiter, hasSpaceAfterDelimiter, skippedRecordCount, isPadded ? fieldCounts[0] : 0, null);
     }
 
     /** Returns whether each record after the skipped ones is a valid row or is empty. */

@@ -34,7 +34,7 @@ final class RowParser {
      */
     boolean splitRow(byte[] bytes, int start, int end) {
         if (columns.size() > 1 && isBlank(bytes, start, end)) {
-            return false;
+            return skipRecord();
         }
         if (hasUncertainFormat && IntStream.range(start, end).anyMatch(at -> bytes[at] == '"' || bytes[at] == '\\')) {
             throw createFormatError("the row has a quote or a backslash, and another delimiter than the declared one");
@@ -42,7 +42,7 @@ final class RowParser {
         fields.splitRecord(bytes, start, end);
         int fieldCount = fields.getFieldCount();
         if (fields.areEmptyFrom(0) && !(hasExpectedFields() && hasValidValues())) {
-            return false;
+            return skipRecord();
         }
         if (!hasExpectedFields()) {
             int expectedCount = fields.areEmptyFrom(columns.size())
@@ -57,6 +57,13 @@ final class RowParser {
             throw createFormatError("the end marker \\. must be alone on its line");
         }
         return true;
+    }
+
+    private boolean skipRecord() {
+        if (layout.otherDelimiter() != null) {
+            throw CopyLayout.createAmbiguityError(layout.delimiter(), layout.otherDelimiter());
+        }
+        return false;
     }
 
     /** Returns a value of the row that {@link #splitRow} has accepted. */

@@ -62,7 +62,7 @@ public final class Subscription implements RowCursor {
             }
             FeedEvent event = takeEvent();
             for (FeedEvent.Part part : event.parts()) {
-                client.getOutput().getBytes().writeRaw(part.bytes());
+                client.getOutput().writeMessages(part.bytes());
                 client.flushIfFull();
             }
             if (event.isComplete()) {

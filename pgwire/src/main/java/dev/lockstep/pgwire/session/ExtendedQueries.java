@@ -78,7 +78,9 @@ final class ExtendedQueries {
         long sizeBytes = prepared.sizeBytes() + 2L * message.getBody().length;
         objects.portals()
                 .addObject(
-                        portalName, () -> new SessionObjects.BoundPortal(prepared, resultFormats, portal, sizeBytes));
+                        portalName,
+                        () -> new SessionObjects.BoundPortal(
+                                prepared, resultFormats, portal, sizeBytes, session.getSavepointCount()));
         output.writeEmptyMessage('2');
     }
 

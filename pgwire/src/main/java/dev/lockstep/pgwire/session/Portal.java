@@ -21,6 +21,7 @@ final class Portal implements AutoCloseable {
     private final FormatCodes resultFormats;
     private final boolean sendsDescription;
     private @Nullable Outcome outcome;
+    private boolean hasFailed;
 
     /** What remains to be sent once the statement has started. */
     sealed interface Outcome {}
@@ -50,8 +51,19 @@ final class Portal implements AutoCloseable {
         return outcome != null;
     }
 
+    boolean hasFailed() {
+        return hasFailed;
+    }
+
     /** Sends up to {@code maxRowCount} rows. Returns the command tag, or nothing if the portal is suspended. */
     Optional<CommandTag> execute(long maxRowCount, StatementRunner runner, ClientChannel client) {
+        hasFailed = true;
+        Optional<CommandTag> tag = sendOutcome(maxRowCount, runner, client);
+        hasFailed = false;
+        return tag;
+    }
+
+    private Optional<CommandTag> sendOutcome(long maxRowCount, StatementRunner runner, ClientChannel client) {
         if (outcome instanceof Completed) {
             throw new LockstepException(ErrorCode.PORTAL_COMPLETED, "the portal's statement has already run");
         }

@@ -1,6 +1,7 @@
 package dev.lockstep.pgwire.session;
 
 import dev.lockstep.core.AbortedException;
+import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.pgwire.format.FormatCodes;
 import dev.lockstep.pgwire.wire.ClientChannel;
@@ -46,7 +47,7 @@ final class QueryLoop {
         runner = new StatementRunner(session, feeds, client, objects);
         undoLog = new StatementUndoLog(session, output, objects.statements());
         extendedQueries = new ExtendedQueries(session, backend, output, objects, undoLog);
-        session.setSavepointRollbackHandler(objects::closeCursorsAfterSavepoint);
+        session.setSavepointRollbackHandler(objects::closeAfterSavepoint);
         session.setTransactionEndHandler(objects::closeCursors);
     }
 
@@ -148,6 +149,11 @@ final class QueryLoop {
             return;
         }
         if (bound.portal().isStarted()) {
+            if (session.getTransactionStatus() == TransactionStatus.FAILED) {
+                throw new LockstepException(
+                        ErrorCode.TRANSACTION_ABORTED,
+                        "the transaction has failed; end it, or roll back to a savepoint");
+            }
             // Its rows may fill the buffer, which cannot be sent without the tags of earlier writes.
             resolveTags();
         }
@@ -191,7 +197,11 @@ final class QueryLoop {
                     failure instanceof StackOverflowError
                             ? SqlErrors.createTooDeep(failure)
                             : LockstepException.from(failure));
-            objects.closePortals();
+            if (isIdle()) {
+                objects.closePortals();
+            } else {
+                objects.closePortalsAfterFailure(session.getSavepointCount());
+            }
             undoLog.undoSkippedChanges();
             output.discardIncompleteMessage();
             output.writeError("ERROR", LockstepException.from(reported));

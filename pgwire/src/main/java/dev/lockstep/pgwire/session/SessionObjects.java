@@ -17,7 +17,7 @@ record SessionObjects(Registry<Prepared> statements, Registry<BoundPortal> porta
     record Prepared(@Nullable PreparedStatement statement, List<PostgresType> parameterTypes, long sizeBytes)
             implements Registry.Entry {}
 
-    record BoundPortal(Prepared source, FormatCodes resultFormats, Portal portal, long sizeBytes)
+    record BoundPortal(Prepared source, FormatCodes resultFormats, Portal portal, long sizeBytes, long savepointCount)
             implements Registry.Entry {
         @Override
         public void close() {
@@ -75,9 +75,15 @@ record SessionObjects(Registry<Prepared> statements, Registry<BoundPortal> porta
         });
     }
 
-    /** Closes the cursors that were declared after the savepoint with {@code sequence}. */
-    void closeCursorsAfterSavepoint(long sequence) {
+    /** Closes the cursors and portals that were opened after the savepoint with {@code sequence}. */
+    void closeAfterSavepoint(long sequence) {
+        portals.removeMatching(portal -> portal.savepointCount > sequence);
         cursors.removeMatching(cursor -> cursor.savepointCount > sequence);
+    }
+
+    /** Keeps the portals to which a ROLLBACK TO may return, except one that has failed. */
+    void closePortalsAfterFailure(long savepointCount) {
+        portals.removeMatching(portal -> portal.savepointCount == savepointCount || portal.portal.hasFailed());
     }
 
     void closePortals() {

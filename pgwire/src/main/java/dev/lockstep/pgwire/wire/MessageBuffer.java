@@ -28,6 +28,8 @@ public final class MessageBuffer {
 
     private final List<DeferredTag> deferredTags = new ArrayList<>();
 
+    private byte @Nullable [] copyDataPrefix;
+
     /** A CommandComplete that belongs at {@code offset}. */
     private record DeferredTag(int offset, CommandTag tag) {}
 
@@ -46,7 +48,28 @@ public final class MessageBuffer {
 
     public MessageBuffer beginMessage(char type) {
         messageLengthOffset = bytes.writeByte(type).getSize();
-        return writeInt(0);
+        writeInt(0);
+        if (type == 'd' && copyDataPrefix != null) {
+            bytes.writeRaw(copyDataPrefix);
+            copyDataPrefix = null;
+        }
+        return this;
+    }
+
+    /** Makes {@code prefix} the start of the next CopyData message, unless an error ends the COPY first. */
+    public void prefixNextCopyData(byte[] prefix) {
+        copyDataPrefix = prefix;
+    }
+
+    /** Appends the complete messages that another buffer has encoded. */
+    public void writeMessages(byte[] messages) {
+        int start = 0;
+        if (copyDataPrefix != null && messages.length > 0) {
+            start = 1 + (int) BIG_ENDIAN_INT.get(messages, 1);
+            beginMessage('d').bytes.writeRaw(messages, 1 + Integer.BYTES, start - 1 - Integer.BYTES);
+            endMessage();
+        }
+        bytes.writeRaw(messages, start, messages.length - start);
     }
 
     public void endMessage() {
@@ -146,6 +169,7 @@ public final class MessageBuffer {
 
     /** {@code severity} is ERROR, or FATAL if the connection closes next. */
     public void writeError(String severity, LockstepException failure) {
+        copyDataPrefix = null;
         insertDeferredTags();
         writeReport('E', severity, failure.getCode().getSqlState(), failure.getMessage());
     }

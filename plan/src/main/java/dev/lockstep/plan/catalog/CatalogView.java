@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * @param dependencyIds the relations that the query names directly, plain views included
  * @param historyRetention how long feed cursors of a materialized view stay valid
  * @param bindingRevision the {@link #BINDING_REVISION} of the release that bound {@code plan}
- * @param zone that of the creating session; null if the plan does not depend on it, or if it was stored before catalog format 4
+ * @param zone that of the creating session. It may be null for a view that was created before binding revision 5, if the plan does not depend on it
+ *     or was stored before catalog format 4.
  */
 public record CatalogView(
         int id,
@@ -101,7 +102,22 @@ public record CatalogView(
                 dependencyIds,
                 historyRetention,
                 BINDING_REVISION,
-                bound.zone);
+                bound.zone == null ? zone : bound.zone);
+    }
+
+    public CatalogView withZone(@Nullable SqlTimeZone newZone) {
+        return new CatalogView(
+                id,
+                name,
+                columns,
+                materialized,
+                plan,
+                ordering,
+                queryText,
+                dependencyIds,
+                historyRetention,
+                bindingRevision,
+                newZone);
     }
 
     /** Returns this view with other names for itself and its columns. */

@@ -81,8 +81,17 @@ final class AlterBinder {
                 table.id(),
                 IntStream.range(0, table.columns().size())
                         .mapToObj(index ->
-                                conversions.computeIfAbsent(index, _ -> table.getColumnValue(index, storedCount)))
+                                conversions.computeIfAbsent(index, _ -> getKeptValue(table, index, storedCount)))
                         .toList());
+    }
+
+    /** A dropped column may hold an error, which no statement can correct. A reserved one has its initial value. */
+    private Expression getKeptValue(CatalogTable table, int index, int storedCount) {
+        Column column = table.columns().get(index);
+        return column.isDropped()
+                        && index < table.columns().size() - table.evolution().reservedCount()
+                ? createPlaceholder(column)
+                : table.getColumnValue(index, storedCount);
     }
 
     /** As in PostgreSQL, ALTER TABLE also renames a view or its columns. */

@@ -1,5 +1,6 @@
 package dev.lockstep.sql.binder;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElseGet;
 
 import dev.lockstep.core.DataType;
@@ -86,6 +87,16 @@ public final class Binder {
         return runBinder(catalog, parameters, zone, binder -> binder.bindTopLevel(parsed));
     }
 
+    /** Binds the CREATE of view {@code name}, and returns that view, with {@code zone} only if its plan depends on that. */
+    public static CatalogView bindCreatedView(Catalog catalog, ParsedStatement parsed, String name, SqlTimeZone zone) {
+        return runBinder(catalog, List.of(), zone, binder -> {
+            Statement.ChangeCatalog change =
+                    (Statement.ChangeCatalog) binder.bindTopLevel(parsed).statement();
+            return ((CatalogView) requireNonNull(change.catalog()).getRelation(name))
+                    .withZone(binder.context.findUsedZone());
+        });
+    }
+
     /** Applies {@code action} to a new binder. If it exceeds a limit, each further {@link GuardMode} is tried on the statement, then on its plain views too. */
     private static <T> T runBinder(
             Catalog catalog, List<Expression> parameters, SqlTimeZone zone, Function<Binder, T> action) {
@@ -125,7 +136,9 @@ public final class Binder {
                 catalog,
                 List.of(),
                 Objects.requireNonNullElse(view.zone(), defaultZone),
-                binder -> new SchemaBinder(binder.context, binder.access).bindView(create));
+                binder -> new SchemaBinder(binder.context, binder.access)
+                        .bindView(create)
+                        .withZone(binder.context.findUsedZone()));
         CatalogView bound;
         try {
             bound = binding.get();

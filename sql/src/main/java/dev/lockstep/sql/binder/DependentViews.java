@@ -10,6 +10,7 @@ import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.plan.catalog.CatalogView;
 import dev.lockstep.plan.logical.LogicalPlans;
 import dev.lockstep.sql.parser.QueryText;
+import dev.lockstep.sql.query.ColumnQualifier;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -78,16 +79,21 @@ final class DependentViews {
         }
         String aliased = QueryText.replaceRelation(bound.queryText(), relation.name(), formatFromItem(bound, altered));
         CatalogView rebound = tryBind(after, bound, aliased);
-        if (rebound == null
-                || !rebound.columns().equals(bound.columns())
-                || !rebound.dependencyIds().equals(bound.dependencyIds())) {
+        if (rebound != null
+                && rebound.columns().equals(bound.columns())
+                && rebound.dependencyIds().equals(bound.dependencyIds())) {
+            return aliased;
+        }
+        // A subquery has no primary key, which a GROUP BY may need.
+        String qualified = ColumnQualifier.editText(bound.queryText(), catalog, altered);
+        if (!hasSamePlan(bound, tryBind(after, bound, qualified))) {
             throw LockstepException.format(
                     ErrorCode.DEPENDENT_OBJECTS_EXIST,
                     "the change of \"%s\" would make the query of view \"%s\" ambiguous; first replace that by a query that qualifies its column names and has no *",
                     relation.name(),
                     bound.name());
         }
-        return aliased;
+        return qualified;
     }
 
     private String replaceNames(String queryText, CatalogRelation altered) {

@@ -169,7 +169,7 @@ final class SchemaBinder {
                 List.copyOf(context.getReferencedRelationIds()),
                 Objects.requireNonNullElse(historyRetention, CatalogView.DEFAULT_HISTORY_RETENTION),
                 CatalogView.BINDING_REVISION,
-                context.findUsedZone());
+                context.peekZone());
     }
 
     /** Options that the statement does not give keep their values. */

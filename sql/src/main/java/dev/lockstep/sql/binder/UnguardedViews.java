@@ -34,6 +34,7 @@ final class UnguardedViews {
             if (!view.hasOldBinding()
                     && LogicalPlans.listNodes(view.plan()).stream().anyMatch(LogicalPlan.Join.class::isInstance)) {
                 LenientBinding.callLeniently(() -> bindPlan(catalog, view, mode, plans))
+                        .or(() -> bindPlan(catalog, view, mode, plans))
                         .ifPresent(plan -> plans.put(view.id(), plan));
             }
         }

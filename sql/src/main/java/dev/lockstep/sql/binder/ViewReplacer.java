@@ -19,7 +19,7 @@ final class ViewReplacer {
     private final List<String> notices;
     private final Catalog.Builder next;
 
-    /** Changes {@code next}, and adds to {@code notices}. A view that has not depended on a time zone so far takes {@code sessionZone}. */
+    /** Changes {@code next}, and adds to {@code notices}. A view whose zone was not stored takes {@code sessionZone} if it comes to depend on one. */
     ViewReplacer(Catalog.Builder next, SqlTimeZone sessionZone, List<String> notices) {
         this.next = next;
         this.sessionZone = sessionZone;
@@ -34,7 +34,7 @@ final class ViewReplacer {
             throw LockstepException.format(
                     ErrorCode.INVALID_TABLE_DEFINITION, "view \"%s\" would read itself", view.name());
         }
-        checkColumns(view, replacement);
+        checkColumns(catalog, view, replacement);
         putView(view, replacement);
         if (replacement.columns().size() > view.columns().size()) {
             CatalogRelation narrow = replacement;
@@ -54,6 +54,10 @@ final class ViewReplacer {
         for (CatalogView view : next.build().getViews()) {
             if (view.id() != relationId && viewIds.contains(view.id())) {
                 CatalogView bound = bindDependent(view);
+                if (view.zone() == null && bound.zone() != null) {
+                    notices.add("view \"%s\" takes the time zone %s, because an earlier release has not stored its own"
+                            .formatted(view.name(), sessionZone.name()));
+                }
                 List<Column> columns = Streams.zip(
                                 bound.columns().stream(),
                                 view.columns().stream(),
@@ -86,7 +90,7 @@ final class ViewReplacer {
     }
 
     /** Applies PostgreSQL's rule: columns can only be appended. */
-    private static void checkColumns(CatalogView view, CatalogView replacement) {
+    private void checkColumns(Catalog catalog, CatalogView view, CatalogView replacement) {
         if (replacement.columns().size() < view.columns().size()) {
             throw LockstepException.format(
                     ErrorCode.INVALID_TABLE_DEFINITION, "cannot drop columns from view \"%s\"", view.name());
@@ -100,7 +104,7 @@ final class ViewReplacer {
                         "cannot change name of view column \"%s\" to \"%s\"; use ALTER VIEW ... RENAME COLUMN",
                         column.name(),
                         newColumn.name());
-            } else if (!column.type().toString().equals(newColumn.type().toString())) {
+            } else if (!haveSameSqlType(column, newColumn) && !hasTypeInThisRelease(catalog, view, index, newColumn)) {
                 throw LockstepException.format(
                         ErrorCode.INVALID_TABLE_DEFINITION,
                         "cannot change data type of view column \"%s\" from %s to %s",
@@ -108,6 +112,23 @@ final class ViewReplacer {
                         column.type(),
                         newColumn.type());
             }
+        }
+    }
+
+    private static boolean haveSameSqlType(Column first, Column second) {
+        return first.type().toString().equals(second.type().toString());
+    }
+
+    /** A view of an earlier release may have a precision or a length that the same query has no longer. */
+    private boolean hasTypeInThisRelease(Catalog catalog, CatalogView view, int index, Column newColumn) {
+        try {
+            return haveSameSqlType(
+                    Binder.bindViewText(catalog, view, view.queryText(), sessionZone)
+                            .columns()
+                            .get(index),
+                    newColumn);
+        } catch (LockstepException _) {
+            return false;
         }
     }
 }

@@ -153,19 +153,20 @@ final class PrimaryParser {
         if (!tokens.peek().isIdentifier()) {
             throw tokens.createSyntaxError("expected an expression");
         }
+        Token first = tokens.peek();
         boolean isQuoted = tokens.isAt(Kind.QUOTED_IDENTIFIER);
         String name = tokens.expectIdentifier();
         String qualifier = null;
         while (tokens.accept(".")) {
             qualifier = qualifier == null || SCHEMA_NAMES.contains(qualifier) ? name : qualifier + "." + name;
             if (tokens.accept("*")) {
-                return new AllColumns(qualifier);
+                return tokens.recordColumn(new AllColumns(qualifier), first);
             }
             name = tokens.expectLabel();
             SqlLimits.checkIdentifier(qualifier);
         }
         if (!tokens.isAt("(")) {
-            return new ColumnName(qualifier, name);
+            return tokens.recordColumn(new ColumnName(qualifier, name), first);
         }
         if (isQuoted && qualifier == null) {
             return calls.parseGeneralCall(name);

@@ -232,8 +232,9 @@ final class QueryParser {
     }
 
     private SelectItem parseSelectItem() {
+        Token first = tokens.peek();
         if (tokens.accept("*")) {
-            return new SelectItem(new AllColumns(null), null);
+            return new SelectItem(tokens.recordColumn(new AllColumns(null), first), null);
         }
         ExpressionSyntax expression = expressions.parseExpression();
         boolean hasAlias =

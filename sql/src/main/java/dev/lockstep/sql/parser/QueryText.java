@@ -1,6 +1,12 @@
 package dev.lockstep.sql.parser;
 
+import dev.lockstep.sql.syntax.ExpressionSyntax;
+import dev.lockstep.sql.syntax.QuerySyntax;
 import dev.lockstep.sql.syntax.TableSyntax.NamedTable;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +25,9 @@ public final class QueryText {
             int end,
             boolean hasAlias,
             @Nullable Token tableKeyword) {}
+
+    /** A column name or a {@code *}, from the offset {@code start} up to {@code end}. */
+    record ColumnSpan(ExpressionSyntax syntax, int start, int end) {}
 
     private record Edit(int start, int end, String replacement) {}
 
@@ -56,6 +65,52 @@ public final class QueryText {
                 Lexer.tokenize(queryText).stream()
                         .filter(token -> token.isLabel() && token.text().equals(name))
                         .map(token -> new Edit(token.start(), token.end(), formatIdentifier(newName))));
+    }
+
+    /** Returns {@code queryText} with the texts that {@code editor} gives, by identity, for column names and asterisks of its syntax. */
+    public static String replaceColumns(
+            String queryText, Function<QuerySyntax, IdentityHashMap<ExpressionSyntax, String>> editor) {
+        TokenStream tokens = new TokenStream(queryText);
+        List<ColumnSpan> spans = tokens.collectColumnSpans();
+        IdentityHashMap<ExpressionSyntax, String> replacements = editor.apply(new QueryParser(tokens).parseQuery());
+        return applyEdits(
+                queryText,
+                spans.stream()
+                        .flatMap(span -> Stream.ofNullable(replacements.get(span.syntax))
+                                .map(text -> new Edit(
+                                        span.start,
+                                        span.end,
+                                        span.syntax instanceof ExpressionSyntax.AllColumns
+                                                ? separateText(queryText, span, text)
+                                                : text))));
+    }
+
+    /** An asterisk needs no space beside a keyword, but a name does. */
+    private static String separateText(String queryText, ColumnSpan span, String text) {
+        return (Character.isWhitespace(queryText.charAt(span.start - 1)) ? "" : " ") + text + " ";
+    }
+
+    /** Returns the values of the quoted constants of {@code queryText}, in order. */
+    public static List<String> listStrings(String queryText) {
+        return listStringTokens(queryText).stream().map(Token::text).toList();
+    }
+
+    /** Returns {@code queryText} with other values for the constants whose indexes in {@link #listStrings} are the keys of {@code values}. */
+    public static String replaceStrings(String queryText, SortedMap<Integer, String> values) {
+        List<Token> tokens = listStringTokens(queryText);
+        return applyEdits(
+                queryText,
+                values.entrySet().stream()
+                        .map(value -> new Edit(
+                                tokens.get(value.getKey()).start(),
+                                tokens.get(value.getKey()).end(),
+                                "'" + value.getValue().replace("'", "''") + "'")));
+    }
+
+    private static List<Token> listStringTokens(String queryText) {
+        return Lexer.tokenize(queryText).stream()
+                .filter(token -> token.kind() == Token.Kind.STRING)
+                .toList();
     }
 
     /** Returns {@code name} with quotes if it needs them. */

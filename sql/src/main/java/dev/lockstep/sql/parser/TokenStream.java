@@ -6,12 +6,14 @@ import dev.lockstep.core.LockstepException;
 import dev.lockstep.sql.SqlErrors;
 import dev.lockstep.sql.SqlLimits;
 import dev.lockstep.sql.parser.Token.Kind;
+import dev.lockstep.sql.syntax.ExpressionSyntax;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A cursor over the tokens of one SQL text, with the primitives that all grammar classes share. */
 final class TokenStream {
@@ -23,6 +25,9 @@ final class TokenStream {
     private final List<Token> tokens;
     /** For each opening parenthesis, the index of the token after its match. */
     private final int[] indexAfterMatch;
+
+    /** If not null, gets each column name and {@code *} that is parsed. */
+    private @Nullable List<QueryText.ColumnSpan> columnSpans;
 
     private int index;
     private int nestingDepth;
@@ -41,6 +46,20 @@ final class TokenStream {
                 indexAfterMatch[openIndexes.pop()] = current + 1;
             }
         }
+    }
+
+    List<QueryText.ColumnSpan> collectColumnSpans() {
+        columnSpans = new ArrayList<>();
+        return columnSpans;
+    }
+
+    /** Returns {@code column}, which was parsed from the tokens since {@code first}. */
+    ExpressionSyntax recordColumn(ExpressionSyntax column, Token first) {
+        if (columnSpans != null) {
+            columnSpans.add(new QueryText.ColumnSpan(
+                    column, first.start(), tokens.get(index - 1).end()));
+        }
+        return column;
     }
 
     Token peek() {

@@ -82,21 +82,28 @@ final class AggregateBinder {
                                             ordering.getFirst().descending(),
                                             false));
                             };
-                            return owner.getAggregates()
-                                    .computeIfAbsent(
-                                            new AggregateCall(
-                                                    function, primitiveArguments, distinct, primitiveOrdering, type),
-                                            _ -> createResult(owner, type));
+                            AggregateCall primitive =
+                                    new AggregateCall(function, primitiveArguments, distinct, primitiveOrdering, type);
+                            if (call.name().equals("array_agg") && primitiveOrdering.isEmpty()) {
+                                owner.getArrayElements()
+                                        .put(
+                                                primitive,
+                                                Aggregates.guardOperand(
+                                                        Coercions.resolveUnknown(arguments.getFirst()), filter));
+                            }
+                            return owner.getAggregates().computeIfAbsent(primitive, _ -> createResult(owner, type));
                         })
                 .expand();
     }
 
-    /** PostgreSQL finds distinct values by sorting them. Without any ordering, an array's elements would sort as text. */
+    /** PostgreSQL finds distinct values by sorting them. Without an ordering, an array's elements would sort as text. */
     private static List<SortKey> getImplicitOrdering(FunctionCall call, List<Expression> arguments, QueryLevel owner) {
-        List<SortKey> inputOrdering = call.distinct() ? List.of() : owner.getInputOrdering();
-        return inputOrdering.isEmpty() && call.name().equals("array_agg")
+        if (!call.distinct()) {
+            return owner.getInputOrdering();
+        }
+        return call.name().equals("array_agg")
                 ? Lists.transform(arguments, value -> new SortKey(Coercions.resolveUnknown(value), false, false))
-                : inputOrdering;
+                : List.of();
     }
 
     Expression bindGrouping(List<Expression> arguments) {

@@ -139,14 +139,23 @@ final class ArrayExpressions {
     }
 
     private static Expression concatenateArrays(List<Expression> operands) {
-        List<Expression> arrays = Coercions.unify(
-                operands.stream()
-                        .map(operand ->
-                                operand.type().isArray() || operand.type().equals(DataType.UNKNOWN)
-                                        ? operand
-                                        : createArray(List.of(operand)))
+        List<Expression> parts = operands.stream()
+                .map(operand -> operand.type().isArray() || operand.type().equals(DataType.UNKNOWN)
+                        ? operand
+                        : createArray(List.of(operand)))
+                .toList();
+        DataType elementType = Coercions.findCommonType(
+                parts.stream()
+                        .map(Expression::type)
+                        .filter(DataType::isArray)
+                        .map(DataType::getElementType)
                         .toList(),
                 "||");
+        List<Expression> arrays = elementType.isText() || elementType.isInteger()
+                ? Coercions.unify(parts, "||")
+                : parts.stream()
+                        .map(part -> Coercions.coerce(part, DataType.arrayOf(elementType), CoercionContext.EXPLICIT))
+                        .toList();
         if (isVector(arrays.getFirst())) {
             throw SqlErrors.createUnsupported(
                     "concatenating values of type " + arrays.getFirst().type());

@@ -22,7 +22,6 @@ import dev.lockstep.plan.catalog.CatalogRelation;
 import dev.lockstep.plan.catalog.CatalogView;
 import dev.lockstep.plan.logical.LogicalPlan;
 import dev.lockstep.plan.logical.LogicalPlans;
-import dev.lockstep.sql.ExpressionDepths;
 import dev.lockstep.sql.SqlErrors;
 import dev.lockstep.sql.SqlLimits;
 import dev.lockstep.sql.decorrelation.Variables;
@@ -31,6 +30,7 @@ import dev.lockstep.sql.system.SystemViews;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -54,6 +54,9 @@ public final class BindingContext {
     private Map<Integer, LogicalPlan> unguardedViewPlans = Map.of();
     private GuardMode guardMode = GuardMode.ALL;
     private boolean hasGuardedSubquery;
+    private Optional<ColumnQualifier> columnQualifier = Optional.empty();
+    private boolean ordersGeneratedRows;
+    private int unorderedGeneratorCount;
     private boolean usesZone;
 
     private @Nullable String adHocConstruct;
@@ -79,6 +82,11 @@ public final class BindingContext {
 
     public SqlTimeZone getZone() {
         usesZone = true;
+        return zone;
+    }
+
+    /** Like {@link #getZone}, for a use that does not affect the plan. */
+    public SqlTimeZone peekZone() {
         return zone;
     }
 
@@ -160,6 +168,15 @@ public final class BindingContext {
         return unguardedViewPlans.getOrDefault(view.id(), view.plan());
     }
 
+    void setColumnQualifier(ColumnQualifier qualifier) {
+        columnQualifier = Optional.of(qualifier);
+    }
+
+    /** Returns what records the resolved names, if the text of the query is being edited. */
+    Optional<ColumnQualifier> findColumnQualifier() {
+        return columnQualifier;
+    }
+
     public ParameterUses getParameterUses() {
         return parameterUses;
     }
@@ -184,9 +201,7 @@ public final class BindingContext {
     /** Returns a completely bound plan with each expression in its final form. */
     public LogicalPlan finish(LogicalPlan plan) {
         SqlLimits.checkPlanSize(plan);
-        LogicalPlan finished = LogicalPlans.transform(plan, node -> LogicalPlans.mapExpressions(node, this::finish));
-        ExpressionDepths.checkInlinedDepths(finished);
-        return finished;
+        return LogicalPlans.transform(plan, node -> LogicalPlans.mapExpressions(node, this::finish));
     }
 
     /**
@@ -232,6 +247,25 @@ public final class BindingContext {
         BoundQuery view = catalog.findRelation(name) == null ? SystemViews.findRelation(name, this) : null;
         readsSystemView |= view != null;
         return view;
+    }
+
+    /** Returns whether the rows of a VALUES or a series must have their order. That costs a sort, so they otherwise only get counted. */
+    boolean registerRowGenerator() {
+        unorderedGeneratorCount += ordersGeneratedRows ? 0 : 1;
+        return ordersGeneratedRows;
+    }
+
+    int getUnorderedGeneratorCount() {
+        return unorderedGeneratorCount;
+    }
+
+    BoundQuery bindWithOrderedGenerators(Supplier<BoundQuery> binder) {
+        ordersGeneratedRows = true;
+        try {
+            return binder.get();
+        } finally {
+            ordersGeneratedRows = false;
+        }
     }
 
     void countTableReference() {

@@ -85,7 +85,7 @@ final class ExpressionBinder {
     Expression bind(ExpressionSyntax syntax) {
         GroupKeys keys = scope.level().findGroupKeys();
         Expression bound = scope.context()
-                .bindNested(() -> keys == null ? bindNode(syntax) : keys.bindNode(syntax, () -> bindNode(syntax)));
+                .bindNested(() -> keys == null ? bindNode(syntax) : keys.bindNode(syntax, this::bindNode));
         scope.context().getParameterUses().recordOperandTypes(bound);
         if (bound.type().isArray() && bound.type().getElementType().derived() == null) {
             scope.context().recordArray(bound.type());
@@ -105,6 +105,9 @@ final class ExpressionBinder {
             case ColumnName column -> {
                 Expression value = scope.resolveColumn(column);
                 scope.context().getResolvedColumns().add(value);
+                scope.context()
+                        .findColumnQualifier()
+                        .ifPresent(qualifier -> qualifier.recordName(column, value, scope));
                 yield value;
             }
             case OperatorCall call -> bindOperator(call);

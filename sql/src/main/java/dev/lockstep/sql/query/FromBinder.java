@@ -98,7 +98,7 @@ final class FromBinder {
         scope.context().markShared(plan);
         List<Integer> primaryKey =
                 relation instanceof CatalogTable base ? base.definition().primaryKey() : List.of();
-        return createItem(
+        FromItem item = createItem(
                 alias,
                 new BoundQuery(
                         plan,
@@ -106,6 +106,11 @@ final class FromBinder {
                         Plans.getColumns(plan),
                         relation instanceof CatalogView view ? view.ordering() : List.of()),
                 primaryKey);
+        scope.context()
+                .findColumnQualifier()
+                .ifPresent(qualifier ->
+                        qualifier.recordRelation(relation, item.namespace().columns()));
+        return item;
     }
 
     private FromItem createItem(String alias, BoundQuery query, List<Integer> primaryKey) {

@@ -11,6 +11,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
@@ -61,15 +62,17 @@ final class GroupKeys {
         return bound;
     }
 
-    /** Returns the variable of the key that is written like {@code syntax}, or else the result of {@code binder}, which calls this method for the operands. */
-    Expression bindNode(ExpressionSyntax syntax, Supplier<Expression> binder) {
+    /** Returns the variable of the key that is written like {@code syntax}, or else the result of {@code nodeBinder}, which calls this method for the operands. */
+    Expression bindNode(ExpressionSyntax written, Function<ExpressionSyntax, Expression> nodeBinder) {
         if (!matchesSyntax) {
-            return binder.get();
+            return nodeBinder.apply(written);
         }
-        Expression declared = declaredKeys.get(syntax);
+        Expression declared = declaredKeys.get(written);
         if (declared != null) {
             return declared;
         }
+        ExpressionSyntax syntax = expandRangeTest(written);
+        Supplier<Expression> binder = () -> nodeBinder.apply(syntax);
         int startIndex = tokens.size();
         Expression bound = binder.get();
         tokens.add(createToken(syntax, bound));
@@ -85,6 +88,15 @@ final class GroupKeys {
         Expression value = readsComputedKey(bound) ? bindOverInputRows(binder) : bound;
         tokens.subList(endIndex, tokens.size()).clear();
         return candidates.contains(value) ? getVariable(value) : bound;
+    }
+
+    /** PostgreSQL replaces BETWEEN by two comparisons before it matches keys. */
+    private static ExpressionSyntax expandRangeTest(ExpressionSyntax syntax) {
+        return syntax instanceof ExpressionSyntax.RangeTest test && !test.symmetric()
+                ? new ExpressionSyntax.Conjunction(List.of(
+                        new ExpressionSyntax.OperatorCall(">=", List.of(test.operand(), test.lower())),
+                        new ExpressionSyntax.OperatorCall("<=", List.of(test.operand(), test.upper()))))
+                : syntax;
     }
 
     private static Object createToken(ExpressionSyntax syntax, Expression bound) {

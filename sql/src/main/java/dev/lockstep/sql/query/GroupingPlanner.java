@@ -75,7 +75,7 @@ final class GroupingPlanner {
         Variables.collect(laterExpressions).forEach(this::addDeterminedColumns);
         groupKeys.setGroupingSets(sets);
         List<Expression> loweredKeys = input.lowerAll(keys);
-        List<AggregateCall> calls = level.getAggregates().keySet().stream()
+        List<AggregateCall> calls = ConcatenationOrder.breakTies(level).stream()
                 .map(call -> call.mapExpressions(input::lower))
                 .toList();
         List<LogicalPlan> branches = sets.stream()

@@ -24,6 +24,7 @@ final class QueryLevel {
 
     private final int id;
     private final Map<AggregateCall, ColumnReference> aggregates = new LinkedHashMap<>();
+    private final Map<AggregateCall, Expression> arrayElements = new HashMap<>();
     private final Map<List<Expression>, ColumnReference> groupingCalls = new LinkedHashMap<>();
     private final Map<WindowOrder, Map<WindowCall, ColumnReference>> windows = new LinkedHashMap<>();
     private final Map<String, WindowSyntax> namedWindows = new HashMap<>();
@@ -105,6 +106,11 @@ final class QueryLevel {
 
     Map<AggregateCall, ColumnReference> getAggregates() {
         return aggregates;
+    }
+
+    /** Returns the value of each call that stands for an {@code array_agg} without any ordering. Its text would sort differently. */
+    Map<AggregateCall, Expression> getArrayElements() {
+        return arrayElements;
     }
 
     /** Returns the variable for each distinct argument list of GROUPING. */

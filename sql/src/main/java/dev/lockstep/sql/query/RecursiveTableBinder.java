@@ -23,8 +23,10 @@ import dev.lockstep.sql.syntax.QuerySyntax.SetOperation;
 import dev.lockstep.sql.syntax.QuerySyntax.SetOperator;
 import dev.lockstep.sql.syntax.QuerySyntax.WithQuery;
 import dev.lockstep.sql.syntax.TableSyntax.NamedTable;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Binds one query of WITH RECURSIVE, which is an ordinary one unless it refers to itself. The rules for that reference are PostgreSQL's. */
@@ -121,7 +123,13 @@ final class RecursiveTableBinder {
         List<Expression> termColumns =
                 SetOperations.unifyColumns(union, BoundQuery.of(seed, left.names()), right, scope.context()).stream()
                         .map(List::getLast)
-                        .toList();
+                        .collect(Collectors.toCollection(ArrayList::new));
+        for (int index = 0; index < termColumns.size(); index++) {
+            termColumns.set(
+                    index,
+                    convertToSeedType(
+                            right.outputs().get(index), seedColumns.get(index).type(), termColumns.get(index)));
+        }
         checkTypes(seed.getColumnTypes(), termColumns);
         return BoundQuery.of(
                 Recursions.createRecursion(seed, Plans.project(right.plan(), termColumns), !union.isAll()),
@@ -133,6 +141,17 @@ final class RecursiveTableBinder {
         return column.type().kind() == TypeKind.NUMERIC && column.type().precision() == DataType.UNSPECIFIED
                 ? Coercions.coerce(column, DataType.NUMERIC, CoercionContext.IMPLICIT)
                 : column;
+    }
+
+    /** Between varchar and text, and their arrays, PostgreSQL takes the type of the first term. A NULL has any type. */
+    private static Expression convertToSeedType(Expression output, DataType seedType, Expression unified) {
+        boolean fitsSeed = output.equals(Constants.createUntyped(null))
+                || (seedType.precision() == DataType.UNSPECIFIED && holdsTexts(seedType) && holdsTexts(output.type()));
+        return fitsSeed ? Coercions.coerce(output, seedType, CoercionContext.IMPLICIT) : unified;
+    }
+
+    private static boolean holdsTexts(DataType type) {
+        return (type.isArray() ? type.getElementType() : type).isText();
     }
 
     private void checkTypes(List<DataType> seedTypes, List<Expression> termColumns) {

@@ -30,12 +30,16 @@ final class SelectBinder {
     private final SelectSyntax select;
     private final Scope scope;
     private final QueryLevel level;
+    private final boolean readsUnorderedGenerator;
     private RowSource rows;
     private boolean hasCollatedInputKey;
 
     SelectBinder(SelectSyntax select, Scope enclosingScope) {
         Scope levelScope = enclosingScope.enterLevel();
+        int generatorCount = levelScope.context().getUnorderedGeneratorCount();
         FromItem from = new FromBinder(levelScope).bindFrom(select.from());
+        this.readsUnorderedGenerator =
+                select.from().size() == 1 && levelScope.context().getUnorderedGeneratorCount() > generatorCount;
         this.select = select;
         this.scope = levelScope.withNamespace(from.namespace());
         this.level = scope.level();
@@ -50,7 +54,13 @@ final class SelectBinder {
     static BoundQuery bindSelect(SelectSyntax select, List<SortItem> sortItems, Scope enclosingScope) {
         SelectBinder binder = new SelectBinder(select, enclosingScope);
         try {
-            return binder.bind(sortItems);
+            BoundQuery query = binder.bind(sortItems);
+            // As in PostgreSQL, a concatenation takes the rows of a VALUES or a series in their order.
+            return binder.readsUnorderedGenerator && ConcatenationOrder.hasUnorderedCall(binder.level)
+                    ? enclosingScope
+                            .context()
+                            .bindWithOrderedGenerators(() -> bindSelect(select, sortItems, enclosingScope))
+                    : query;
         } catch (LockstepException failure) {
             if (!binder.hasCollatedInputKey
                     || (failure.getCode() != ErrorCode.GROUPING_ERROR
@@ -180,7 +190,7 @@ final class SelectBinder {
             List<SortKey> tieBreakers) {
         List<Expression> columns = Plans.concatenate(
                 resultColumns, tieBreakers.stream().map(SortKey::expression).toList());
-        List<Expression> lowered = rows.lowerAll(columns);
+        List<Expression> lowered = selectList.restrictModifiers(rows.lowerAll(columns));
         LogicalPlan plan = Plans.project(rows.getPlan(), lowered);
         List<Expression> references = Plans.getColumns(plan);
         UnaryOperator<Expression> findReference = value -> references.get(columns.indexOf(value));

@@ -32,9 +32,11 @@ import dev.lockstep.sql.syntax.QuerySyntax.SetOperation;
 import dev.lockstep.sql.syntax.QuerySyntax.ValuesSyntax;
 import dev.lockstep.sql.syntax.QuerySyntax.WithQuery;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +46,9 @@ final class SelectList {
 
     private final Scope scope;
     private final List<NamedValue> columns;
+    /** For each column, what it was bound from. */
+    private List<ExpressionSyntax> syntaxes = List.of();
+
     private boolean prefersOutputs;
     private boolean hasCollatedInputKey;
 
@@ -55,6 +60,7 @@ final class SelectList {
 
     static SelectList bind(Scope scope, SelectSyntax select) {
         List<NamedValue> columns = new ArrayList<>();
+        List<ExpressionSyntax> syntaxes = new ArrayList<>();
         for (SelectItem item : select.items()) {
             if (item.expression() instanceof AllColumns all) {
                 if (all.qualifier() == null && select.from().isEmpty()) {
@@ -67,8 +73,12 @@ final class SelectList {
                 Expression value = scope.bind(item.expression());
                 columns.add(new NamedValue(getName(item), value));
             }
+            List<NamedValue> outputs = columns.subList(syntaxes.size(), columns.size());
+            scope.context().findColumnQualifier().ifPresent(qualifier -> qualifier.recordItem(item, outputs, scope));
+            syntaxes.addAll(Collections.nCopies(columns.size() - syntaxes.size(), item.expression()));
         }
         SelectList selectList = new SelectList(scope, columns);
+        selectList.syntaxes = syntaxes;
         selectList.prefersOutputs = scope.context().isSortedByOutputs(select);
         return selectList;
     }
@@ -119,6 +129,15 @@ final class SelectList {
     /** Returns the values, of which constants may still be untyped. */
     List<Expression> getValues() {
         return columns.stream().map(NamedValue::value).toList();
+    }
+
+    /** Gives the leading {@code values}, which compute the columns, their declared types. */
+    List<Expression> restrictModifiers(List<Expression> values) {
+        return IntStream.range(0, values.size())
+                .mapToObj(index -> index < syntaxes.size()
+                        ? TypeModifiers.restrictToDeclared(values.get(index), syntaxes.get(index))
+                        : values.get(index))
+                .toList();
     }
 
     /** Binds a key of ORDER BY or DISTINCT ON: an output position, an output name, or else an expression. */

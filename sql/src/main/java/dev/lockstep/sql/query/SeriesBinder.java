@@ -29,6 +29,7 @@ import dev.lockstep.plan.logical.JoinKind;
 import dev.lockstep.plan.logical.LogicalPlan;
 import dev.lockstep.plan.logical.LogicalPlan.ConstantRows;
 import dev.lockstep.plan.logical.LogicalPlan.Filter;
+import dev.lockstep.plan.logical.SortKey;
 import dev.lockstep.sql.SqlErrors;
 import dev.lockstep.sql.SqlLimits;
 import dev.lockstep.sql.decorrelation.Plans;
@@ -50,7 +51,7 @@ final class SeriesBinder {
 
     private SeriesBinder() {}
 
-    static LogicalPlan bindSeries(TableFunction function, Scope scope) {
+    static BoundQuery bindSeries(TableFunction function, String columnName, Scope scope) {
         List<Expression> arguments = scope.bindAll(function.arguments());
         boolean isSeries =
                 Set.of("generate_series", "pg_catalog.generate_series").contains(function.name());
@@ -61,12 +62,29 @@ final class SeriesBinder {
         List<Expression> operands = convertArguments(arguments).stream()
                 .map(scope.context()::finish)
                 .toList();
+        LogicalPlan plan = createPlan(operands, arguments.size(), scope);
+        List<Expression> columns = Plans.getColumns(plan);
+        return new BoundQuery(
+                plan,
+                List.of(columnName),
+                columns,
+                scope.context().registerRowGenerator()
+                        ? List.of(new SortKey(columns.getFirst(), !isAscending(operands.getLast()), false))
+                        : List.of());
+    }
+
+    private static boolean isAscending(Expression step) {
+        return Calls.bind(ScalarFunction.GREATER, step, Constants.createUntyped("0"))
+                .equals(Expressions.TRUE);
+    }
+
+    private static LogicalPlan createPlan(List<Expression> operands, int argumentCount, Scope scope) {
         if (operands.subList(0, 2).stream().allMatch(SeriesBinder::isLocalTime)
                 && operands.getLast() instanceof Literal(Interval step, DataType _)
                 && step.microseconds() == 0) {
             return bindCalendarDays(operands);
         }
-        if (arguments.size() == 2
+        if (argumentCount == 2
                 && operands.getFirst().type().isInteger()
                 && !Variables.collect(operands).isEmpty()) {
             scope.context().requireAdHoc("a non-constant argument of generate_series");
@@ -126,10 +144,7 @@ final class SeriesBinder {
                         Coercions.coerce(bound.getChildren().getFirst(), DataType.TIMESTAMP, CoercionContext.EXPLICIT))
                 .toList();
         ConstantRows days = createRows(Plans.concatenate(localBounds, List.of(step)), SqlTimeZone.UTC);
-        ScalarFunction isInRange = Calls.bind(ScalarFunction.GREATER, step, Constants.createUntyped("0"))
-                        .equals(Expressions.TRUE)
-                ? ScalarFunction.LESS_OR_EQUAL
-                : ScalarFunction.GREATER_OR_EQUAL;
+        ScalarFunction isInRange = isAscending(step) ? ScalarFunction.LESS_OR_EQUAL : ScalarFunction.GREATER_OR_EQUAL;
         Expression day = Plans.getColumns(days).getFirst();
         Expression instant = new Expression.Cast(day, DataType.TIMESTAMPTZ);
         Expression nextDay = Calls.bind(ScalarFunction.ADD, day, step);

@@ -7,7 +7,6 @@ import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.Literal;
 import dev.lockstep.expression.ScalarFunction;
 import dev.lockstep.expression.binding.Calls;
-import dev.lockstep.expression.binding.Coercions;
 import dev.lockstep.plan.logical.AggregateCall;
 import dev.lockstep.plan.logical.AggregateFunction;
 import dev.lockstep.plan.logical.LogicalPlan;
@@ -38,7 +37,7 @@ final class SetOperations {
                     ErrorCode.SYNTAX_ERROR, "each %s query must have the same number of columns", operation.operator());
         }
         return IntStream.range(0, left.names().size())
-                .mapToObj(index -> Coercions.unify(
+                .mapToObj(index -> TypeModifiers.unifyColumn(
                         StringTypes.alignWithFirst(
                                 List.of(
                                         left.outputs().get(index),

@@ -1,5 +1,6 @@
 package dev.lockstep.sql.query;
 
+import com.google.common.collect.Lists;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
@@ -33,7 +34,6 @@ import dev.lockstep.sql.system.SystemDefinitions.SystemFunction;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Rewrites a SELECT with functions such as {@code unnest} in its select list to a join with the positions of their rows.
@@ -54,18 +54,22 @@ final class SetReturningCalls {
     }
 
     static BoundQuery bindSelect(SelectSyntax select, List<SortItem> ordering, Scope scope) {
-        if (select.items().size() == 1
-                && select.items().getFirst().expression() instanceof FunctionCall call
-                && call.name().equals("unnest")
+        if (!select.items().isEmpty()
+                && select.items().stream().allMatch(item -> unnestsConstant(item.expression()))
                 && select.from().isEmpty()
                 && !select.distinct()
                 && select.where() == null
                 && select.grouping() == null
                 && select.having() == null
                 && ordering.isEmpty()) {
-            Literal array = findConstantArray(call.arguments(), scope);
-            if (array != null) {
-                return unnestConstant(array, SelectList.getName(select.items().getFirst()));
+            List<Expression> arrays = scope.bindAll(select.items().stream()
+                    .map(item -> ((FunctionCall) item.expression()).arguments().getFirst())
+                    .toList());
+            if (arrays.stream()
+                    .allMatch(array -> array instanceof Literal && array.type().isArray())) {
+                return unnestConstants(
+                        Lists.transform(arrays, array -> (Literal) array),
+                        Lists.transform(select.items(), SelectList::getName));
             }
         }
         SetReturningCalls calls = new SetReturningCalls();
@@ -79,20 +83,19 @@ final class SetReturningCalls {
                         List.of(new NumberConstant("1"), FunctionCall.of("greatest", calls.rowCounts))),
                 POSITION.name(),
                 List.of());
-        SelectBinder binder = new SelectBinder(
-                new SelectSyntax(
-                        select.distinct(),
-                        select.distinctKeys(),
-                        items,
-                        Plans.concatenate(select.from(), List.of(positions)),
-                        select.where(),
-                        select.grouping(),
-                        select.having(),
-                        select.windows()),
-                scope);
+        SelectSyntax joined = new SelectSyntax(
+                select.distinct(),
+                select.distinctKeys(),
+                items,
+                Plans.concatenate(select.from(), List.of(positions)),
+                select.where(),
+                select.grouping(),
+                select.having(),
+                select.windows());
         if (select.distinctKeys().isEmpty()
                 && items.stream().noneMatch(item -> item.expression().equals(new AllColumns(null)))) {
             try {
+                SelectBinder binder = new SelectBinder(joined, scope);
                 BoundQuery query = binder.bind(
                         select.distinct()
                                 ? ordering
@@ -101,7 +104,7 @@ final class SetReturningCalls {
                     return query;
                 }
             } catch (LockstepException failure) {
-                // The position is not a group key.
+                // The position is not a group key, and its bound may not be an aggregate.
                 if (failure.getCode() != ErrorCode.GROUPING_ERROR) {
                     throw failure;
                 }
@@ -121,19 +124,16 @@ final class SetReturningCalls {
                     body.query(), new SystemCallBinder(scope).bindParameters(name, rows, scope.bindAll(arguments)));
         } else if (name.equals("generate_series")
                 || (!isSetReturning(name, arguments.size()) && !SCALAR_TABLE_FUNCTIONS.contains(name))) {
-            return BoundQuery.of(SeriesBinder.bindSeries(function, scope), List.of(name));
+            return SeriesBinder.bindSeries(function, name, scope);
         }
         return bindSelect(SelectSyntax.of(FunctionCall.of(name, arguments), List.of()), List.of(), scope);
     }
 
-    private static @Nullable Literal findConstantArray(List<ExpressionSyntax> arguments, Scope scope) {
-        return arguments.size() == 1
-                        && isConstant(arguments.getFirst())
-                        && scope.bind(arguments.getFirst()) instanceof Literal array
-                        && array.type().isArray()
-                        && array.value() != null
-                ? array
-                : null;
+    private static boolean unnestsConstant(ExpressionSyntax syntax) {
+        return syntax instanceof FunctionCall call
+                && call.name().equals("unnest")
+                && call.arguments().size() == 1
+                && isConstant(call.arguments().getFirst());
     }
 
     private static boolean isConstant(ExpressionSyntax syntax) {
@@ -145,20 +145,32 @@ final class SetReturningCalls {
         };
     }
 
-    /** Parses {@code array} once, whereas a subscript would parse it for each element. */
-    private static BoundQuery unnestConstant(Literal array, String columnName) {
+    /** Parses each array once, whereas a subscript would parse it for each element. The shorter ones are padded with NULLs. */
+    private static BoundQuery unnestConstants(List<Literal> arrays, List<String> columnNames) {
+        List<DataType> types =
+                arrays.stream().map(array -> array.type().getElementType()).toList();
+        List<List<Expression>> elements = arrays.stream()
+                .map(array -> array.value() == null ? List.<Expression>of() : ArrayExpressions.listElements(array))
+                .toList();
+        int rowCount = elements.stream().mapToInt(List::size).max().orElseThrow();
         List<List<Expression>> rows = new ArrayList<>();
-        DataType type = array.type().getElementType();
-        for (Expression element : ArrayExpressions.listElements(array)) {
-            rows.add(List.of(
-                    Coercions.coerce(element, type, CoercionContext.IMPLICIT), Plans.createBigint(rows.size())));
+        for (int index = 0; index < rowCount; index++) {
+            List<Expression> row = new ArrayList<>();
+            for (List<Expression> column : elements) {
+                DataType type = types.get(row.size());
+                row.add(
+                        index < column.size()
+                                ? Coercions.coerce(column.get(index), type, CoercionContext.IMPLICIT)
+                                : new Literal(null, type));
+            }
+            rows.add(Plans.concatenate(row, List.of(Plans.createBigint(index))));
         }
-        LogicalPlan plan = new LogicalPlan.ConstantRows(rows, List.of(type, DataType.BIGINT));
+        LogicalPlan plan = new LogicalPlan.ConstantRows(rows, Plans.concatenate(types, List.of(DataType.BIGINT)));
         List<Expression> columns = Plans.getColumns(plan);
         return new BoundQuery(
                 plan,
-                List.of(columnName),
-                columns.subList(0, 1),
+                List.copyOf(columnNames),
+                columns.subList(0, arrays.size()),
                 List.of(new SortKey(columns.getLast(), false, false)));
     }
 

@@ -3,11 +3,11 @@ package dev.lockstep.sql.query;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.Failure;
 import dev.lockstep.expression.Expression.Literal;
-import dev.lockstep.expression.binding.Coercions;
 import dev.lockstep.plan.logical.LogicalPlan;
 import dev.lockstep.plan.logical.LogicalPlan.ConstantRows;
 import dev.lockstep.plan.logical.LogicalPlan.Project;
 import dev.lockstep.plan.logical.LogicalPlan.UnionAll;
+import dev.lockstep.plan.logical.SortKey;
 import dev.lockstep.sql.SqlLimits;
 import dev.lockstep.sql.decorrelation.Plans;
 import dev.lockstep.sql.syntax.QuerySyntax.ValuesSyntax;
@@ -21,12 +21,16 @@ final class ValuesBinder {
 
     static BoundQuery bindValues(ValuesSyntax values, Scope enclosingScope) {
         Scope scope = enclosingScope.enterLevel();
-        List<List<Expression>> rows = values.rows().stream().map(scope::bindAll).toList();
+        List<List<Expression>> rows = values.rows().stream()
+                .map(row -> row.stream()
+                        .map(cell -> TypeModifiers.restrictToDeclared(scope.bind(cell), cell))
+                        .toList())
+                .toList();
         int columnCount = rows.getFirst().size();
         SqlLimits.checkColumnCount(columnCount);
 
         List<List<Expression>> columns = IntStream.range(0, columnCount)
-                .mapToObj(index -> Coercions.unify(
+                .mapToObj(index -> TypeModifiers.unifyColumn(
                         StringTypes.alignWithFirst(
                                 rows.stream().map(row -> row.get(index)).toList(), scope.context()),
                         "VALUES"))
@@ -39,7 +43,21 @@ final class ValuesBinder {
         List<String> names = IntStream.rangeClosed(1, columnCount)
                 .mapToObj(number -> "column" + number)
                 .toList();
-        return BoundQuery.of(createRows(typedRows, scope), names);
+        if (rows.size() == 1 || !scope.context().registerRowGenerator()) {
+            return BoundQuery.of(createRows(typedRows, scope), names);
+        }
+        LogicalPlan numbered = createRows(
+                IntStream.range(0, rows.size())
+                        .mapToObj(index ->
+                                Plans.<Expression>concatenate(typedRows.get(index), List.of(Plans.createBigint(index))))
+                        .toList(),
+                scope);
+        List<Expression> references = Plans.getColumns(numbered);
+        return new BoundQuery(
+                numbered,
+                names,
+                references.subList(0, columnCount),
+                List.of(new SortKey(references.getLast(), false, false)));
     }
 
     private static LogicalPlan createRows(List<List<Expression>> rows, Scope scope) {

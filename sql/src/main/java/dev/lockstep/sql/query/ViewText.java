@@ -23,14 +23,14 @@ public final class ViewText {
 
     private ViewText() {}
 
-    /** Returns a query with the rows, order and column names of {@code view}: its own text, unless a column list has renamed an output. */
+    /** Returns a query with the rows, order and column names of {@code view}: its own text with the offsets of its times, unless a column list has renamed an output. */
     public static String formatDefinition(CatalogView view, Catalog catalog) {
         String definition = DEFINITIONS.get(view);
         if (definition == null) {
+            String text = ZonedConstants.addOffsets(view, catalog);
             definition = hasNamesOfQuery(view, catalog)
-                    ? view.queryText()
-                    : "SELECT * FROM (%s) AS %s %s"
-                            .formatted(view.queryText(), quoteName(view.name()), formatColumnList(view));
+                    ? text
+                    : "SELECT * FROM (%s) AS %s %s".formatted(text, quoteName(view.name()), formatColumnList(view));
             DEFINITIONS.put(view, definition);
         }
         return definition;

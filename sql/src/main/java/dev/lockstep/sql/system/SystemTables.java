@@ -246,7 +246,7 @@ final class SystemTables {
 
     private static @Nullable BoundQuery buildTable(String name, Catalog catalog) {
         return switch (name) {
-            case "lockstep.relations" -> createTable(listRelationFields(catalog), catalog.getRelations().stream());
+            case "lockstep.relations" -> createTable(listRelationFields(catalog), listUserRelations(catalog));
             case "lockstep.columns" -> createTable(COLUMN_FIELDS, listAttributes(catalog, false));
             case "lockstep.dropped_columns" -> createTable(DROPPED_COLUMN_FIELDS, listAttributes(catalog, true));
             case "lockstep.view_definitions" -> createTable(listDefinitionFields(catalog), catalog.getViews().stream());
@@ -270,8 +270,14 @@ final class SystemTables {
         };
     }
 
-    private static Stream<Attribute> listAttributes(Catalog catalog, boolean isDropped) {
+    /** Omits the connectors' tables, which are not in the schema {@code public} and which no dump can create. */
+    private static Stream<CatalogRelation> listUserRelations(Catalog catalog) {
         return catalog.getRelations().stream()
+                .filter(relation -> !relation.name().startsWith("lockstep."));
+    }
+
+    private static Stream<Attribute> listAttributes(Catalog catalog, boolean isDropped) {
+        return listUserRelations(catalog)
                 .flatMap(relation ->
                         IntStream.range(0, relation.columns().size()).mapToObj(index -> new Attribute(relation, index)))
                 .filter(attribute -> attribute.getColumn().isDropped() == isDropped);

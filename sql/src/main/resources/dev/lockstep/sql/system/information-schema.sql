@@ -30,7 +30,7 @@ JOIN lockstep.relations r ON r.oid = c.relation_oid AND r.kind <> 'm';
 
 CREATE VIEW information_schema.key_column_usage AS
 SELECT current_database() AS table_catalog, 'public' AS table_schema, relation_name AS table_name,
-    'public' AS constraint_schema, relation_name || '_pkey' AS constraint_name, name AS column_name,
+    'public' AS constraint_schema, lockstep.name_primary_key(relation_name) AS constraint_name, name AS column_name,
     key_ordinal AS ordinal_position, current_database() AS constraint_catalog
 FROM lockstep.columns WHERE key_ordinal > 0;
 

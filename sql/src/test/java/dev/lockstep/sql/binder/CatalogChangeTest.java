@@ -9,6 +9,7 @@ import dev.lockstep.plan.catalog.CatalogRelation;
 import dev.lockstep.plan.catalog.CatalogView;
 import dev.lockstep.plan.catalog.TableRetention;
 import dev.lockstep.sql.TestCatalog;
+import dev.lockstep.sql.statement.Statement;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -25,6 +26,15 @@ class CatalogChangeTest {
                 SELECT a.id, string_agg(b.s::text, ',' ORDER BY b.id) FROM recent a FULL JOIN recent b USING (id) GROUP BY ROLLUP (1)
                 UNION ALL (VALUES (1, 'x')) LIMIT 5;
             CREATE SINK downstream FROM summary INTO postgres WITH (host = localhost, database = d, user = u, password = 'sink password')""");
+
+    @Test
+    void listsNoTableOfTheConnectorsInTheSystemCatalogs() {
+        Statement.Select tables = (Statement.Select)
+                catalog.bind("SELECT name FROM lockstep.relations").statement();
+
+        assertThat(catalog.getCatalog().findRelation("lockstep.connectors")).isNotNull();
+        assertThat(tables.plan().toString()).contains("summary").doesNotContain("lockstep.connectors");
+    }
 
     @Test
     void encodesAndDecodesEveryObject() {
