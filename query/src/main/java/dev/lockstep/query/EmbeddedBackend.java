@@ -134,6 +134,13 @@ public final class EmbeddedBackend implements Backend, AutoCloseable {
     public TransactionWriter beginTransaction() {
         List<ChangeSegment> chunks = new ArrayList<>();
         return new TransactionWriter() {
+            private Consumer<Catalog> catalogCheck = _ -> {};
+
+            @Override
+            public void requireCatalog(Consumer<Catalog> check) {
+                catalogCheck = check;
+            }
+
             @Override
             public CompletableFuture<Void> appendChunk(ChangeSegment chunk) {
                 chunks.add(chunk);
@@ -165,6 +172,7 @@ public final class EmbeddedBackend implements Backend, AutoCloseable {
             public CompletableFuture<Long> commit(ChangeSegment lastChunk) {
                 chunks.add(lastChunk);
                 return callLocked(() -> {
+                    catalogCheck.accept(getCachedCatalog());
                     validateChunks(chunks, getCachedCatalog());
                     runStep(1, chunks, null);
                     return timestamp;

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import dev.lockstep.core.DataType;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
@@ -22,6 +23,7 @@ import dev.lockstep.plan.logical.LogicalPlan;
 import dev.lockstep.plan.logical.LogicalPlans;
 import dev.lockstep.plan.physical.PhysicalPlan;
 import dev.lockstep.query.write.PendingWrites;
+import dev.lockstep.query.write.TableBinding;
 import dev.lockstep.sql.binder.TableReplacer;
 import dev.lockstep.sql.statement.Statement.ChangeCatalog;
 import dev.lockstep.sql.statement.Statement.TableRewrite;
@@ -63,6 +65,9 @@ final class PendingCatalog {
     /** By the id of a rewritten table, the snapshot from which its rows were copied. */
     private final Map<Integer, Snapshot> copySnapshots = new HashMap<>();
 
+    /** In a transaction with a copy, the committed tables that the statements replaced when they were first bound. */
+    private @Nullable List<CatalogTable> replacedTables;
+
     private Catalog base;
     private Catalog catalog;
 
@@ -81,6 +86,11 @@ final class PendingCatalog {
     /** Returns the catalog with the statements so far. */
     Catalog getCatalog() {
         return catalog;
+    }
+
+    /** Returns the committed catalog that the statements follow. */
+    Catalog getBase() {
+        return base;
     }
 
     /** Applies a statement, given as a function that binds and authorizes it against any catalog. */
@@ -154,11 +164,11 @@ final class PendingCatalog {
         return PlanPreparation.listReplacedViewIds(base, catalog).contains(viewId);
     }
 
-    /** Returns {@code plan} with the initial values in place of the columns that only the statements have added. */
-    LogicalPlan replaceUncommittedColumns(LogicalPlan plan) {
+    /** Returns {@code plan} with the initial values in place of the columns that the statements have added, and that {@code committed} therefore lacks. */
+    LogicalPlan replaceUncommittedColumns(LogicalPlan plan, Catalog committed) {
         return LogicalPlans.transform(plan, node -> {
             if (node instanceof LogicalPlan.TableScan(int id, List<DataType> types)
-                    && base.findRelation(id) instanceof CatalogTable stored
+                    && committed.findRelation(id) instanceof CatalogTable stored
                     && stored.columns().size() < types.size()) {
                 return createCommittedScan(catalog.getTable(id), types);
             }
@@ -191,17 +201,42 @@ final class PendingCatalog {
                 tableId, snapshot, (first, second) -> first.timestamp() <= second.timestamp() ? first : second);
     }
 
-    /** Applies {@link #recordCopy} to the tables among {@code sourceIds} that the statements drop, rename or remove a column from, because their copies replace them. */
-    void recordReplacedSources(Set<Integer> sourceIds, Snapshot snapshot) {
-        for (int id : sourceIds) {
+    /** Applies {@link #recordCopy} to the copied tables that the statements replace, and makes the commit conflict if binding them again replaces others. */
+    void recordReplacedSources(TransactionBindings bindings, Snapshot snapshot) {
+        if (bindings.getCopiedTableIds().isEmpty()) {
+            return;
+        }
+        replacedTables = listReplacedTables();
+        for (CatalogTable table : replacedTables) {
+            bindings.checkNoSuccessor(table, base, snapshot);
+            if (bindings.getCopiedTableIds().contains(table.id())) {
+                recordCopy(table.id(), snapshot);
+            }
+        }
+    }
+
+    /** Returns the committed tables that lose their name, or that of a column, by the statements. */
+    private List<CatalogTable> listReplacedTables() {
+        List<CatalogTable> tables = new ArrayList<>();
+        for (int id : catalog.listChangedTableIds(base)) {
             if (base.findRelation(id) instanceof CatalogTable before
                     && !(catalog.findRelation(id) instanceof CatalogTable after
-                            && after.name().equals(before.name())
-                            && after.definition()
-                                    .listVisibleColumns()
-                                    .containsAll(before.definition().listVisibleColumns()))) {
-                recordCopy(id, snapshot);
+                            && TableBinding.forAllColumns(before).keepsNames(after))) {
+                tables.add(before);
             }
+        }
+        return tables;
+    }
+
+    /** Throws a conflict unless the statements, as they are bound now, replace the tables that they did when their rows were copied. */
+    private void checkReplacedTables() {
+        copySnapshots.forEach((id, source) ->
+                TransactionBindings.checkUnchanged(source.catalog().getTable(id), base));
+        if (replacedTables != null
+                && !Set.copyOf(Lists.transform(replacedTables, CatalogTable::id))
+                        .equals(Set.copyOf(Lists.transform(listReplacedTables(), CatalogTable::id)))) {
+            throw WriteFailure.forConflict("concurrent DDL has changed which tables the transaction's copy replaces")
+                    .toException();
         }
     }
 
@@ -217,9 +252,7 @@ final class PendingCatalog {
     /** Throws a conflict unless {@code committed} defines a relation as the catalog does on which the statements are based. */
     void checkUnchanged(int relationId, Catalog committed) {
         CatalogRelation relation = base.findRelation(relationId);
-        if (relation != null
-                && committed.getVersion() != base.getVersion()
-                && !relation.equals(committed.findRelation(relationId))) {
+        if (relation != null && !relation.equals(committed.findRelation(relationId))) {
             throw WriteFailure.forCatalogConflict(relation.name()).toException();
         }
     }
@@ -244,18 +277,20 @@ final class PendingCatalog {
         IndexBuilds.awaitIndexes(backend, waiter, base, committed);
     }
 
-    /** Commits the DDL and {@code writes} in one record, waits until the DDL is active, and returns the timestamp. {@code accessCheck} authorizes the writes against a committed catalog. */
-    long commitWithWrites(PendingWrites writes, Consumer<Catalog> accessCheck, @Nullable Snapshot readSnapshot) {
+    /** Commits the DDL and {@code writes} in one record, waits until the DDL is active, and returns the timestamp. {@code writeCheck} throws unless the writes may follow a committed catalog. */
+    long commitWithWrites(PendingWrites writes, Consumer<Catalog> writeCheck, @Nullable Snapshot readSnapshot) {
         List<TableDefinition> tables = writes.getWrittenTableIds().stream()
                 .map(id -> catalog.getTable(id).definition())
                 .toList();
+        Set<Integer> newTableIds = Set.copyOf(Sets.filter(writes.getWrittenTableIds(), this::isUncommitted));
         AtomicReference<Catalog> committed = new AtomicReference<>();
         long timestamp = writes.commitWithCatalog(
                 catalog,
                 prepared -> commitWithRetries(true, next -> {
                     committed.set(next);
-                    tables.forEach(table -> checkWritable(table, next));
-                    accessCheck.accept(base);
+                    tables.forEach(table -> checkWritable(table, newTableIds.contains(table.id()), next));
+                    writeCheck.accept(base);
+                    checkReplacedTables();
                     boolean readsExpiringRows = tables.stream()
                             .anyMatch(table -> base.findRelation(table.id()) instanceof CatalogTable stored
                                     && stored.retention() != null);
@@ -374,8 +409,8 @@ final class PendingCatalog {
     }
 
     /** Binding again gives a new table another id if a concurrent transaction has taken its own. */
-    private void checkWritable(TableDefinition table, Catalog next) {
-        if (!next.hasTable(table)) {
+    private void checkWritable(TableDefinition table, boolean isNew, Catalog next) {
+        if (!next.hasTable(table) || isNew != isUncommitted(table.id())) {
             throw WriteFailure.forCatalogConflict(table.name()).toException();
         }
         if (base.findRelation(table.id()) != null) {

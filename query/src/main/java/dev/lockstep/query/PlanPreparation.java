@@ -1,5 +1,6 @@
 package dev.lockstep.query;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Sets;
@@ -86,7 +87,10 @@ public final class PlanPreparation {
         PreparedPlan prepared = base.findPreparedPlan();
         Map<String, PhysicalPlan> plans = selectPlans(base, next);
         if (prepared != null && isOwn(prepared)) {
-            if (next.getNextId() > idLimit || plans.isEmpty()) {
+            // The workers have opened the prepared tables, so their ids cannot denote other ones.
+            if (next.getNextId() > idLimit
+                    || plans.isEmpty()
+                    || !requireNonNull(own).newTables().equals(listNewTables(base, next))) {
                 tryCommit(base, null);
             } else if (prepared.plans().equals(plans)
                     && prepared.replacedViewIds().equals(listReplacedViewIds(base, next))) {
@@ -146,12 +150,20 @@ public final class PlanPreparation {
 
     /**
      * Returns whether the workers can apply {@code next} after {@code base}. They would publish no delta for a view that is replaced without
-     * its prepared plan, and would ignore a change of a pool's plan while that pool prepares another.
+     * its prepared plan, would ignore a change of a pool's plan while that pool prepares another, and cannot redefine a prepared table.
      */
     public static boolean isValidSuccessor(Catalog base, Catalog next) {
         Map<String, PhysicalPlan> requiredPlans = selectPlans(base, next);
         PreparedPlan before = base.findPreparedPlan();
         PreparedPlan after = next.findPreparedPlan();
+        if (before != null) {
+            Catalog opened = next.withPreparedTables();
+            if (before.newTables().stream()
+                    .anyMatch(
+                            table -> opened.findRelation(table.id()) != null && !opened.hasTable(table.definition()))) {
+                return false;
+            }
+        }
         if (!requiredPlans.isEmpty()) {
             return before != null
                     && after == null
@@ -173,22 +185,18 @@ public final class PlanPreparation {
 
     /** DDL in another pool changes the node ids of the plans. The workers keep their operators if those replace the earlier ones. */
     private void preparePlan(Catalog base, Catalog next, Map<String, PhysicalPlan> plans) {
-        List<CatalogTable> newTables = new ArrayList<>();
         List<CatalogTable> widenedTables = new ArrayList<>();
         for (int id : next.listChangedTableIds(base)) {
-            if (next.findRelation(id) instanceof CatalogTable table) {
-                if (base.findRelation(id) instanceof CatalogTable stored) {
-                    widenedTables.add(stored.withReservedColumns(table));
-                } else {
-                    newTables.add(table);
-                }
+            if (next.findRelation(id) instanceof CatalogTable table
+                    && base.findRelation(id) instanceof CatalogTable stored) {
+                widenedTables.add(stored.withReservedColumns(table));
             }
         }
         PreparedPlan previous = own;
         own = new PreparedPlan(
                 base.getVersion() + 1,
                 plans,
-                newTables,
+                listNewTables(base, next),
                 listReplacedViewIds(base, next),
                 acquireSnapshot().timestamp() + LEASE_MILLIS);
         if (tryCommit(base.withTables(widenedTables).withNextId(Math.max(idLimit, base.getNextId())), own)) {
@@ -197,6 +205,13 @@ public final class PlanPreparation {
         } else {
             own = previous;
         }
+    }
+
+    private static List<CatalogTable> listNewTables(Catalog base, Catalog next) {
+        return next.listChangedTableIds(base).stream()
+                .filter(id -> base.findRelation(id) == null)
+                .map(next::getTable)
+                .toList();
     }
 
     /** Renews the lease, and returns whether all shards are ready or the plan has been discarded. Throws if it has failed. A slow pool must not delay the renewal, so it does not wait for {@code requests}. */

@@ -26,12 +26,12 @@ public record PreparedStatement(
     }
 
     /** Throws FEATURE_NOT_SUPPORTED if {@code catalog} gives a parameter another type, since its value has been converted already. */
-    void checkParameterTypes(Catalog catalog) {
+    void checkParameterTypes(Catalog catalog, Catalog targetCatalog) {
         if (declaredTypes.equals(parameterTypes)) {
             return;
         }
         List<DataType> actualTypes =
-                Binder.describe(catalog, parsed, declaredTypes).parameterTypes();
+                Binder.describe(catalog, targetCatalog, parsed, declaredTypes).parameterTypes();
         for (int index = 0; index < parameterTypes.size(); index++) {
             DataType described = parameterTypes.get(index);
             DataType actual = actualTypes.get(index);

@@ -28,7 +28,8 @@ final class SessionBinder {
     private final Waiter waiter;
     private final Login login;
     private final SessionSettings settings;
-    private long lastCatalogVersion;
+    private Catalog lastCatalog = Catalog.EMPTY;
+    private Catalog lastTargetCatalog = Catalog.EMPTY;
     private boolean lastStatementNamesRelations;
     private Set<Grant> lastGrants = Set.of();
     private Runnable lastAccessCheck = () -> {};
@@ -52,7 +53,22 @@ final class SessionBinder {
 
     /** Returns the version of the catalog that the last statement was bound against. */
     long getLastCatalogVersion() {
-        return lastCatalogVersion;
+        return lastCatalog.getVersion();
+    }
+
+    /** Returns the catalog in which the names of the last statement's query were resolved. */
+    Catalog getLastCatalog() {
+        return lastCatalog;
+    }
+
+    /** Returns the catalog in which the tables that the last statement writes were resolved. */
+    Catalog getLastTargetCatalog() {
+        return lastTargetCatalog;
+    }
+
+    /** Returns the catalog of the tables that a statement writes, whatever the timestamp of its query. */
+    Catalog getTargetCatalog(@Nullable PendingCatalog pendingCatalog) {
+        return pendingCatalog == null ? backend.getCachedCatalog() : pendingCatalog.getCatalog();
     }
 
     /** Returns whether the last statement names a table, a view or a system catalog. */
@@ -84,21 +100,30 @@ final class SessionBinder {
         writer.setUser(login.userName(), login.catalogVersion());
     }
 
-    /** Binds a query against the catalog of its timestamp. The newest grants apply to the relations that still exist. */
-    Statement bindAtSnapshot(Snapshot snapshot, ParsedStatement parsed, List<Literal> values) {
-        BoundStatement bound = Binder.bind(snapshot.catalog(), parsed, values, settings.getTimeZone());
-        recordBinding(bound, snapshot.catalog(), _ -> false);
+    /** Binds a query against the catalog of its timestamp, and its target against the newest. The newest grants apply to the relations that still exist. */
+    Statement bindAtSnapshot(
+            Snapshot snapshot, @Nullable PendingCatalog pendingCatalog, ParsedStatement parsed, List<Literal> values) {
+        Catalog catalog = snapshot.catalog();
+        Catalog targetCatalog = getTargetCatalog(pendingCatalog);
+        BoundStatement bound = Binder.bind(catalog, targetCatalog, parsed, values, settings.getTimeZone());
+        IntPredicate isUncommitted =
+                id -> pendingCatalog != null && pendingCatalog.isUncommitted(id) && catalog.findRelation(id) == null;
+        bound.requiredGrants().stream()
+                .filter(grant -> isUncommitted.test(grant.relationId()))
+                .forEach(grant -> targetCatalog.checkGrant(getUserIgnoringPassword(targetCatalog), grant));
+        recordBinding(bound, catalog, targetCatalog, isUncommitted);
         lastAccessCheck.run();
         return bound.statement();
     }
 
     StatementDescription describe(
             @Nullable PendingCatalog pendingCatalog, ParsedStatement parsed, List<DataType> types) {
-        Long timestamp = pendingCatalog == null ? findAsOfTimestamp(parsed, List.of()) : null;
-        Function<Catalog, StatementDescription> describer = catalog -> Binder.describe(catalog, parsed, types);
+        Long timestamp = findAsOfTimestamp(parsed, List.of());
+        Function<Catalog, StatementDescription> describer =
+                catalog -> Binder.describe(catalog, getTargetCatalog(pendingCatalog), parsed, types);
         if (timestamp == null) {
-            return pendingCatalog == null && hasAsOfParameter(parsed)
-                    ? describeWithDroppedRelations(describer)
+            return hasAsOfParameter(parsed)
+                    ? describeWithDroppedRelations(pendingCatalog, describer)
                     : resolve(pendingCatalog, describer);
         }
         try {
@@ -110,7 +135,7 @@ final class SessionBinder {
             }
             // A timestamp that is unreadable now may be readable at the execution, which otherwise reports the failure.
             try {
-                return resolve(null, describer);
+                return resolve(pendingCatalog, describer);
             } catch (LockstepException _) {
                 throw failure;
             }
@@ -127,9 +152,10 @@ final class SessionBinder {
     }
 
     /** The timestamp is not known yet, so a name that no current relation has may mean any that is still readable. */
-    private StatementDescription describeWithDroppedRelations(Function<Catalog, StatementDescription> describer) {
+    private StatementDescription describeWithDroppedRelations(
+            @Nullable PendingCatalog pendingCatalog, Function<Catalog, StatementDescription> describer) {
         try {
-            return resolve(null, describer);
+            return resolve(pendingCatalog, describer);
         } catch (LockstepException failure) {
             if (failure.getCode() != ErrorCode.UNDEFINED_TABLE) {
                 throw failure;
@@ -183,7 +209,7 @@ final class SessionBinder {
         getUser(backend.getCachedCatalog());
         BoundStatement bound = Binder.bind(catalog, parsed, values, zone);
         bound.checkAccess(catalog, user);
-        recordBinding(bound, catalog, isUncommitted);
+        recordBinding(bound, catalog, catalog, isUncommitted);
         if (bound.statement() instanceof Statement.ChangeCatalog change && change.catalog() != null) {
             if (change.commandTag().equals(StatementSyntax.RefreshView.COMMAND_TAG)) {
                 return ViewRebuilds.resolveRefresh(backend, catalog, user, change);
@@ -200,12 +226,14 @@ final class SessionBinder {
         return bound.statement();
     }
 
-    private void recordBinding(BoundStatement bound, Catalog catalog, IntPredicate isUncommitted) {
+    private void recordBinding(
+            BoundStatement bound, Catalog catalog, Catalog targetCatalog, IntPredicate isUncommitted) {
         lastGrants = bound.requiredGrants();
         List<Grant> grants = lastGrants.stream()
                 .filter(grant -> grant.relationId() == Grant.ALL_RELATIONS || !isUncommitted.test(grant.relationId()))
                 .toList();
-        lastCatalogVersion = catalog.getVersion();
+        lastCatalog = catalog;
+        lastTargetCatalog = targetCatalog;
         lastStatementNamesRelations = !lastGrants.isEmpty() || bound.readsSystemView();
         lastAccessCheck = () -> {
             Catalog newest = backend.getCachedCatalog();

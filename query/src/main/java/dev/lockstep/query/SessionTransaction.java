@@ -11,12 +11,10 @@ import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.plan.catalog.CatalogUser;
 import dev.lockstep.plan.catalog.CatalogView;
-import dev.lockstep.plan.catalog.Dependencies;
 import dev.lockstep.plan.catalog.Grant;
 import dev.lockstep.plan.logical.LogicalPlan;
 import dev.lockstep.plan.logical.LogicalPlans;
 import dev.lockstep.query.read.QueryRunner;
-import dev.lockstep.query.write.PendingStatement;
 import dev.lockstep.query.write.PendingWrites;
 import dev.lockstep.query.write.WriteContext;
 import dev.lockstep.query.write.WriteTranslator;
@@ -40,7 +38,7 @@ final class SessionTransaction implements WriteContext {
     private final PendingWrites writes;
     private final SessionSettings settings;
     private final Set<Grant> writeGrants = new HashSet<>();
-    private final Set<Integer> copiedRelationIds = new HashSet<>();
+    private final TransactionBindings bindings = new TransactionBindings();
     private final List<HeldCursor> heldCursors = new ArrayList<>(0);
     private @Nullable PendingCatalog pendingCatalog;
     private @Nullable Snapshot snapshot;
@@ -92,10 +90,25 @@ final class SessionTransaction implements WriteContext {
         return writes;
     }
 
+    /** Records the names that a write, which was bound last, has resolved. */
+    void addWrite(Statement statement, ParsedStatement parsed) {
+        checkWritable();
+        bindings.addWrite(statement, parsed.syntax(), getCommittedTargets());
+    }
+
+    /** Returns the committed catalog on which the binding of the last write is based. */
+    private Catalog getCommittedTargets() {
+        PendingCatalog pending = findPendingCatalog();
+        return pending == null ? binder.getLastTargetCatalog() : pending.getBase();
+    }
+
     @Override
     public void authorizeWriter(TransactionWriter writer) {
         binder.authorizeWriter(writer);
         writer.requireGrants(writeGrants);
+        if (findPendingCatalog() == null) {
+            writer.requireCatalog(bindings.createCommitCheck());
+        }
     }
 
     @Override
@@ -109,6 +122,11 @@ final class SessionTransaction implements WriteContext {
     @Override
     public @Nullable Snapshot findReadSnapshot() {
         return snapshot == null || snapshot.isAsOf() ? null : snapshot;
+    }
+
+    @Override
+    public @Nullable Snapshot findComparedSnapshot(int tableId) {
+        return bindings.getCopiedTableIds().contains(tableId) ? snapshot : findReadSnapshot();
     }
 
     @Override
@@ -141,7 +159,7 @@ final class SessionTransaction implements WriteContext {
             pendingCatalog = new PendingCatalog(backend, waiter);
         }
         Catalog previous = pendingCatalog.refreshCatalog();
-        writes.checkTables(previous);
+        bindings.checkWrittenTables(pendingCatalog.getBase());
         ChangeCatalog change = pendingCatalog.apply(statement);
         if (pendingCatalog.hasChanges()) {
             writes.holdChunks();
@@ -269,47 +287,52 @@ final class SessionTransaction implements WriteContext {
     }
 
     /** Returns a query with the same result that reads no column which only this transaction has added. */
-    Statement.Select toCommittedColumns(Statement.Select query) {
+    Statement.Select toCommittedColumns(Statement.Select query, Catalog committed) {
         return pendingCatalog == null || !pendingCatalog.hasChanges()
                 ? query
-                : query.withPlan(pendingCatalog.replaceUncommittedColumns(query.plan()));
+                : query.withPlan(pendingCatalog.replaceUncommittedColumns(query.plan(), committed));
     }
 
-    /** Notes a query at the snapshot whose result the transaction stores. With AS OF, the client has chosen to omit later writes. */
-    void addCopySource(LogicalPlan plan) {
-        Snapshot source = findReadSnapshot();
-        if (source != null) {
-            copiedRelationIds.addAll(
-                    Dependencies.findInputs(source.catalog(), LogicalPlans.getScannedRelationIds(plan)));
+    /** Notes a query at the snapshot whose result the transaction stores. With an AS OF of its own, the client has chosen to omit later writes. */
+    void addCopySource(Statement.Select query) {
+        if (snapshot != null && query.asOfTimestamp() == null) {
+            bindings.addCopy(snapshot.catalog(), LogicalPlans.getScannedRelationIds(query.plan()));
         }
     }
 
     /** Returns whether the transaction stores the result of a query that reads the table, or a view of it. */
     boolean isCopied(CatalogTable table) {
-        return copiedRelationIds.contains(table.id());
+        return bindings.getCopiedTableIds().contains(table.id());
     }
 
     /**
-     * Must follow {@code statement}, which removes or overwrites rows of {@code table}. If that table was copied, the transaction commits only if
+     * Must follow a statement that removes or overwrites rows of {@code table}. If that table was copied, the transaction commits only if
      * the statement finds exactly the rows that it would have found at the snapshot, so that it destroys nothing which the copy has not seen.
      */
-    PendingStatement requireCopiedRows(CatalogTable table, PendingStatement statement) {
+    void requireCopiedRows(CatalogTable table) {
+        Catalog committed = getCommittedTargets();
         if (isCopied(table)) {
+            bindings.addRemoval(table.id());
             writes.resolveStatements();
-            addQuery();
+            lockChangedRows();
+        } else if (snapshot != null && committed.findRelation(table.id()) instanceof CatalogTable stored) {
+            bindings.checkNoSuccessor(stored, committed, snapshot);
         }
-        return statement;
     }
 
     /** Notes a query that reads rows at the snapshot. */
     void addQuery() {
         if (findReadSnapshot() != null) {
-            hasQuery = true;
-            // A conflict leaves the writes invalid, so that no savepoint may keep them.
-            writeCount++;
-            writes.addQuery();
-            writeCount--;
+            lockChangedRows();
         }
+    }
+
+    private void lockChangedRows() {
+        hasQuery = true;
+        // A conflict leaves the writes invalid, so that no savepoint may keep them.
+        writeCount++;
+        writes.addQuery();
+        writeCount--;
     }
 
     void addSavepoint(String name, long sequence) {
@@ -346,7 +369,7 @@ final class SessionTransaction implements WriteContext {
         if (savepoint.writeCount() != writeCount) {
             writes.clear();
             writeGrants.clear();
-            copiedRelationIds.clear();
+            bindings.clear();
             if (pendingCatalog != null) {
                 pendingCatalog.forgetWrites();
             }
@@ -388,10 +411,15 @@ final class SessionTransaction implements WriteContext {
             writes.resolveStatements();
             if (hasWrites) {
                 if (snapshot != null) {
-                    pendingCatalog.recordReplacedSources(copiedRelationIds, snapshot);
+                    pendingCatalog.recordReplacedSources(bindings, snapshot);
                 }
-                return OptionalLong.of(
-                        pendingCatalog.commitWithWrites(writes, this::checkWriteGrants, findReadSnapshot()));
+                return OptionalLong.of(pendingCatalog.commitWithWrites(
+                        writes,
+                        committed -> {
+                            checkWriteGrants(committed);
+                            bindings.checkWrittenTables(committed);
+                        },
+                        findReadSnapshot()));
             }
             pendingCatalog.commit();
         }

@@ -45,13 +45,20 @@ record SnapshotBinder(
         try {
             return binder.bind(transaction.findPendingCatalog(), parsed, values);
         } catch (LockstepException failure) {
-            Snapshot snapshot = transaction.findPendingCatalog() == null ? findSnapshot(asOfTimestamp) : null;
-            Statement earlier = snapshot == null ? null : tryBindAt(snapshot, parsed.isQuery() && !snapshot.isAsOf());
+            Snapshot snapshot = findSnapshot(asOfTimestamp);
+            Statement earlier = snapshot == null || !hasNamesOf(snapshot)
+                    ? null
+                    : tryBindAt(snapshot, parsed.isQuery() && !snapshot.isAsOf());
             if (earlier == null || findQuery(earlier) == null) {
                 throw failure;
             }
             return earlier;
         }
+    }
+
+    /** Returns whether a query has the names of {@code snapshot}, instead of those of the transaction's own DDL. */
+    private boolean hasNamesOf(Snapshot snapshot) {
+        return snapshot.isAsOf() || transaction.findPendingCatalog() == null;
     }
 
     /**
@@ -74,14 +81,14 @@ record SnapshotBinder(
             long version = snapshot.catalog().getVersion();
             Statement rebound = statement;
             if (pendingCatalog != null) {
-                checkPendingQuery(query, pendingCatalog, snapshot);
+                rebound = rebindPendingQuery(statement, pendingCatalog, snapshot);
             } else if (snapshot.stored() != null || (snapshot.isAsOf() && version >= boundVersion)) {
                 // Its catalog also has the tables that were dropped since.
-                rebound = binder.bindAtSnapshot(snapshot, parsed, values);
+                rebound = bindAt(snapshot);
             } else if (version < boundVersion) {
                 rebound = tryBindAt(snapshot, false);
             } else if (version != binder.getLastCatalogVersion() || version != boundVersion) {
-                rebound = binder.bindAtSnapshot(snapshot, parsed, values);
+                rebound = bindAt(snapshot);
             }
             if (rebound != null && snapshot.isAsOf() && snapshot.stored() == null) {
                 checkPlainViewsExisted(snapshot);
@@ -167,14 +174,33 @@ record SnapshotBinder(
         }
     }
 
-    /** Throws unless a query that is bound against a pending catalog has the same meaning at {@code snapshot}. */
-    private void checkPendingQuery(Select query, PendingCatalog pendingCatalog, Snapshot snapshot) {
+    /** Binds a query that follows DDL. Unless AS OF resolves its names, they are those of the DDL, and must have the same meaning at {@code snapshot}. */
+    private Statement rebindPendingQuery(Statement statement, PendingCatalog pendingCatalog, Snapshot snapshot) {
+        Statement rebound = statement;
+        if (snapshot.isAsOf()) {
+            Statement earlier = tryBindAt(snapshot, true);
+            if (earlier != null) {
+                return earlier;
+            }
+            rebound = binder.bind(pendingCatalog, parsed, values);
+        }
         binder.getLastAccessCheck().run();
-        binder.getLastGrants().forEach(grant -> pendingCatalog.checkUnchanged(grant.relationId(), snapshot.catalog()));
-        for (int relationId : LogicalPlans.getScannedRelationIds(query.plan())) {
+        for (Grant grant : binder.getLastGrants()) {
+            if (!(rebound instanceof Statement.InsertSelect insert
+                    && insert.table().id() == grant.relationId())) {
+                pendingCatalog.checkUnchanged(grant.relationId(), snapshot.catalog());
+            }
+        }
+        for (int relationId : LogicalPlans.getScannedRelationIds(
+                requireNonNull(findQuery(rebound)).plan())) {
             transaction.checkCommitted(relationId);
             pendingCatalog.checkUnchanged(relationId, snapshot.catalog());
         }
+        return rebound;
+    }
+
+    private Statement bindAt(Snapshot snapshot) {
+        return binder.bindAtSnapshot(snapshot, transaction.findPendingCatalog(), parsed, values);
     }
 
     /** Returns the transaction's snapshot, which an AS OF acquires if there is none yet. */
@@ -189,7 +215,7 @@ record SnapshotBinder(
     /** Returns null on a failure, except that it throws PERMISSION_DENIED if {@code reportsDenial}. */
     private @Nullable Statement tryBindAt(Snapshot snapshot, boolean reportsDenial) {
         try {
-            Statement statement = binder.bindAtSnapshot(snapshot, parsed, values);
+            Statement statement = bindAt(snapshot);
             backend.checkUpgraded(snapshot.catalog(), binder.getLastGrants());
             return statement;
         } catch (LockstepException failure) {

@@ -8,7 +8,6 @@ import dev.lockstep.core.DataType;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.WorkBudget;
-import dev.lockstep.dataflow.write.WriteFailure;
 import dev.lockstep.expression.Expression.Literal;
 import dev.lockstep.expression.Expressions;
 import dev.lockstep.plan.catalog.Catalog;
@@ -45,6 +44,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -210,14 +210,14 @@ public final class SqlSession {
     private StatementDescription describeStatement(ParsedStatement parsed, List<DataType> declaredTypes) {
         PendingCatalog pendingCatalog = openTransaction().findPendingCatalog();
         Snapshot snapshot = openTransaction().findSnapshot();
-        if (snapshot == null || pendingCatalog != null || !parsed.isQuery()) {
+        if (snapshot == null || (pendingCatalog != null && !snapshot.isAsOf()) || !parsed.hasQuery()) {
             return binder.describe(pendingCatalog, parsed, declaredTypes);
         }
         try {
-            return Binder.describe(snapshot.catalog(), parsed, declaredTypes);
+            return Binder.describe(snapshot.catalog(), binder.getTargetCatalog(pendingCatalog), parsed, declaredTypes);
         } catch (LockstepException _) {
             // The query may name a newer relation, which only an execution in this transaction must refuse.
-            return binder.describe(null, parsed, declaredTypes);
+            return binder.describe(pendingCatalog, parsed, declaredTypes);
         }
     }
 
@@ -232,10 +232,11 @@ public final class SqlSession {
     }
 
     public StatementResult execute(ParsedStatement parsed, List<Literal> values) {
-        return execute(parsed, values, _ -> {});
+        return execute(parsed, values, (_, _) -> {});
     }
 
-    private StatementResult execute(ParsedStatement parsed, List<Literal> values, Consumer<Catalog> parameterCheck) {
+    private StatementResult execute(
+            ParsedStatement parsed, List<Literal> values, BiConsumer<Catalog, Catalog> parameterCheck) {
         Supplier<StatementResult> action = () -> dispatch(parsed, values, parameterCheck);
         return isPlainRollback(parsed) ? runWithoutTimeout(action) : runStatement(action);
     }
@@ -297,7 +298,7 @@ public final class SqlSession {
                     if (parsed.syntax() instanceof StatementSyntax.SessionCommand(Statement.CreateSavepoint _)) {
                         throw SqlErrors.createUnsupported("SAVEPOINT outside a PostgreSQL connection");
                     }
-                    switch (dispatch(parsed, List.of(), _ -> {})) {
+                    switch (dispatch(parsed, List.of(), (_, _) -> {})) {
                         case Command _ -> {}
                         case Write write -> scriptWrites.add(write.statement());
                         case Rows rows -> readResult(rows, handler);
@@ -427,8 +428,9 @@ public final class SqlSession {
         }
     }
 
-    /** {@code parameterCheck} gets the catalog of a query whose names may refer to dropped relations. */
-    private StatementResult dispatch(ParsedStatement parsed, List<Literal> values, Consumer<Catalog> parameterCheck) {
+    /** {@code parameterCheck} gets the catalog of a query whose names may refer to dropped relations, and that of its target. */
+    private StatementResult dispatch(
+            ParsedStatement parsed, List<Literal> values, BiConsumer<Catalog, Catalog> parameterCheck) {
         if (status == TransactionStatus.FAILED) {
             return endFailedBlock(parsed);
         }
@@ -445,18 +447,13 @@ public final class SqlSession {
         if (SnapshotBinder.findQuery(statement) != null) {
             boolean storesResult =
                     statement instanceof Statement.InsertSelect || statement instanceof Statement.CreateTableAs;
-            Statement newest = statement;
             statement = snapshotBinder.rebindQuery(
                     statement,
                     storesResult ? ReadOptions.STRICT : settings.getReadOptions(seenTimestamp),
                     current.findSnapshot() == null);
-            if (newest instanceof Statement.InsertSelect insert
-                    && !insert.table().equals(((Statement.InsertSelect) statement).table())) {
-                throw WriteFailure.forCatalogConflict(insert.table().name()).toException();
-            }
             Snapshot snapshot = current.findSnapshot();
-            if (snapshot != null && snapshot.hasRestoredRelations() && current.findPendingCatalog() == null) {
-                parameterCheck.accept(snapshot.catalog());
+            if (snapshot != null && snapshot.hasRestoredRelations()) {
+                parameterCheck.accept(binder.getLastCatalog(), binder.getLastTargetCatalog());
             }
         } else if (!parsed.isWrite() && !(statement instanceof Statement.ChangeCatalog)) {
             statement = snapshotBinder.rebindWithoutSnapshot(statement);
@@ -465,6 +462,9 @@ public final class SqlSession {
                 || statement instanceof Statement.ChangeCatalog
                 || SnapshotBinder.findQuery(statement) != null) {
             settings.fixTransactionModes();
+        }
+        if (parsed.isWrite()) {
+            current.addWrite(statement, parsed);
         }
         return switch (statement) {
             case Select select -> runSelect(select, settings.getReadOptions(seenTimestamp));
@@ -551,53 +551,54 @@ public final class SqlSession {
 
     private PendingStatement insertResult(
             CatalogTable table, Select query, Statement.@Nullable ConflictAction onConflict) {
-        WriteTranslator translator = createTranslator();
-        boolean overwritesCopiedRows = overwritesCopiedRows(table, onConflict);
-        PendingStatement statement = translator.addInsert(table.definition(), openWriteSource(query), onConflict);
-        return overwritesCopiedRows ? openTransaction().requireCopiedRows(table, statement) : statement;
+        PendingStatement statement =
+                createTranslator().addInsert(table.definition(), openWriteSource(query), onConflict);
+        guardConflictAction(table, onConflict);
+        return statement;
     }
 
     private PendingStatement insertRows(Statement.Insert insert) {
         PendingStatement statement = createTranslator().addInsert(insert);
-        return overwritesCopiedRows(insert.table(), insert.onConflict())
-                ? openTransaction().requireCopiedRows(insert.table(), statement)
-                : statement;
+        guardConflictAction(insert.table(), insert.onConflict());
+        return statement;
     }
 
-    /** Returns whether {@code onConflict} can overwrite values of {@code table} that an earlier statement has copied. */
-    private boolean overwritesCopiedRows(CatalogTable table, Statement.@Nullable ConflictAction onConflict) {
-        return onConflict != null
-                && !WriteTranslator.hasOnlyIncrements(onConflict.assignments())
-                && openTransaction().isCopied(table);
+    private void guardConflictAction(CatalogTable table, Statement.@Nullable ConflictAction onConflict) {
+        if (onConflict != null && !WriteTranslator.hasOnlyIncrements(onConflict.assignments())) {
+            openTransaction().requireCopiedRows(table);
+        }
     }
 
     private RowCursor openWriteSource(Select query) {
         LogicalPlan plan = LogicalPlans.transform(
                 query.plan(), node -> LogicalPlans.mapExpressions(node, TransactionTime::bindNow));
         RowCursor rows = runSelect(query.withPlan(plan), ReadOptions.STRICT).cursor();
-        openTransaction().addCopySource(plan);
+        openTransaction().addCopySource(query);
         return rows;
     }
 
     private PendingStatement updateRows(Statement.Update update) {
         PendingStatement statement = createTranslator().addUpdate(update);
-        return WriteTranslator.hasOnlyIncrements(update.assignments())
-                ? statement
-                : openTransaction().requireCopiedRows(update.table(), statement);
+        if (!WriteTranslator.hasOnlyIncrements(update.assignments())) {
+            openTransaction().requireCopiedRows(update.table());
+        }
+        return statement;
     }
 
     private PendingStatement deleteRows(Statement.Delete delete) {
-        return openTransaction()
-                .requireCopiedRows(delete.table(), createTranslator().addDelete(delete));
+        PendingStatement statement = createTranslator().addDelete(delete);
+        openTransaction().requireCopiedRows(delete.table());
+        return statement;
     }
 
     private Command truncateTables(Statement.Truncate truncate) {
         for (CatalogTable table : truncate.tables()) {
             if (openTransaction().isCopied(table)) {
-                deleteRows(new Statement.Delete(table, Expressions.TRUE, null));
+                createTranslator().addDelete(new Statement.Delete(table, Expressions.TRUE, null));
             } else {
                 createTranslator().addTruncate(table);
             }
+            openTransaction().requireCopiedRows(table);
         }
         return new Command("TRUNCATE TABLE");
     }
@@ -697,7 +698,7 @@ public final class SqlSession {
                 select.columns(),
                 new AuthorizedCursor(
                         new QueryRunner(backend, waiter, snapshot)
-                                .run(openTransaction().toCommittedColumns(select)),
+                                .run(openTransaction().toCommittedColumns(select, snapshot.catalog())),
                         () -> {
                             awaitRecentCatalog();
                             accessCheck.run();

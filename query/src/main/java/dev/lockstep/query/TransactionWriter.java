@@ -5,6 +5,7 @@ import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.Grant;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** Uploads one transaction in chunks. Nothing is applied before the commit, so the caller may abandon it. */
 public interface TransactionWriter {
@@ -19,6 +20,9 @@ public interface TransactionWriter {
 
     /** Makes {@link #commit} also fail unless that user still holds grants, except those on dropped relations. */
     void requireGrants(Set<Grant> grants);
+
+    /** Makes {@link #commit} also fail if {@code check} throws for the catalog of the commit. It replaces an earlier check, and may run on any thread. */
+    void requireCatalog(Consumer<Catalog> check);
 
     /** Validates the later chunks against a catalog that has the transaction's own DDL. */
     void setCatalog(Catalog pendingCatalog);

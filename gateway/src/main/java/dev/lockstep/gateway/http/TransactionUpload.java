@@ -8,13 +8,16 @@ import dev.lockstep.change.json.TargetTable;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.expression.Expression;
+import dev.lockstep.expression.Expressions;
 import dev.lockstep.gateway.Gateway;
 import dev.lockstep.gateway.access.Principal;
 import dev.lockstep.gateway.ingest.DroppedTables;
 import dev.lockstep.gateway.ingest.IngestStream;
 import dev.lockstep.gateway.ingest.ValidSegment;
 import dev.lockstep.plan.catalog.Catalog;
+import dev.lockstep.plan.catalog.CatalogRelation;
 import dev.lockstep.plan.catalog.CatalogTable;
+import dev.lockstep.query.write.TableBinding;
 import dev.lockstep.sequencer.SequencedEntry;
 import java.io.IOException;
 import java.time.Duration;
@@ -24,6 +27,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Parses one request's lines into the segments of a stream. The request's thread owns it. */
@@ -154,27 +158,37 @@ final class TransactionUpload {
         return new TargetTable(table.definition(), table.defaults(), table.getOriginalColumnCount());
     }
 
-    /** Throws a retryable error unless the lines mean the same under {@code newest}, with which a retry after their commit would be parsed. */
-    private static void checkParsedTables(Set<CatalogTable> tables, Catalog newest) {
+    /**
+     * Throws a retryable error unless the lines mean the same under {@code newest}. With {@code isRepeatable}, they must also have the same encoding,
+     * because a retry after their commit would be parsed with that catalog.
+     */
+    private static void checkParsedTables(Set<CatalogTable> tables, boolean isRepeatable, Catalog newest) {
         for (CatalogTable parsed : tables) {
-            if (newest.findRelation(parsed.id()) instanceof CatalogTable current
-                    && !hasSameNamesAndDefaults(parsed, current)) {
+            CatalogRelation relation = newest.findRelation(parsed.id());
+            if (parsed.equals(relation) && relation.equals(newest.findRelation(parsed.name()))) {
+                continue;
+            }
+            TableBinding binding = TableBinding.forAllColumns(parsed);
+            String conflict = binding.findConflict(newest);
+            if (conflict == null
+                    && relation instanceof CatalogTable current
+                    && ((isRepeatable && !binding.keepsNames(current))
+                            || !hasSameDefaults(parsed, current, isRepeatable))) {
+                conflict = "a name or a default of table \"%s\" changed".formatted(parsed.name());
+            }
+            if (conflict != null) {
                 throw LockstepException.format(
-                        ErrorCode.UNAVAILABLE,
-                        "a name or a default of table \"%s\" changed during the request; retry",
-                        parsed.name());
+                        ErrorCode.UNAVAILABLE, "concurrent DDL has committed during the request: %s; retry", conflict);
             }
         }
     }
 
-    private static boolean hasSameNamesAndDefaults(CatalogTable parsed, CatalogTable current) {
-        return parsed.name().equals(current.name())
-                && parsed.definition().listVisibleColumns().stream()
-                        .allMatch(index -> parsed.columns()
-                                        .get(index)
-                                        .name()
-                                        .equals(current.columns().get(index).name())
-                                && getUntypedDefault(parsed, index).equals(getUntypedDefault(current, index)));
+    /** The workers compute a default that uses {@code now()}, whereas the changes contain a constant one. */
+    private static boolean hasSameDefaults(CatalogTable parsed, CatalogTable current, boolean includesConstants) {
+        return parsed.definition().listVisibleColumns().stream()
+                .filter(index -> includesConstants
+                        || Expressions.containsNow(parsed.declaredDefaults().get(index)))
+                .allMatch(index -> getUntypedDefault(parsed, index).equals(getUntypedDefault(current, index)));
     }
 
     /** Widening a column changes only the type of a constant default. */
@@ -259,12 +273,11 @@ final class TransactionUpload {
         try {
             Catalog newest = gateway.getCachedCatalog();
             principal.checkCredentials(newest, gateway);
-            ValidSegment valid = ValidSegment.validate(segment, newest, principal.userName());
-            if (producerId != null) {
-                Set<CatalogTable> tables = parsedTables;
-                checkParsedTables(tables, newest);
-                valid = valid.withCatalogCheck(later -> checkParsedTables(tables, later));
-            }
+            Set<CatalogTable> tables = parsedTables;
+            Consumer<Catalog> tableCheck = later -> checkParsedTables(tables, producerId != null, later);
+            tableCheck.accept(newest);
+            ValidSegment valid =
+                    ValidSegment.validate(segment, newest, principal.userName()).withCatalogCheck(tableCheck);
             capacity.join();
             capacity = isLast ? stream.appendSegment(valid) : stream.appendChunk(valid);
         } catch (LockstepException refusal) {

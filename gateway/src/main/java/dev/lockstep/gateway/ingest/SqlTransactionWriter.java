@@ -12,6 +12,7 @@ import dev.lockstep.transport.Environment;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,7 @@ public final class SqlTransactionWriter implements TransactionWriter, CommitList
     private final Set<Grant> requiredGrants = new HashSet<>();
 
     private @Nullable Catalog pendingCatalog;
+    private Consumer<Catalog> catalogCheck = _ -> {};
     private UnaryOperator<ValidSegment> authorizer = UnaryOperator.identity();
 
     public SqlTransactionWriter(IngestService service) {
@@ -60,6 +62,11 @@ public final class SqlTransactionWriter implements TransactionWriter, CommitList
     }
 
     @Override
+    public void requireCatalog(Consumer<Catalog> check) {
+        catalogCheck = check;
+    }
+
+    @Override
     public void setCatalog(Catalog catalog) {
         pendingCatalog = catalog;
     }
@@ -91,7 +98,11 @@ public final class SqlTransactionWriter implements TransactionWriter, CommitList
     }
 
     private ValidSegment validateChunk(ChangeSegment chunk) {
-        Catalog catalog = pendingCatalog == null ? catalogs.getCatalog() : pendingCatalog;
-        return authorizer.apply(ValidSegment.validate(chunk, validator, catalog));
+        if (pendingCatalog != null) {
+            return authorizer.apply(ValidSegment.validate(chunk, validator, pendingCatalog));
+        }
+        Catalog catalog = catalogs.getCatalog();
+        catalogCheck.accept(catalog);
+        return authorizer.apply(ValidSegment.validate(chunk, validator, catalog).withCatalogCheck(catalogCheck));
     }
 }

@@ -197,14 +197,14 @@ public record ValidSegment(
         if (sourceId != null && catalog.getConnectors().stream().noneMatch(source -> source.id() == sourceId)) {
             throw LockstepException.format(ErrorCode.UNDEFINED_OBJECT, "the source with id=%d was dropped", sourceId);
         }
+        if (entry.catalogCheck != null) {
+            entry.catalogCheck.accept(catalog);
+        }
         for (TableUse use : entry.tables) {
             CatalogTable table = use.checkTable(catalog);
             if (userName != null) {
                 getWritableTable(catalog, userName, table.name());
             }
-        }
-        if (entry.catalogCheck != null) {
-            entry.catalogCheck.accept(catalog);
         }
         if (user != null) {
             // Dropping a relation removes the grants on it, which does not revoke what was read from it.

@@ -104,15 +104,6 @@ public final class PendingWrites {
         isHoldingChunks = true;
     }
 
-    /** Throws a conflict if concurrent DDL has changed a written table in {@code catalog}. */
-    public void checkTables(Catalog catalog) {
-        for (TableDefinition table : writtenTables.values()) {
-            if (!catalog.hasTable(table)) {
-                throw WriteFailure.forCatalogConflict(table.name()).toException();
-            }
-        }
-    }
-
     /** Evaluates the statements of a written table, as the workers will, under the definition that the transaction's DDL has given it. */
     public void redefineTable(CatalogTable table) {
         if (!table.definition().equals(writtenTables.put(table.id(), table.definition()))) {
@@ -161,11 +152,7 @@ public final class PendingWrites {
 
     /** Commits the transaction, resolves its statements and returns its timestamp. */
     public long commit() {
-        try {
-            return commitChunks(lastChunk -> waiter.awaitCommit(getWriter().commit(lastChunk)));
-        } catch (LockstepException failure) {
-            throw translateFailure(failure);
-        }
+        return commitChunks(lastChunk -> waiter.awaitCommit(getWriter().commit(lastChunk)));
     }
 
     /** Like {@link #commit}, but {@code committer} saves the changes together with the DDL of {@code pendingCatalog}. */
@@ -320,11 +307,7 @@ public final class PendingWrites {
         }
         outcomes.addChunk(chunk, changeCount);
         if (!isHoldingChunks) {
-            try {
-                waiter.await(getWriter().appendChunk(chunk));
-            } catch (LockstepException failure) {
-                throw translateFailure(failure);
-            }
+            waiter.await(getWriter().appendChunk(chunk));
             return;
         }
         heldChunks.add(chunk);
@@ -336,19 +319,6 @@ public final class PendingWrites {
                     "a transaction with DDL may write at most %d bytes; commit the DDL first",
                     MAX_HELD_BYTES);
         }
-    }
-
-    /** A concurrently recreated table is a conflict, because a retry will find it. */
-    private LockstepException translateFailure(LockstepException failure) {
-        if (failure.getCode() == ErrorCode.UNDEFINED_TABLE) {
-            Catalog current = waiter.await(backend.fetchCatalog());
-            for (TableDefinition table : writtenTables.values()) {
-                if (current.findRelation(table.id()) == null && current.findRelation(table.name()) != null) {
-                    return WriteFailure.forCatalogConflict(table.name()).toException();
-                }
-            }
-        }
-        return failure;
     }
 
     private void updateReservation() {

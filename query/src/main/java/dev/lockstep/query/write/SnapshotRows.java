@@ -114,7 +114,7 @@ final class SnapshotRows implements StoredRows {
         }
         Snapshot snapshot = snapshots.get();
 
-        Snapshot readSnapshot = context.findReadSnapshot();
+        Snapshot readSnapshot = context.findComparedSnapshot(table.id());
         if (rowChecks == null
                 || rowChecks.hasRowNewerThanQueries()
                 || readSnapshot == null

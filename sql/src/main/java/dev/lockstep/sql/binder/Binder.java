@@ -65,9 +65,11 @@ import org.jspecify.annotations.Nullable;
 /** Resolves a parsed statement against a catalog. Binding is a pure function and takes microseconds for a write. */
 public final class Binder {
     private final BindingContext context;
+    private final Catalog targetCatalog;
     private final AccessRequirements access = new AccessRequirements();
 
-    private Binder(Catalog catalog, List<Expression> parameters, SqlTimeZone zone) {
+    private Binder(Catalog catalog, Catalog targetCatalog, List<Expression> parameters, SqlTimeZone zone) {
+        this.targetCatalog = targetCatalog;
         this.context = new BindingContext(catalog, parameters, zone);
     }
 
@@ -82,9 +84,19 @@ public final class Binder {
      */
     public static BoundStatement bind(
             Catalog catalog, ParsedStatement parsed, List<Literal> parameterValues, SqlTimeZone zone) {
+        return bind(catalog, catalog, parsed, parameterValues, zone);
+    }
+
+    /** Resolves the table that the statement writes in {@code targetCatalog}, and the names of its query in {@code catalog}. */
+    public static BoundStatement bind(
+            Catalog catalog,
+            Catalog targetCatalog,
+            ParsedStatement parsed,
+            List<Literal> parameterValues,
+            SqlTimeZone zone) {
         List<Expression> parameters =
                 parameterValues.stream().map(Constants::fromParameterValue).toList();
-        return runBinder(catalog, parameters, zone, binder -> binder.bindTopLevel(parsed));
+        return runBinder(catalog, targetCatalog, parameters, zone, binder -> binder.bindTopLevel(parsed));
     }
 
     /** Binds the CREATE of view {@code name}, and returns that view, with {@code zone} only if its plan depends on that. */
@@ -99,13 +111,17 @@ public final class Binder {
 
     /** Applies {@code action} to a new binder. If it exceeds a limit, each further {@link GuardMode} is tried on the statement, then on its plain views too. */
     private static <T> T runBinder(
-            Catalog catalog, List<Expression> parameters, SqlTimeZone zone, Function<Binder, T> action) {
+            Catalog catalog,
+            Catalog targetCatalog,
+            List<Expression> parameters,
+            SqlTimeZone zone,
+            Function<Binder, T> action) {
         Iterator<GuardMode> modes = EnumSet.allOf(GuardMode.class).iterator();
         GuardMode mode = modes.next();
         GuardMode viewMode = mode;
         Map<Integer, LogicalPlan> viewPlans = Map.of();
         while (true) {
-            Binder binder = new Binder(catalog, parameters, zone);
+            Binder binder = new Binder(catalog, targetCatalog, parameters, zone);
             binder.context.setGuardMode(mode, viewPlans);
             try {
                 return action.apply(binder);
@@ -134,6 +150,7 @@ public final class Binder {
                 view.name(), view.materialized(), false, false, List.of(), Map.of(), query, queryText);
         Supplier<CatalogView> binding = () -> runBinder(
                 catalog,
+                catalog,
                 List.of(),
                 Objects.requireNonNullElse(view.zone(), defaultZone),
                 binder -> new SchemaBinder(binder.context, binder.access)
@@ -149,7 +166,7 @@ public final class Binder {
         return view.withBinding(bound).withText(queryText, bound.dependencyIds());
     }
 
-    /** Returns the AS OF of a query, a cursor or a COPY TO without resolving its relations, or null if it has none. */
+    /** Returns the AS OF of a statement's query without resolving its relations, or null if it has none. */
     public static @Nullable Long findAsOfTimestamp(
             StatementSyntax syntax, List<Literal> parameterValues, SqlTimeZone zone) {
         List<Expression> parameters =
@@ -159,6 +176,8 @@ public final class Binder {
                 new RowExpressionBinder(new BindingContext(Catalog.EMPTY, parameters, zone))
                         .evaluateTimestamp(query.asOf(), "AS OF");
             case StatementSyntax.CreateTableAsSyntax create -> findAsOfTimestamp(create.query(), parameterValues, zone);
+            case InsertSyntax insert
+            when insert.source() != null -> findAsOfTimestamp(insert.source(), parameterValues, zone);
             case DeclareSyntax declare -> findAsOfTimestamp(declare.source(), parameterValues, zone);
             case CopyToSyntax copy -> findAsOfTimestamp(copy.source(), parameterValues, zone);
             default -> null;
@@ -167,6 +186,12 @@ public final class Binder {
 
     /** Infers the types of the parameters that {@code declaredTypes} omits or gives as UNKNOWN, and of the result. */
     public static StatementDescription describe(Catalog catalog, ParsedStatement parsed, List<DataType> declaredTypes) {
+        return describe(catalog, catalog, parsed, declaredTypes);
+    }
+
+    /** Like {@link #describe(Catalog, ParsedStatement, List)}, with the written table in {@code targetCatalog}. */
+    public static StatementDescription describe(
+            Catalog catalog, Catalog targetCatalog, ParsedStatement parsed, List<DataType> declaredTypes) {
         List<DataType> paddedTypes = new ArrayList<>(declaredTypes);
         paddedTypes.addAll(
                 Collections.nCopies(Math.max(0, parsed.parameterCount() - declaredTypes.size()), DataType.UNKNOWN));
@@ -174,15 +199,20 @@ public final class Binder {
                 ? paddedTypes
                 : ParameterUses.inferTypes(
                         paddedTypes,
-                        separatedIndexes ->
-                                runBinder(catalog, createParameters(paddedTypes), SqlTimeZone.UTC, inference -> {
+                        separatedIndexes -> runBinder(
+                                catalog, targetCatalog, createParameters(paddedTypes), SqlTimeZone.UTC, inference -> {
                                     inference.context.getParameterUses().separateUses(separatedIndexes);
                                     inference.bindTopLevel(parsed);
                                     return inference.context.getParameterUses();
                                 }));
         return new StatementDescription(
                 types,
-                runBinder(catalog, createParameters(types), SqlTimeZone.UTC, binder -> binder.bindTopLevel(parsed))
+                runBinder(
+                                catalog,
+                                targetCatalog,
+                                createParameters(types),
+                                SqlTimeZone.UTC,
+                                binder -> binder.bindTopLevel(parsed))
                         .statement()
                         .getResultColumns());
     }
@@ -255,11 +285,11 @@ public final class Binder {
                 yield new Statement.CopyTo(
                         source, CopyOptionsBinder.bind(copy.options(), source.getResultColumns(), false));
             }
-            case CopyFromSyntax copy -> new WriteBinder(context, access).bindCopyFrom(copy);
-            case InsertSyntax insert -> new WriteBinder(context, access).bindInsert(insert);
-            case UpdateSyntax update -> new WriteBinder(context, access).bindUpdate(update);
-            case DeleteSyntax delete -> new WriteBinder(context, access).bindDelete(delete);
-            case TruncateSyntax truncate -> new WriteBinder(context, access).bindTruncate(truncate);
+            case CopyFromSyntax copy -> new WriteBinder(context, targetCatalog, access).bindCopyFrom(copy);
+            case InsertSyntax insert -> new WriteBinder(context, targetCatalog, access).bindInsert(insert);
+            case UpdateSyntax update -> new WriteBinder(context, targetCatalog, access).bindUpdate(update);
+            case DeleteSyntax delete -> new WriteBinder(context, targetCatalog, access).bindDelete(delete);
+            case TruncateSyntax truncate -> new WriteBinder(context, targetCatalog, access).bindTruncate(truncate);
             case StatementSyntax.CreateTableAsSyntax create -> {
                 access.requireGrant(Privilege.ADMIN, Grant.ALL_RELATIONS);
                 yield TableBinder.bindTableAs(create, bindSelect(create.query()), context);

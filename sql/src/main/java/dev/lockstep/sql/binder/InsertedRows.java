@@ -18,8 +18,8 @@ import dev.lockstep.sql.query.RowExpressionBinder;
 import dev.lockstep.sql.statement.Statement;
 import dev.lockstep.sql.syntax.ExpressionSyntax;
 import dev.lockstep.sql.syntax.ExpressionSyntax.DefaultMarker;
-import dev.lockstep.sql.syntax.QuerySyntax;
 import dev.lockstep.sql.syntax.QuerySyntax.ValuesSyntax;
+import dev.lockstep.sql.syntax.StatementSyntax.QueryStatement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
@@ -51,22 +51,26 @@ final class InsertedRows {
     }
 
     /** {@code conflictBinder} is called after {@code source} is bound. */
-    Statement bindInsert(QuerySyntax source, Supplier<Statement.@Nullable ConflictAction> conflictBinder) {
-        if (source instanceof ValuesSyntax values) {
+    Statement bindInsert(QueryStatement source, Supplier<Statement.@Nullable ConflictAction> conflictBinder) {
+        Long asOfTimestamp = binder.evaluateTimestamp(source.asOf(), "AS OF");
+        if (source.asOf() == null && source.query() instanceof ValuesSyntax values) {
             return new Statement.Insert(
                     table, values.rows().stream().map(this::bindValuesRow).toList(), conflictBinder.get());
         }
-        BoundQuery query = QueryBinder.bind(source, context);
+        BoundQuery query = QueryBinder.bind(source.query(), context);
         checkValueCount(query.names().size());
-        if (LogicalPlans.listNodes(query.plan()).stream()
-                .allMatch(node -> node instanceof ConstantRows || node instanceof Project || node instanceof Filter)) {
+        if (source.asOf() == null
+                && context.getReferencedRelationIds().isEmpty()
+                && LogicalPlans.listNodes(query.plan()).stream()
+                        .allMatch(node ->
+                                node instanceof ConstantRows || node instanceof Project || node instanceof Filter)) {
             return new Statement.Insert(table, computeRows(query), conflictBinder.get());
         }
         List<Expression> values = fillRow(
                 query.names().size(),
                 (position, column) -> binder.assignToColumn(query.outputs().get(position), column));
-        Statement.Select select =
-                new Statement.Select(query.plan(), query.getColumns(), isOrdered ? query.ordering() : List.of(), null);
+        Statement.Select select = new Statement.Select(
+                query.plan(), query.getColumns(), isOrdered ? query.ordering() : List.of(), asOfTimestamp);
         return new Statement.InsertSelect(table, select.withResult(values, table.columns()), conflictBinder.get());
     }
 

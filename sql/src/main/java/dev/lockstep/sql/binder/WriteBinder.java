@@ -6,6 +6,7 @@ import dev.lockstep.core.LockstepException;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.ColumnReference;
 import dev.lockstep.expression.Expressions;
+import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.plan.catalog.Privilege;
 import dev.lockstep.sql.SqlErrors;
@@ -30,9 +31,11 @@ import org.jspecify.annotations.Nullable;
 /** Binds INSERT, UPDATE, DELETE, TRUNCATE and COPY FROM. Their expressions see only the row that they change. */
 final class WriteBinder {
     private final BindingContext context;
+    private final Catalog targetCatalog;
     private final AccessRequirements access;
 
-    WriteBinder(BindingContext context, AccessRequirements access) {
+    WriteBinder(BindingContext context, Catalog targetCatalog, AccessRequirements access) {
+        this.targetCatalog = targetCatalog;
         this.context = context;
         this.access = access;
     }
@@ -157,7 +160,7 @@ final class WriteBinder {
 
     /** Returns the table, with the session's time zone applied to its defaults. */
     private CatalogTable getWritableTable(String name) {
-        CatalogTable table = context.getCatalog().getWritableTable(name);
+        CatalogTable table = targetCatalog.getWritableTable(name);
         access.requireGrant(Privilege.WRITE, table.id());
         return context.getZone().isUtc()
                 ? table

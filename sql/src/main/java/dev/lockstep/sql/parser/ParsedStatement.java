@@ -23,6 +23,13 @@ public record ParsedStatement(StatementSyntax syntax, String text, int parameter
         return isQuery(syntax);
     }
 
+    /** Returns whether the statement may read relations at its transaction's snapshot. */
+    public boolean hasQuery() {
+        return isQuery()
+                || syntax instanceof StatementSyntax.InsertSyntax
+                || syntax instanceof StatementSyntax.CreateTableAsSyntax;
+    }
+
     private static boolean isQuery(StatementSyntax syntax) {
         return switch (syntax) {
             case StatementSyntax.QueryStatement _ -> true;

@@ -2,7 +2,6 @@ package dev.lockstep.sql.parser;
 
 import dev.lockstep.sql.syntax.ExpressionSyntax;
 import dev.lockstep.sql.syntax.ExpressionSyntax.RowConstructor;
-import dev.lockstep.sql.syntax.QuerySyntax;
 import dev.lockstep.sql.syntax.StatementSyntax;
 import dev.lockstep.sql.syntax.StatementSyntax.AssignmentSyntax;
 import dev.lockstep.sql.syntax.StatementSyntax.ConflictSyntax;
@@ -32,7 +31,8 @@ final class WriteParser {
         String name = tokens.expectRelationName();
         TargetTable table = new TargetTable(name, tokens.accept("as") ? tokens.expectIdentifier() : name);
         List<String> columnNames = tokens.parseOptionalIdentifiers();
-        QuerySyntax source = tokens.accept("default", "values") ? null : queries.parseQuery();
+        StatementSyntax.QueryStatement source =
+                tokens.accept("default", "values") ? null : queries.parseQueryStatement();
         ConflictSyntax conflict = tokens.accept("on", "conflict") ? parseConflict() : null;
         tokens.refuse("RETURNING", "returning");
         return new InsertSyntax(table, columnNames, source, conflict);

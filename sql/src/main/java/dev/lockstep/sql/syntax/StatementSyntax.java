@@ -45,7 +45,7 @@ public sealed interface StatementSyntax {
     record InsertSyntax(
             TargetTable table,
             List<String> columnNames,
-            @Nullable QuerySyntax source,
+            @Nullable QueryStatement source,
             @Nullable ConflictSyntax conflict)
             implements StatementSyntax {}
 
