@@ -31,7 +31,10 @@ public record CommitConditions(
     /** The version without the nullable components, whose transactions are decided as if an aborted TRUNCATE had emptied its table. */
     public static final int FIRST_VERSION = 2;
 
-    public static final int CURRENT_VERSION = 3;
+    /** The last version whose {@link RowCheck} covers the initial values of added columns, and so fails after ADD COLUMN. */
+    public static final int LAST_FULL_WIDTH_VERSION = 3;
+
+    public static final int CURRENT_VERSION = 4;
 
     /**
      * The rows that the reported statements have changed, which a row lock would have protected until the commit.

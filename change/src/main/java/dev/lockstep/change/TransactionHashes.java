@@ -1,11 +1,21 @@
 package dev.lockstep.change;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ImmutableSetMultimap;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
 import com.google.common.math.LongMath;
-import dev.lockstep.core.ByteWriter;
 import dev.lockstep.core.ColumnCodec;
 import dev.lockstep.core.Hashing;
 import dev.lockstep.core.ValuePool;
-import java.util.function.IntToLongFunction;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 
 /**
  * Content hashes of transactions, by which a retry is compared with the original. A hash is a polynomial of the hashes
@@ -17,39 +27,55 @@ public final class TransactionHashes {
 
     private final long[] hashes;
     private final int changeCount;
+    private final Set<Integer> tableIds;
 
-    private TransactionHashes(long[] hashes, int changeCount) {
+    /**
+     * What identifies the changes of a table.
+     *
+     * @param ignoredColumns the columns whose values do not count
+     * @param defaultHashes by column, the {@linkplain ValuePool#hash hashes} of the values that count as omitted in an insert
+     */
+    public record TableIdentity(long hash, Set<Integer> ignoredColumns, SetMultimap<Integer, Long> defaultHashes) {
+        public TableIdentity(long hash) {
+            this(hash, Set.of(), ImmutableSetMultimap.of());
+        }
+    }
+
+    private TransactionHashes(long[] hashes, int changeCount, Set<Integer> tableIds) {
+        this.tableIds = tableIds;
         this.hashes = hashes;
         this.changeCount = changeCount;
     }
 
     /** Returns the hash of each transaction of a segment, identifying tables by id. */
     public static long[] hashTransactions(ChangeSegment segment) {
-        return hashSegment(segment, tableId -> tableId).getHashes();
+        return hashSegment(segment, TableIdentity::new).getHashes();
     }
 
-    /** Hashes the transactions of a segment, identifying each table by the result of tableHasher for its id. */
-    public static TransactionHashes hashSegment(ChangeSegment segment, IntToLongFunction tableHasher) {
+    /** Hashes the transactions of a segment. {@code identities} gives that of each table id. */
+    public static TransactionHashes hashSegment(ChangeSegment segment, IntFunction<TableIdentity> identities) {
         ChangeList changes = new ChangeList();
         ValuePool pool = new ValuePool();
         int[] starts = segment.appendTo(changes, new ColumnCodec(), pool);
-        long[] shapeHashes = changes.getGroups().stream()
-                .mapToLong(group -> hashShape(group.shape(), tableHasher))
-                .toArray();
-        int[] nextRows = new int[shapeHashes.length];
+        Map<Integer, TableIdentity> tables = new HashMap<>();
+        long[][] changeHashes = changes.getGroups().stream()
+                .map(group ->
+                        hashChanges(group, tables.computeIfAbsent(group.shape().getTableId(), identities::apply), pool))
+                .toArray(long[][]::new);
+        int[] nextRows = new int[changeHashes.length];
         long[] hashes = new long[starts.length - 1];
         for (int transaction = 0; transaction < hashes.length; transaction++) {
             for (int index = starts[transaction]; index < starts[transaction + 1]; index++) {
-                ChangeList.Group group = changes.getGroups().get(changes.getGroupIndex(index));
-                int row = nextRows[group.index()]++;
-                long changeHash = shapeHashes[group.index()];
-                for (long[] column : group.words().getColumns()) {
-                    changeHash = Hashing.combine(changeHash, pool.hash(column[row]));
-                }
-                hashes[transaction] = hashes[transaction] * BASE + changeHash;
+                int groupIndex = changes.getGroupIndex(index);
+                hashes[transaction] = hashes[transaction] * BASE + changeHashes[groupIndex][nextRows[groupIndex]++];
             }
         }
-        return new TransactionHashes(hashes, changes.getChangeCount());
+        return new TransactionHashes(hashes, changes.getChangeCount(), Set.copyOf(tables.keySet()));
+    }
+
+    /** Returns the tables that the transactions write. */
+    public Set<Integer> getTableIds() {
+        return tableIds;
     }
 
     /** Returns one hash for each transaction. */
@@ -61,18 +87,40 @@ public final class TransactionHashes {
     public TransactionHashes appendChunk(TransactionHashes nextChunk) {
         return new TransactionHashes(
                 new long[] {hashes[0] * LongMath.pow(BASE, nextChunk.changeCount) + nextChunk.hashes[0]},
-                changeCount + nextChunk.changeCount);
+                changeCount + nextChunk.changeCount,
+                Sets.union(tableIds, nextChunk.tableIds).immutableCopy());
     }
 
-    private static long hashShape(ChangeShape shape, IntToLongFunction tableHasher) {
-        if (shape.getKind().hasRule()) {
-            return shape.getContentHash();
+    /** Returns the hash of each change of {@code group}. */
+    private static long[] hashChanges(ChangeList.Group group, TableIdentity table, ValuePool pool) {
+        ChangeShape shape = group.shape();
+        long[] hashes = new long[group.words().getRowCount()];
+        Arrays.fill(
+                hashes,
+                shape.getKind().hasRule()
+                        ? shape.getContentHash()
+                        : Hashing.combine(table.hash(), shape.getKind().name().hashCode()));
+        boolean isInsert = shape.getKind().isInsert();
+        List<Integer> assignedColumns = isInsert
+                ? IntStream.range(0, shape.getWordCount()).boxed().toList()
+                : ImmutableList.copyOf(Iterables.concat(shape.getSetColumns(), shape.getAddColumns()));
+        int keyWidth = shape.getWordCount() - assignedColumns.size();
+        for (int index = 0; index < shape.getWordCount(); index++) {
+            int column = index < keyWidth ? -1 : assignedColumns.get(index - keyWidth);
+            if (table.ignoredColumns().contains(column)
+                    || (isInsert && shape.getSetColumns().contains(column))) {
+                continue;
+            }
+            long columnHash = Hashing.combine(
+                    Hashing.combine(Hashing.SEED, column), shape.getAddColumns().contains(column) ? 1 : 0);
+            Set<Long> omittedHashes = isInsert ? table.defaultHashes().get(column) : Set.of();
+            for (int row = 0; row < hashes.length; row++) {
+                long valueHash = pool.hash(group.words().getWord(index, row));
+                if (!omittedHashes.contains(valueHash)) {
+                    hashes[row] = Hashing.combine(Hashing.combine(hashes[row], columnHash), valueHash);
+                }
+            }
         }
-        ByteWriter writer = new ByteWriter(32)
-                .writeEnum(shape.getKind())
-                .writeLong(tableHasher.applyAsLong(shape.getTableId()))
-                .writeIntList(shape.getSetColumns())
-                .writeIntList(shape.getAddColumns());
-        return Hashing.hashBytes(writer.getArray(), 0, writer.getSize());
+        return hashes;
     }
 }

@@ -72,7 +72,7 @@ class ChangeSegmentBuilderTest {
 
     private static long hashChunks(List<ChangeSegment> chunks) {
         return chunks.stream()
-                .map(chunk -> TransactionHashes.hashSegment(chunk, tableId -> tableId))
+                .map(chunk -> TransactionHashes.hashSegment(chunk, TransactionHashes.TableIdentity::new))
                 .reduce(TransactionHashes::appendChunk)
                 .orElseThrow()
                 .getHashes()[0];

@@ -1,5 +1,6 @@
 package dev.lockstep.client;
 
+import com.google.common.collect.MapMaker;
 import dev.lockstep.change.Utf8Text;
 import dev.lockstep.change.json.TargetTable;
 import dev.lockstep.client.connection.Connector;
@@ -12,6 +13,7 @@ import dev.lockstep.expression.ExpressionCodec;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -46,6 +48,10 @@ public final class LockstepClient implements AutoCloseable {
 
     /** Kept for good, since a transaction may need them on an event loop, which cannot fetch them. */
     private final Map<TableDefinition, Message.TableDescription> descriptionsByTable = new ConcurrentHashMap<>();
+
+    /** By the identity of a definition, since one that was fetched after SET DEFAULT equals the earlier one. */
+    private final Map<TableDefinition, Message.TableDescription> fetchedDescriptions =
+            new MapMaker().weakKeys().makeMap();
 
     private LockstepClient(ClientConfiguration configuration) {
         connector = new Connector(
@@ -108,10 +114,11 @@ public final class LockstepClient implements AutoCloseable {
         return RequestChannel.forwardCancellation(reply.thenApply(this::toQueryResult), reply);
     }
 
-    /** Fetches the definition that {@link Transaction} needs. It stays valid until the table is dropped. */
+    /** Fetches the definition that {@link Transaction} needs. It has the table's current defaults, and stays valid until the table is dropped. */
     public TableDefinition getTable(String tableName) {
         Message.TableDescription description = describeTable(tableName);
         descriptionsByTable.put(description.table(), description);
+        fetchedDescriptions.put(description.table(), description);
         return description.table();
     }
 
@@ -132,7 +139,7 @@ public final class LockstepClient implements AutoCloseable {
         connector.checkMayBlock("opening a producer's epoch");
         ProducerChannel channel = openChannel(producerId, null);
         channel.awaitEpoch(requestTimeout);
-        return new Producer(channel, this::getTargetTable, descriptionsByTable::containsKey, requestTimeout);
+        return new Producer(channel, this::getTargetTable, this::findDefaults, requestTimeout);
     }
 
     /**
@@ -141,10 +148,7 @@ public final class LockstepClient implements AutoCloseable {
      */
     public Producer createProducer(String producerId, long firstSequence) {
         return new Producer(
-                openChannel(producerId, firstSequence),
-                this::getTargetTable,
-                descriptionsByTable::containsKey,
-                requestTimeout);
+                openChannel(producerId, firstSequence), this::getTargetTable, this::findDefaults, requestTimeout);
     }
 
     /** Starts a feed on a connection of its own, and returns at once. */
@@ -171,9 +175,19 @@ public final class LockstepClient implements AutoCloseable {
                         .message();
     }
 
+    private Message.@Nullable TableDescription findDescription(TableDefinition table) {
+        Message.TableDescription description = fetchedDescriptions.get(table);
+        return description != null ? description : descriptionsByTable.get(table);
+    }
+
+    private @Nullable ByteBuffer findDefaults(TableDefinition table) {
+        Message.TableDescription description = findDescription(table);
+        return description == null ? null : ByteBuffer.wrap(description.defaults());
+    }
+
     /** Returns the column defaults, and fetches them if {@code table} is from another client. */
     private TargetTable getTargetTable(TableDefinition table) {
-        Message.TableDescription description = descriptionsByTable.get(table);
+        Message.TableDescription description = findDescription(table);
         if (description == null) {
             description = describeTable(table.name());
             if (!description.table().equals(table)) {

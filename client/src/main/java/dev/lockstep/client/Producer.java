@@ -12,6 +12,7 @@ import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.core.ValuePool;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -21,7 +22,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,13 +46,13 @@ public final class Producer implements AutoCloseable {
     private final ProducerChannel channel;
     private final Duration callbackTimeout;
     private final Function<TableDefinition, TargetTable> targetsByTable;
-    private final Predicate<TableDefinition> isFetched;
+    private final Function<TableDefinition, @Nullable ByteBuffer> defaultsByTable;
     private final ReentrantLock lock = new ReentrantLock();
     private final ChangeSegmentBuilder builder = new ChangeSegmentBuilder();
-    private final Map<TableDefinition, ChangeDraft> drafts = new HashMap<>();
+    private final Map<DraftKey, ChangeDraft> drafts = new HashMap<>();
 
     /** The last of {@link #drafts} that was used for each table, which has several definitions if it has been altered. */
-    private final Map<Integer, ChangeDraft> draftsByTableId = new HashMap<>();
+    private final Map<Integer, UsedDraft> draftsByTableId = new HashMap<>();
 
     /** Guarded by its own monitor, so that the end of the producer need not wait for an open transaction. */
     private final List<CompletableFuture<Commit>> unsentCommits = new ArrayList<>();
@@ -64,16 +64,21 @@ public final class Producer implements AutoCloseable {
 
     private volatile @Nullable CompletableFuture<Commit> firstUnsentCommit;
 
+    private record DraftKey(TableDefinition table, @Nullable ByteBuffer defaults) {}
+
+    /** @param table the instance that the caller has passed, whose defaults the draft has */
+    private record UsedDraft(TableDefinition table, ChangeDraft draft) {}
+
     /**
-     * @param isFetched whether this client has got a definition from its cluster
+     * @param defaultsByTable gives the encoded defaults of a definition, or null unless this client has got it from its cluster
      * @param callbackTimeout how long an event loop waits for another thread's transaction
      */
     Producer(
             ProducerChannel channel,
             Function<TableDefinition, TargetTable> targetsByTable,
-            Predicate<TableDefinition> isFetched,
+            Function<TableDefinition, @Nullable ByteBuffer> defaultsByTable,
             Duration callbackTimeout) {
-        this.isFetched = isFetched;
+        this.defaultsByTable = defaultsByTable;
         this.callbackTimeout = callbackTimeout;
         this.targetsByTable = targetsByTable;
         this.channel = channel;
@@ -139,23 +144,26 @@ public final class Producer implements AutoCloseable {
     }
 
     ChangeDraft getDraft(TableDefinition table) {
-        ChangeDraft draft = draftsByTableId.get(table.id());
-        if (draft != null && (draft.getTable() == table || draft.getTable().equals(table))) {
-            return draft;
+        UsedDraft last = draftsByTableId.get(table.id());
+        if (last != null && last.table() == table) {
+            return last.draft();
         }
-        if (draft != null && !(isFetched.test(table) && isFetched.test(draft.getTable()))) {
+        ByteBuffer defaults = defaultsByTable.apply(table);
+        if (last != null
+                && !last.table().equals(table)
+                && (defaults == null || defaultsByTable.apply(last.table()) == null)) {
             throw LockstepException.format(
                     ErrorCode.HISTORY_MISMATCH,
                     "tables \"%s\" and \"%s\" both have id=%d, so one is from another cluster or a discarded history",
-                    draft.getTable().name(),
+                    last.table().name(),
                     table.name(),
                     table.id());
         }
-        draft = drafts.computeIfAbsent(table, _ -> {
+        ChangeDraft draft = drafts.computeIfAbsent(new DraftKey(table, defaults), _ -> {
             channel.declareTable(table);
             return new ChangeDraft(table, () -> targetsByTable.apply(table), builder);
         });
-        draftsByTableId.put(table.id(), draft);
+        draftsByTableId.put(table.id(), new UsedDraft(table, draft));
         return draft;
     }
 
@@ -272,8 +280,12 @@ public final class Producer implements AutoCloseable {
         isSendDue = false;
         firstUnsentCommit = null;
         List<CompletableFuture<Commit>> commits = removeUnsentCommits();
-        if (!commits.isEmpty()) {
-            channel.sendSegment(builder.buildSegment().getBytes(), commits);
+        if (builder.getTransactionCount() > 0) {
+            byte[] segment = builder.buildSegment().getBytes();
+            // Without commits, the end of the producer has failed them.
+            if (!commits.isEmpty()) {
+                channel.sendSegment(segment, commits);
+            }
         }
     }
 

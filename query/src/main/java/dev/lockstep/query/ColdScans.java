@@ -34,7 +34,7 @@ public final class ColdScans {
         }
     }
 
-    /** Checks the tables that the new views, indexes and retentions of {@code next} scan. */
+    /** Checks the tables that the new or replaced views, the indexes and the retentions of {@code next} scan. */
     static void checkCatalogChange(Backend backend, Waiter waiter, Catalog base, Catalog next) {
         if (!backend.hasColdStorageOutage()) {
             return;
@@ -45,6 +45,12 @@ public final class ColdScans {
                         || next.getPlacement(id).targetVersion() > base.getVersion())
                 .toList();
         Set<Integer> ids = new HashSet<>(Dependencies.findInputs(next, builtViewIds));
+        if (!PlanPreparation.selectPlans(base, next).isEmpty()) {
+            Set<Integer> preparedIds =
+                    Dependencies.findDependents(next, PlanPreparation.listRelaxedTableIds(base, next));
+            preparedIds.addAll(PlanPreparation.listReplacedViewIds(base, next));
+            ids.addAll(Dependencies.findInputs(next, preparedIds));
+        }
         Sets.difference(Set.copyOf(next.getIndexes()), Set.copyOf(base.getIndexes()))
                 .forEach(index -> ids.add(index.relationId()));
         RetentionChanges.listChangedTables(base, next).forEach(table -> ids.add(table.id()));

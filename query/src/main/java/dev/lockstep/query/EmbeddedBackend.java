@@ -20,6 +20,7 @@ import dev.lockstep.dataflow.write.WriteOutcome;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogUser;
 import dev.lockstep.plan.catalog.Grant;
+import dev.lockstep.query.write.TableUse;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -173,7 +174,7 @@ public final class EmbeddedBackend implements Backend, AutoCloseable {
                 chunks.add(lastChunk);
                 return callLocked(() -> {
                     catalogCheck.accept(getCachedCatalog());
-                    validateChunks(chunks, getCachedCatalog());
+                    validateChunks(chunks, getCachedCatalog()).forEach(use -> use.checkTable(getCachedCatalog()));
                     runStep(1, chunks, null);
                     return timestamp;
                 });
@@ -226,11 +227,16 @@ public final class EmbeddedBackend implements Backend, AutoCloseable {
         return commitTimestamp;
     }
 
-    private void validateChunks(List<ChangeSegment> chunks, Catalog catalog) {
-        chunks.forEach(chunk -> validator.validate(
-                chunk,
-                id -> catalog.getTable(id).definition(),
-                id -> catalog.getTable(id).getOriginalColumnCount()));
+    private List<TableUse> validateChunks(List<ChangeSegment> chunks, Catalog catalog) {
+        List<TableUse> uses = new ArrayList<>();
+        for (ChangeSegment chunk : chunks) {
+            validator.validate(
+                    chunk,
+                    id -> catalog.getTable(id).definition(),
+                    id -> catalog.getTable(id).getOriginalColumnCount());
+            uses.addAll(TableUse.listUses(validator.getChanges(), catalog));
+        }
+        return uses;
     }
 
     private List<ReadPage> readAllPages(ReadRequest request) {

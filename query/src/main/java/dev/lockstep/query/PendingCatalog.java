@@ -53,6 +53,9 @@ final class PendingCatalog {
 
     private static final long POLL_INTERVAL_MILLIS = 5;
 
+    private static final Set<ErrorCode> BUILD_FAILURES =
+            Set.of(ErrorCode.LIMIT_EXCEEDED, ErrorCode.INVALID_REQUEST, ErrorCode.VIEW_DROPPED);
+
     private static final DefinitionLimits DEFINITION_LIMITS = new DefinitionLimits();
 
     private final Backend backend;
@@ -67,6 +70,8 @@ final class PendingCatalog {
 
     /** In a transaction with a copy, the committed tables that the statements replaced when they were first bound. */
     private @Nullable List<CatalogTable> replacedTables;
+
+    private boolean isCommitted;
 
     private Catalog base;
     private Catalog catalog;
@@ -259,16 +264,28 @@ final class PendingCatalog {
 
     /** Commits DDL without writes, and waits until it is active. */
     void commit() {
-        Catalog committed = commitWithRetries(false, next -> {
-            awaitLongBackfill(next);
-            CompletableFuture<Void> activation =
-                    commitDefinitions(next).thenCompose(_ -> PoolChanges.awaitViews(backend, base, next));
-            if (statements.size() == 1) {
-                ViewRebuilds.watchBackfill(backend, waiter, base, next, activation);
-            }
-            waiter.awaitCommit(activation);
-            return next;
-        });
+        try {
+            awaitDefinitions(commitWithRetries(false, this::commitDefinitions));
+        } catch (LockstepException failure) {
+            // The failure of a lone statement's backfill or move is that statement's outcome.
+            throw statements.size() == 1 && BUILD_FAILURES.contains(failure.getCode())
+                    ? failure
+                    : describeFailure(failure);
+        }
+    }
+
+    /** Any other error than OUTCOME_UNKNOWN tells the client that the transaction has no effect. */
+    private LockstepException describeFailure(LockstepException failure) {
+        return isCommitted ? CommitFailures.createPartialFailure("the transaction has committed", failure) : failure;
+    }
+
+    private void awaitDefinitions(Catalog committed) {
+        CompletableFuture<Void> activation = backend.awaitCatalogChange(base, committed)
+                .thenCompose(_ -> PoolChanges.awaitViews(backend, base, committed));
+        if (statements.size() == 1) {
+            ViewRebuilds.watchBackfill(backend, waiter, base, committed, activation);
+        }
+        waiter.awaitCommit(activation);
         if (statements.size() == 1) {
             ViewRebuilds.checkBuiltView(backend, waiter, base, committed);
             ViewRebuilds.checkNotDropped(backend, waiter, base, committed);
@@ -279,6 +296,15 @@ final class PendingCatalog {
 
     /** Commits the DDL and {@code writes} in one record, waits until the DDL is active, and returns the timestamp. {@code writeCheck} throws unless the writes may follow a committed catalog. */
     long commitWithWrites(PendingWrites writes, Consumer<Catalog> writeCheck, @Nullable Snapshot readSnapshot) {
+        try {
+            return commitAndAwaitWrites(writes, writeCheck, readSnapshot);
+        } catch (LockstepException failure) {
+            throw describeFailure(failure);
+        }
+    }
+
+    private long commitAndAwaitWrites(
+            PendingWrites writes, Consumer<Catalog> writeCheck, @Nullable Snapshot readSnapshot) {
         List<TableDefinition> tables = writes.getWrittenTableIds().stream()
                 .map(id -> catalog.getTable(id).definition())
                 .toList();
@@ -303,13 +329,14 @@ final class PendingCatalog {
         return timestamp;
     }
 
-    /** Returns the activation of {@code next}. */
-    private CompletableFuture<Void> commitDefinitions(Catalog next) {
+    private Catalog commitDefinitions(Catalog next) {
+        awaitLongBackfill(next);
         if (notNullChecks.listColumns(base, next).isEmpty()) {
-            return backend.changeCatalog(next);
+            waiter.awaitCommit(backend.commitCatalog(new CatalogCommit(next)));
+        } else {
+            commitDuringPause(next, false, (_, commit) -> backend.commitCatalog(commit));
         }
-        commitDuringPause(next, false, (_, commit) -> backend.commitCatalog(commit));
-        return backend.awaitCatalogChange(base, next);
+        return next;
     }
 
     /** Returns the next version with its plan, once the workers have prepared that if they must. */
@@ -386,11 +413,12 @@ final class PendingCatalog {
                     : planned;
             try {
                 T result = committer.apply(next);
+                isCommitted = true;
                 waiter.awaitCommit(backend.awaitWriteCatalogs());
                 RetentionChanges.awaitRamps(backend, waiter, base, next);
                 return result;
             } catch (LockstepException failure) {
-                if (failure.getCode() != ErrorCode.CATALOG_CONFLICT || attempt == MAX_ATTEMPT_COUNT) {
+                if (isCommitted || failure.getCode() != ErrorCode.CATALOG_CONFLICT || attempt == MAX_ATTEMPT_COUNT) {
                     throw failure;
                 }
                 catalog = waiter.await(backend.fetchCatalog());

@@ -70,6 +70,15 @@ public final class PlanPreparation {
                 .toList();
     }
 
+    /** Returns the tables of {@code base} that lose a NOT NULL in {@code next}. */
+    static List<Integer> listRelaxedTableIds(Catalog base, Catalog next) {
+        return next.listChangedTableIds(base).stream()
+                .filter(id -> base.findRelation(id) instanceof CatalogTable before
+                        && next.findRelation(id) instanceof CatalogTable after
+                        && !after.listColumnsNullableOnlyHere(before).isEmpty())
+                .toList();
+    }
+
     boolean hasReservedId(Catalog base, int id) {
         return isOwn(base.findPreparedPlan()) && id >= firstId && id < idLimit;
     }
@@ -130,10 +139,7 @@ public final class PlanPreparation {
 
     /** Returns the plans of the pools that must prepare {@code next}, by name. */
     public static Map<String, PhysicalPlan> selectPlans(Catalog base, Catalog next) {
-        boolean dropsNotNull = next.listChangedTableIds(base).stream()
-                .anyMatch(id -> base.findRelation(id) instanceof CatalogTable before
-                        && next.findRelation(id) instanceof CatalogTable after
-                        && !after.listColumnsNullableOnlyHere(before).isEmpty());
+        boolean dropsNotNull = !listRelaxedTableIds(base, next).isEmpty();
         List<Integer> replacedIds = listReplacedViewIds(base, next);
         Map<String, PhysicalPlan> plans = new TreeMap<>();
         for (String pool : Sets.union(base.listPools(), Set.of(Pools.DEFAULT))) {

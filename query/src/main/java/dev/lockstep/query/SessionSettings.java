@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The variables of SET and SHOW. A value that would change PostgreSQL's answers is refused. */
@@ -32,8 +33,17 @@ public final class SessionSettings {
     private static final String OFF = "off";
     private static final String DURATION = "\\d{1,12}(\\.\\d+)? *[a-z]*";
 
+    private static final long ENTRY_BYTES = 96;
+
     /** The values at a savepoint. */
-    record State(Map<String, String> values, Map<String, String> valuesAfterCommit, Map<String, String> modes) {}
+    record State(Map<String, String> values, Map<String, String> valuesAfterCommit, Map<String, String> modes) {
+        long estimateSizeBytes() {
+            return Stream.of(values, valuesAfterCommit, modes)
+                    .flatMap(settings -> settings.values().stream())
+                    .mapToLong(value -> ENTRY_BYTES + 2L * value.length())
+                    .sum();
+        }
+    }
 
     /** A setting accepts the values that match {@code pattern}; unless {@code isMutable}, they all mean the default. */
     private record Setting(String defaultValue, Pattern pattern, boolean isMutable) {}
@@ -45,7 +55,7 @@ public final class SessionSettings {
             .put("application_name", defineMutable("", ".{0,255}"))
             .put("client_min_messages", defineMutable("notice", "debug[1-5]?|log|notice|warning|error"))
             .put("extra_float_digits", defineMutable("1", "[1-3]"))
-            .put("search_path", defineMutable("public", ".*public.*|pg_catalog|"))
+            .put("search_path", defineMutable("public", "(?=.{0,4096}$).*public.*|pg_catalog|"))
             .put("lock_timeout", defineMutable("0", DURATION))
             .put("client_encoding", defineFixed("UTF8", "'?utf[-_]?8'?|unicode|sql_ascii"))
             .put("default_table_access_method", defineConstant("heap"))

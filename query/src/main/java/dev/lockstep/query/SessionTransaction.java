@@ -14,6 +14,7 @@ import dev.lockstep.plan.catalog.CatalogView;
 import dev.lockstep.plan.catalog.Grant;
 import dev.lockstep.plan.logical.LogicalPlan;
 import dev.lockstep.plan.logical.LogicalPlans;
+import dev.lockstep.query.budget.QueryMemory;
 import dev.lockstep.query.read.QueryRunner;
 import dev.lockstep.query.write.PendingWrites;
 import dev.lockstep.query.write.WriteContext;
@@ -46,7 +47,7 @@ final class SessionTransaction implements WriteContext {
     private boolean isSnapshotStrict;
     private @Nullable Long nowTimestamp;
     private boolean hasWriteCatalog;
-    private final Savepoints savepoints = new Savepoints();
+    private final Savepoints savepoints;
     private long writeCount;
     private boolean hasQuery;
 
@@ -55,7 +56,13 @@ final class SessionTransaction implements WriteContext {
 
     /** {@code writes} is empty; sessions reuse its buffers between transactions. */
     SessionTransaction(
-            Backend backend, Waiter waiter, SessionBinder binder, PendingWrites writes, SessionSettings settings) {
+            Backend backend,
+            Waiter waiter,
+            SessionBinder binder,
+            PendingWrites writes,
+            SessionSettings settings,
+            QueryMemory.Reservation savepointMemory) {
+        this.savepoints = new Savepoints(savepointMemory);
         this.backend = backend;
         this.waiter = waiter;
         this.binder = binder;
@@ -314,7 +321,7 @@ final class SessionTransaction implements WriteContext {
         if (isCopied(table)) {
             bindings.addRemoval(table.id());
             writes.resolveStatements();
-            lockChangedRows();
+            lockCopiedRows();
         } else if (snapshot != null && committed.findRelation(table.id()) instanceof CatalogTable stored) {
             bindings.checkNoSuccessor(stored, committed, snapshot);
         }
@@ -324,6 +331,21 @@ final class SessionTransaction implements WriteContext {
     void addQuery() {
         if (findReadSnapshot() != null) {
             lockChangedRows();
+        }
+    }
+
+    /** No retry helps a copy that has taken an AS OF from an earlier query, so its conflict names the remedy. */
+    private void lockCopiedRows() {
+        try {
+            lockChangedRows();
+        } catch (LockstepException conflict) {
+            if (findReadSnapshot() != null) {
+                throw conflict;
+            }
+            throw new LockstepException(
+                    conflict.getCode(),
+                    "could not serialize access: the statement may destroy rows that are newer than the transaction's AS OF, at which it has copied them; to allow that, add AS OF to the copying query",
+                    conflict);
         }
     }
 

@@ -9,8 +9,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 
-/** Runs CREATE SNAPSHOT and DROP SNAPSHOT, which take effect at once and cannot be rolled back. */
-record SnapshotCommands(SnapshotService snapshots, Waiter waiter) {
+/** Runs CREATE SNAPSHOT and DROP SNAPSHOT, which take effect at once and cannot be rolled back. {@code effectListener} runs when one has. */
+record SnapshotCommands(SnapshotService snapshots, Waiter waiter, Runnable effectListener) {
     private static final int MAX_NOTICE_COUNT = 100;
 
     /** Passes the timestamp of a new snapshot to {@code timestampReceiver}. */
@@ -18,7 +18,7 @@ record SnapshotCommands(SnapshotService snapshots, Waiter waiter) {
         CompletableFuture<Optional<SnapshotService.Creation>> result =
                 snapshots.createSnapshot(create.name(), create.retention());
         try {
-            SnapshotService.Creation creation = waiter.await(result).orElse(null);
+            SnapshotService.Creation creation = waiter.awaitCommit(result).orElse(null);
             if (creation == null) {
                 return skipOrFail(
                         "CREATE SNAPSHOT",
@@ -26,6 +26,7 @@ record SnapshotCommands(SnapshotService snapshots, Waiter waiter) {
                         ErrorCode.DUPLICATE_OBJECT,
                         "snapshot \"%s\" already exists".formatted(create.name()));
             }
+            effectListener.run();
             timestampReceiver.accept(creation.timestamp());
             return new Command(
                     "CREATE SNAPSHOT",
@@ -39,13 +40,15 @@ record SnapshotCommands(SnapshotService snapshots, Waiter waiter) {
     }
 
     Command dropSnapshot(Statement.DropSnapshot drop) {
-        return waiter.awaitCommit(snapshots.dropSnapshot(drop.name()))
-                ? new Command("DROP SNAPSHOT")
-                : skipOrFail(
-                        "DROP SNAPSHOT",
-                        drop.ifExists(),
-                        ErrorCode.UNDEFINED_OBJECT,
-                        "snapshot \"%s\" does not exist".formatted(drop.name()));
+        if (!waiter.awaitCommit(snapshots.dropSnapshot(drop.name()))) {
+            return skipOrFail(
+                    "DROP SNAPSHOT",
+                    drop.ifExists(),
+                    ErrorCode.UNDEFINED_OBJECT,
+                    "snapshot \"%s\" does not exist".formatted(drop.name()));
+        }
+        effectListener.run();
+        return new Command("DROP SNAPSHOT");
     }
 
     private static Command skipOrFail(String tag, boolean isSkipped, ErrorCode code, String message) {

@@ -74,6 +74,7 @@ public final class SqlSession {
     private final SessionBinder binder;
     private final PendingWrites writes;
     private final QueryMemory.Reservation pendingDdlMemory;
+    private final QueryMemory.Reservation savepointMemory;
     private Consumer<Boolean> endHandler = _ -> {};
     private LongConsumer savepointRollbackHandler = _ -> {};
     private long savepointCount;
@@ -84,6 +85,9 @@ public final class SqlSession {
     private long lastReadTimestamp;
     private boolean isLastReadAsOf;
     private long seenTimestamp;
+
+    /** Whether the open transaction has created or dropped a named snapshot, which its failure does not undo. */
+    private boolean hasChangedSnapshots;
 
     /** Whether a statement is parsed but not yet executed. Its timeout then lasts into the execution. */
     private boolean isPreparing;
@@ -106,6 +110,7 @@ public final class SqlSession {
         this.backend = backend;
         this.login = login;
         this.pendingDdlMemory = waiter.openHeapReservation();
+        this.savepointMemory = waiter.openHeapReservation();
         this.binder = new SessionBinder(backend, waiter, login, settings);
         this.writes = new PendingWrites(backend, waiter, this::openTransaction);
     }
@@ -158,7 +163,7 @@ public final class SqlSession {
         return lastCommitTimestamp;
     }
 
-    /** Returns the number of committed transactions that had writes or DDL. */
+    /** Returns the number of committed transactions that had writes or DDL, and of created or dropped snapshots. */
     public int getCommitCount() {
         return commitCount;
     }
@@ -345,6 +350,15 @@ public final class SqlSession {
 
     /** Like {@link #abort()}, and returns the error of an earlier write whose outcome was open, or else {@code failure}. */
     public RuntimeException abort(RuntimeException failure) {
+        boolean hasEffect = hasChangedSnapshots;
+        RuntimeException reported = abortAfterWrites(failure);
+        return hasEffect
+                ? CommitFailures.createPartialFailure(
+                        "the transaction has created or dropped a snapshot", LockstepException.from(reported))
+                : reported;
+    }
+
+    private RuntimeException abortAfterWrites(RuntimeException failure) {
         try {
             waiter.runComputation(
                     () -> {
@@ -546,7 +560,11 @@ public final class SqlSession {
         return new SnapshotCommands(
                 backend.findSnapshotService()
                         .orElseThrow(() -> SqlErrors.createUnsupported("a snapshot outside a cluster")),
-                waiter);
+                waiter,
+                () -> {
+                    commitCount++;
+                    hasChangedSnapshots = true;
+                });
     }
 
     private PendingStatement insertResult(
@@ -752,7 +770,7 @@ public final class SqlSession {
 
     private SessionTransaction openTransaction() {
         if (transaction == null) {
-            transaction = new SessionTransaction(backend, waiter, binder, writes, settings);
+            transaction = new SessionTransaction(backend, waiter, binder, writes, settings, savepointMemory);
             settings.beginTransaction();
         }
         return transaction;
@@ -810,8 +828,10 @@ public final class SqlSession {
             transaction.releaseSnapshot();
         }
         transaction = null;
+        hasChangedSnapshots = false;
         writes.clear();
         pendingDdlMemory.close();
+        savepointMemory.close();
         settings.endTransaction(isCommitted);
     }
 }

@@ -170,7 +170,8 @@ public final class Waiter {
         }
     }
 
-    private void checkProgress() {
+    /** Applies the cancellation, the timeout and the CPU quota to the running computation, as its budget does at intervals. */
+    public void checkProgress() {
         try {
             checkCanceled();
             addElapsedTime(MAX_CHECK_INTERVAL_NANOS);

@@ -23,7 +23,7 @@ final class ConcurrentCreateTest {
         runScript(other, "CREATE TABLE t (id int)");
         AtomicInteger attemptCount = new AtomicInteger();
         Backend contended = Reflection.newProxy(Backend.class, (_, method, arguments) -> {
-            if (method.getName().equals("changeCatalog") && attemptCount.incrementAndGet() <= OTHER_CREATE_COUNT) {
+            if (method.getName().equals("commitCatalog") && attemptCount.incrementAndGet() <= OTHER_CREATE_COUNT) {
                 runScript(
                         other,
                         "CREATE MATERIALIZED VIEW other_%1$d AS SELECT id + %1$d FROM t".formatted(attemptCount.get()));

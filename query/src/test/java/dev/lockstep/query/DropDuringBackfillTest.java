@@ -24,7 +24,7 @@ final class DropDuringBackfillTest {
         runScript(backend.openSession(), "CREATE TABLE t (id int)");
         Backend intercepted = Reflection.newProxy(Backend.class, (_, method, arguments) -> {
             Object result = method.invoke(backend, arguments);
-            if (method.getName().equals("changeCatalog")) {
+            if (method.getName().equals("commitCatalog")) {
                 runScript(backend.openSession(), concurrentScript);
             }
             return result;

@@ -75,7 +75,8 @@ final class LongBackfillTest {
     void commitsOtherChangesAtOnce(String script) {
         long version = backend.getCachedCatalog().getVersion();
 
-        runScript(session, script);
+        // The canceled wait follows the commit.
+        assertThat(findOutcome(session, script)).isEqualTo(ErrorCode.OUTCOME_UNKNOWN.getSqlState());
 
         assertThat(backend.getCachedCatalog().getVersion()).isEqualTo(version + 1);
     }

@@ -69,8 +69,8 @@ public sealed interface Message {
             long expectedEpochId,
             @Nullable Long firstSequence) implements Message {}
 
-    /** Gateway: the producer's newest epoch after an {@link OpenEpoch}, and the last sequence number from before that epoch. */
-    record NewestEpoch(long requestId, long epochId, long startSequence) implements Message {}
+    /** Gateway: the producer's newest epoch after an {@link OpenEpoch}, and the last sequence number from before that epoch. {@code ownerHash} tells the user from others of that name. */
+    record NewestEpoch(long requestId, long epochId, long startSequence, long ownerHash) implements Message {}
 
     /** Client: stops a {@link Query} whose result it no longer needs. The request still gets its reply. */
     record Cancel(long requestId) implements Message {}
@@ -109,12 +109,14 @@ public sealed interface Message {
      *
      * @param epochId that of the {@link OpenEpoch}, which is the same on all connections of one producer instance
      * @param replayEndSequence the last applied sequence number when the instance started, or null if it replays nothing
+     * @param ownerHash that of the {@link NewestEpoch}
      */
     record OpenProducer(
             String producerId,
             long firstSequence,
             long epochId,
-            @Nullable Long replayEndSequence) implements Message {}
+            @Nullable Long replayEndSequence,
+            long ownerHash) implements Message {}
 
     /** Client: the following segments use tableId for the table with this {@link TableDefinition#computeSchemaHash}. */
     record DeclareTable(int tableId, long schemaHash) implements Message {}

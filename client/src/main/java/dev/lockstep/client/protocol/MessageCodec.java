@@ -199,8 +199,9 @@ public final class MessageCodec {
                 Message.NewestEpoch.class,
                 (message, out) -> out.writeVarint(message.requestId())
                         .writeLong(message.epochId())
-                        .writeVarint(message.startSequence()),
-                in -> new Message.NewestEpoch(in.readVarint(), in.readLong(), in.readVarint()));
+                        .writeVarint(message.startSequence())
+                        .writeLong(message.ownerHash()),
+                in -> new Message.NewestEpoch(in.readVarint(), in.readLong(), in.readVarint(), in.readLong()));
     }
 
     private static void registerProducerTypes() {
@@ -210,9 +211,14 @@ public final class MessageCodec {
                 (message, out) -> out.writeString(message.producerId())
                         .writeVarint(message.firstSequence())
                         .writeLong(message.epochId())
-                        .writeNullable(message.replayEndSequence(), MessageCodec::writeLong),
+                        .writeNullable(message.replayEndSequence(), MessageCodec::writeLong)
+                        .writeLong(message.ownerHash()),
                 in -> new OpenProducer(
-                        in.readString(), in.readVarint(), in.readLong(), in.readNullable(ByteReader::readVarint)));
+                        in.readString(),
+                        in.readVarint(),
+                        in.readLong(),
+                        in.readNullable(ByteReader::readVarint),
+                        in.readLong()));
         registerType(
                 21,
                 Append.class,

@@ -53,6 +53,7 @@ public final class ProducerProtocol {
     private State state = State.DISCONNECTED;
     private Message.OpenEpoch epochRequest;
     private boolean isEpochOpen;
+    private long ownerHash;
     private @Nullable Long replayEndSequence;
     private @Nullable LockstepException failure;
 
@@ -114,8 +115,8 @@ public final class ProducerProtocol {
             return;
         }
         state = State.STREAMING;
-        listener.sendMessage(
-                new Message.OpenProducer(producerId, firstSequence, epochRequest.epochId(), replayEndSequence));
+        listener.sendMessage(new Message.OpenProducer(
+                producerId, firstSequence, epochRequest.epochId(), replayEndSequence, ownerHash));
         declarations.forEach(listener::sendMessage);
         window.rewind();
         window.sendWaiting();
@@ -167,6 +168,7 @@ public final class ProducerProtocol {
         Long replayFirstSequence = epochRequest.firstSequence();
         if (newest.epochId() == epochRequest.epochId()) {
             isEpochOpen = true;
+            ownerHash = newest.ownerHash();
             firstSequence = replayFirstSequence == null ? newest.startSequence() + 1 : replayFirstSequence;
             replayEndSequence = replayFirstSequence == null ? null : newest.startSequence();
             listener.handleEpochOpen(firstSequence);

@@ -41,6 +41,7 @@ public abstract sealed class BaseTable permits KeyedTable, KeylessTable {
     private List<Expression> defaults = List.of();
 
     private List<Expression> declaredDefaults = List.of();
+    private List<Expression> initialValues = List.of();
     private long[] nullTimestamps = {};
     private @Nullable TableRetention retention;
 
@@ -59,6 +60,11 @@ public abstract sealed class BaseTable permits KeyedTable, KeylessTable {
 
     public final TableDefinition getDefinition() {
         return definition;
+    }
+
+    /** See {@link dev.lockstep.plan.catalog.TableEvolution#initialValues}. */
+    public final List<Expression> getInitialValues() {
+        return initialValues;
     }
 
     /** Returns for each column a timestamp after which no row with NULL in it has changed. */
@@ -176,6 +182,7 @@ public abstract sealed class BaseTable permits KeyedTable, KeylessTable {
     }
 
     final void setCatalogTable(CatalogTable table) {
+        initialValues = table.evolution().initialValues();
         int knownCount = nullTimestamps.length;
         nullTimestamps = Arrays.copyOf(nullTimestamps, table.columns().size());
         Arrays.fill(nullTimestamps, knownCount, nullTimestamps.length, store.getTimestamp());

@@ -17,6 +17,7 @@ import dev.lockstep.core.ValuePool;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogTable;
+import dev.lockstep.plan.catalog.PreparedPlan;
 import dev.lockstep.state.BlockCodec;
 import dev.lockstep.state.RowTable;
 import dev.lockstep.state.StateStore;
@@ -103,12 +104,14 @@ public final class BaseTables {
     public void setCatalogs(List<Catalog> catalogs) {
         Set<Integer> changedIds = new TreeSet<>(catalogs.getFirst().listChangedTableIds(lastCatalogs.getFirst()));
         changedIds.addAll(catalogs.getLast().listChangedTableIds(lastCatalogs.getLast()));
+        closeRedefinedTables(lastCatalogs.getLast().findPreparedPlan(), catalogs.getLast());
         lastCatalogs = catalogs;
         for (int tableId : changedIds) {
             expiringTables.remove(tableId);
             Catalog catalog =
                     catalogs.getLast().findRelation(tableId) == null ? catalogs.getFirst() : catalogs.getLast();
             if (catalog.findRelation(tableId) instanceof CatalogTable stored) {
+                adaptEmptyRows(stored.definition());
                 BaseTable opened = openTable(extendToStoredColumns(stored));
                 if (stored.retention() != null) {
                     expiringTables.put(tableId, opened);
@@ -280,10 +283,45 @@ public final class BaseTables {
         while (!droppedTables.isEmpty() && droppedTables.firstEntry().getValue().timestamp() < store.getDropHorizon()) {
             Map.Entry<Integer, DroppedTable> expired = droppedTables.pollFirstEntry();
             creationTimestamps.remove(expired.getKey());
-            switch (expired.getValue().table()) {
-                case KeyedTable table -> table.freePaddings();
-                case KeylessTable table -> table.releaseInitialWords();
+            releaseTable(expired.getValue().table());
+        }
+    }
+
+    private static void releaseTable(BaseTable closed) {
+        switch (closed) {
+            case KeyedTable table -> table.freePaddings();
+            case KeylessTable table -> table.releaseInitialWords();
+        }
+    }
+
+    /** The log of release 0.2.0 may give the id of a prepared table, which is still empty, to a table with another definition. */
+    private void closeRedefinedTables(@Nullable PreparedPlan prepared, Catalog next) {
+        for (CatalogTable earlier : prepared == null ? List.<CatalogTable>of() : prepared.newTables()) {
+            if (next.findRelation(earlier.id()) instanceof CatalogTable table
+                    && !table.definition().equals(earlier.definition())) {
+                BaseTable closed = Objects.requireNonNull(tables.remove(table.id()));
+                alteredTables.remove(table.id());
+                closed.discardExpiryQueue();
+                tableBuffers.releaseBuffers(closed);
+                releaseTable(closed);
+                if (closed instanceof KeylessTable && table.definition().hasPrimaryKey()) {
+                    closed.drop();
+                }
             }
+        }
+    }
+
+    /** Gives the layout of {@code table} to the state that such a prepared table has left, also in a checkpoint. Operators may refer to it, so it is kept if possible. */
+    private void adaptEmptyRows(TableDefinition table) {
+        RowTable rows = store.findTable(BaseTable.getStateName(table.id()));
+        if (tables.containsKey(table.id()) || rows == null || rows.getRowCount() > 0) {
+            return;
+        }
+        int missingCount = table.columns().size() - rows.getLayout().getWidth();
+        if (rows.getLayout().keyWidth() != table.primaryKey().size() || missingCount < 0) {
+            store.dropTable(rows.getName());
+        } else if (missingCount > 0) {
+            rows.addColumns(new long[missingCount]);
         }
     }
 

@@ -56,12 +56,12 @@ final class ChangeEvaluator {
     /** @param isComputed whether each row may get another value, which the log does not hold */
     private record Assignment(int column, ValueSource source, ValueChecker checker, boolean isComputed) {}
 
-    ChangeEvaluator(ChangeShape shape, TableDefinition table, ValuePool pool) {
+    ChangeEvaluator(ChangeShape shape, TableDefinition table, long[] initialHashes, ValuePool pool) {
         this.shape = shape;
         this.table = table;
         this.pool = pool;
         kind = shape.getKind();
-        hasher = new RowHasher(shape, table, pool);
+        hasher = new RowHasher(shape, table, initialHashes, pool);
         ruleInput = new long[2 * table.columns().size()];
         predicate = kind.hasRule() ? createEvaluator(shape.getRule().predicate()) : null;
         if (kind.hasRule()) {

@@ -1,5 +1,6 @@
 package dev.lockstep.dataflow.write;
 
+import dev.lockstep.change.CommitConditions;
 import dev.lockstep.change.CommitConditions.RowCheck;
 import dev.lockstep.core.ByteReader;
 import dev.lockstep.core.ByteWriter;
@@ -15,6 +16,7 @@ public final class RowDigests {
     private final int laterFromIndex;
     private final int laterToIndex;
     private @Nullable LockSet changedRows;
+    private boolean hashesInitialValues;
     private long lockedDigest;
     private long laterDigest;
 
@@ -32,8 +34,11 @@ public final class RowDigests {
         return digests;
     }
 
-    public static RowDigests forCheck(RowCheck check, int reportedStatementCount) {
-        return new RowDigests(0, check.lockedStatementCount(), check.lockedStatementCount(), reportedStatementCount);
+    public static RowDigests forCheck(RowCheck check, int reportedStatementCount, int formatVersion) {
+        RowDigests digests =
+                new RowDigests(0, check.lockedStatementCount(), check.lockedStatementCount(), reportedStatementCount);
+        digests.hashesInitialValues = formatVersion <= CommitConditions.LAST_FULL_WIDTH_VERSION;
+        return digests;
     }
 
     public long getLockedDigest() {
@@ -51,13 +56,13 @@ public final class RowDigests {
     /** Adds a row that the statement is about to change. */
     void addRow(int statementIndex, OverlayRow row, RowHasher hasher) {
         if (statementIndex >= lockedFromIndex && statementIndex < lockedToIndex) {
-            lockedDigest += hasher.hashWholeRow(statementIndex, row);
+            lockedDigest += hasher.hashWholeRow(statementIndex, row, hashesInitialValues);
             if (changedRows != null) {
                 hasher.lockRow(row, changedRows);
             }
         }
         if (statementIndex >= laterFromIndex && statementIndex < laterToIndex) {
-            laterDigest += hasher.hashOverwrittenColumns(statementIndex, row);
+            laterDigest += hasher.hashOverwrittenColumns(statementIndex, row, hashesInitialValues);
         }
     }
 

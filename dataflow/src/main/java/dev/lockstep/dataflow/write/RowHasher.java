@@ -15,7 +15,7 @@ import java.util.BitSet;
 
 /**
  * Hashes rows as the changes of one shape find them. The log holds sums of these hashes, so a replay needs the same function
- * of the same columns.
+ * of the same columns. An added column that has its initial value does not count, so ADD COLUMN changes no hash.
  */
 final class RowHasher {
     private static final long ERROR_HASH = Hashing.SEED;
@@ -28,7 +28,11 @@ final class RowHasher {
     /** What identifies a row, and the columns whose concurrent change does not commute with the shape's. */
     private final BitSet overwrittenColumns = new BitSet();
 
-    RowHasher(ChangeShape shape, TableDefinition table, ValuePool pool) {
+    /** The hashes of the initial values of the added columns, which are the last ones. */
+    private final long[] initialHashes;
+
+    RowHasher(ChangeShape shape, TableDefinition table, long[] initialHashes, ValuePool pool) {
+        this.initialHashes = initialHashes;
         this.table = table;
         this.pool = pool;
         int width = table.columns().size();
@@ -60,19 +64,20 @@ final class RowHasher {
 
     /** Adds the row by its key, or without one by all its values. */
     void lockRow(OverlayRow row, LockSet locks) {
-        locks.addRow(table.id(), hashColumns(0, row, table.hasPrimaryKey() ? keyColumns : allColumns));
+        locks.addRow(table.id(), hashColumns(0, row, table.hasPrimaryKey() ? keyColumns : allColumns, false));
     }
 
-    long hashWholeRow(int statementIndex, OverlayRow row) {
-        return hashColumns(statementIndex, row, allColumns);
+    long hashWholeRow(int statementIndex, OverlayRow row, boolean hashesInitialValues) {
+        return hashColumns(statementIndex, row, allColumns, hashesInitialValues);
     }
 
-    long hashOverwrittenColumns(int statementIndex, OverlayRow row) {
-        return hashColumns(statementIndex, row, overwrittenColumns);
+    long hashOverwrittenColumns(int statementIndex, OverlayRow row, boolean hashesInitialValues) {
+        return hashColumns(statementIndex, row, overwrittenColumns, hashesInitialValues);
     }
 
     /** A lookup finds an overflowed cell's exact sum, and a scan its error, so both count as an error. */
-    private long hashColumns(int statementIndex, OverlayRow row, BitSet columns) {
+    private long hashColumns(int statementIndex, OverlayRow row, BitSet columns, boolean hashesInitialValues) {
+        int firstAddedColumn = table.columns().size() - (hashesInitialValues ? 0 : initialHashes.length);
         long hash = Hashing.combine(Hashing.SEED, statementIndex);
         for (int column = columns.nextSetBit(0); column >= 0; column = columns.nextSetBit(column + 1)) {
             long word = row.words[column];
@@ -80,7 +85,12 @@ final class RowHasher {
             if (type.isFixedPoint() && !Words.isNullOrError(word)) {
                 word = FixedPoint.checkRange(word, type, pool);
             }
-            hash = Hashing.combine(hash, Words.isError(word) ? ERROR_HASH : pool.hash(word));
+            long valueHash = Words.isError(word) ? ERROR_HASH : pool.hash(word);
+            if (column < firstAddedColumn) {
+                hash = Hashing.combine(hash, valueHash);
+            } else if (valueHash != initialHashes[column - firstAddedColumn]) {
+                hash = Hashing.combine(Hashing.combine(hash, column), valueHash);
+            }
         }
         return hash;
     }

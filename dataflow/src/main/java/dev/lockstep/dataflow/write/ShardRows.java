@@ -116,6 +116,11 @@ record ShardRows(BaseTable table, ValuePool pool) implements StoredRows {
     }
 
     @Override
+    public List<Expression> listInitialValues() {
+        return table.getInitialValues();
+    }
+
+    @Override
     public long estimateScanSize() {
         // The scan of a keyless table may skip nearly all rows.
         return table instanceof KeylessTable ? 0 : table.getRowCount();

@@ -3,10 +3,14 @@ package dev.lockstep.dataflow.write;
 import dev.lockstep.change.RowRule;
 import dev.lockstep.core.Batch;
 import dev.lockstep.core.ValuePool;
+import dev.lockstep.expression.Expression;
 import java.util.List;
 
 /** The committed rows of one table, below a {@link TableOverlay}. */
 public interface StoredRows {
+    /** Returns the literals that the table's added columns, which are its last ones, have in the rows from before their addition. */
+    List<Expression> listInitialValues();
+
     /** Receives rows in the table's column order, which are valid only during the call. */
     interface RowConsumer {
         /** Returns false to end a scan. */

@@ -20,6 +20,7 @@ import dev.lockstep.core.WorkBudget;
 import dev.lockstep.dataflow.table.KeyNormalizer;
 import dev.lockstep.dataflow.write.InputMeter.Clause;
 import dev.lockstep.expression.Expressions;
+import dev.lockstep.expression.evaluation.Evaluator;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -46,6 +47,7 @@ public final class TableOverlay {
 
     private final TableDefinition table;
     private final StoredRows storedRows;
+    private final long[] initialHashes;
     private final boolean keepsValues;
     private final boolean isFirstVersion;
     private final ValuePool pool;
@@ -85,6 +87,10 @@ public final class TableOverlay {
         this.pool = new ValuePool(memory);
         this.table = table;
         this.storedRows = storedRows;
+        ValuePool constants = new ValuePool();
+        initialHashes = storedRows.listInitialValues().stream()
+                .mapToLong(value -> constants.hash(Evaluator.evaluateConstant(value, constants)))
+                .toArray();
         this.keepsValues = keepsValues;
         store = new OverlayStore(table, keepsValues, pool, memory);
         keyNormalizer = new KeyNormalizer(table);
@@ -310,7 +316,7 @@ public final class TableOverlay {
                 evaluators.clear();
                 cachedShapeBytes = 0;
             }
-            evaluator = new ChangeEvaluator(shape, table, pool);
+            evaluator = new ChangeEvaluator(shape, table, initialHashes, pool);
             evaluators.put(shape, evaluator);
             cachedShapeBytes += shape.getSizeBytes();
         }

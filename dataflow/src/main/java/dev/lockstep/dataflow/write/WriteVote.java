@@ -83,7 +83,8 @@ public final class WriteVote {
         TransactionEvaluation createEvaluation() {
             TransactionEvaluation created = new TransactionEvaluation(conditions.maxGrowthBytes());
             if (conditions.rowCheck() != null) {
-                created.setDigests(RowDigests.forCheck(conditions.rowCheck(), conditions.reportedStatementCount()));
+                created.setDigests(RowDigests.forCheck(
+                        conditions.rowCheck(), conditions.reportedStatementCount(), conditions.formatVersion()));
             }
             if (conditions.inputLimit() != null) {
                 created.setInputMeter(new InputMeter(conditions.inputLimit()));

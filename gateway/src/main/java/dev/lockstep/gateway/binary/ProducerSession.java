@@ -1,31 +1,25 @@
 package dev.lockstep.gateway.binary;
 
-import com.google.common.collect.HashMultimap;
-import com.google.common.collect.SetMultimap;
 import dev.lockstep.change.ChangeSegment;
 import dev.lockstep.client.connection.Connection;
 import dev.lockstep.client.protocol.Message;
 import dev.lockstep.core.ErrorCode;
+import dev.lockstep.core.Hashing;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.gateway.Gateway;
 import dev.lockstep.gateway.ingest.ClientStream;
 import dev.lockstep.gateway.ingest.CommitListener;
+import dev.lockstep.gateway.ingest.FinalRefusalException;
 import dev.lockstep.gateway.ingest.IngestStream;
 import dev.lockstep.gateway.ingest.ProducerEpochs;
 import dev.lockstep.gateway.ingest.ProducerIds;
-import dev.lockstep.gateway.ingest.UnknownWriterException;
 import dev.lockstep.gateway.ingest.ValidSegment;
 import dev.lockstep.plan.catalog.Catalog;
-import dev.lockstep.plan.catalog.CatalogRelation;
-import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.plan.catalog.CatalogUser;
 import dev.lockstep.query.Login;
-import it.unimi.dsi.fastutil.ints.Int2LongMap;
-import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -35,7 +29,6 @@ import org.jspecify.annotations.Nullable;
 public final class ProducerSession implements CommitListener {
     private static final long MAX_UNADMITTED_BYTES = 1 << 20;
     private static final int MESSAGE_OVERHEAD_BYTES = 512;
-    private static final int MAX_DECLARED_TABLE_COUNT = 1 << 16;
 
     /** The connection that carries a session. */
     public interface Peer {
@@ -56,8 +49,7 @@ public final class ProducerSession implements CommitListener {
     private final String userName;
     private final Peer peer;
     private final IngestStream stream;
-    private final SetMultimap<Integer, Long> schemaHashesByTableId = HashMultimap.create();
-    private final Int2LongMap checkedVersionsByTableId = new Int2LongOpenHashMap();
+    private final DeclaredTables declaredTables = new DeclaredTables();
 
     /** The messages that wait while the catalog is refreshed, the first of which needs it. */
     private final Deque<Message> backlog = new ArrayDeque<>();
@@ -68,9 +60,16 @@ public final class ProducerSession implements CommitListener {
         this.gateway = gateway;
         this.userName = login.userName();
         this.peer = peer;
+        CatalogUser user = login.getUser(gateway.getCachedCatalog());
+        if (hashOwner(user) != request.ownerHash()) {
+            throw LockstepException.format(
+                    ErrorCode.PRODUCER_RETIRED,
+                    "user \"%s\" was dropped after the producer was created; create a new producer",
+                    userName);
+        }
         this.stream = gateway.getIngest()
                 .openProducer(
-                        ProducerIds.qualify(login.getUser(gateway.getCachedCatalog()), request.producerId()),
+                        ProducerIds.qualify(user, request.producerId()),
                         ProducerEpochs.checkId(request.epochId()),
                         request.firstSequence(),
                         new ClientStream(request.replayEndSequence()),
@@ -87,8 +86,13 @@ public final class ProducerSession implements CommitListener {
                         request.epochId(),
                         request.expectedEpochId(),
                         request.firstSequence())
-                .thenApply(history ->
-                        new Message.NewestEpoch(request.requestId(), history.getEpochId(), history.getStartSequence()));
+                .thenApply(history -> new Message.NewestEpoch(
+                        request.requestId(), history.getEpochId(), history.getStartSequence(), hashOwner(user)));
+    }
+
+    /** A user who is created again has other producers, whose history says nothing about the earlier user's transactions. */
+    private static long hashOwner(CatalogUser user) {
+        return Hashing.combine(Hashing.SEED, user.nonce());
     }
 
     /** Handles the client's next message. An exception ends the connection. */
@@ -105,7 +109,7 @@ public final class ProducerSession implements CommitListener {
                     peer.fetchCatalog(catalog -> processBacklog(append, catalog));
                 }
             }
-            case Message.DeclareTable declaration -> declareTable(declaration);
+            case Message.DeclareTable declaration -> declaredTables.addDeclaration(declaration);
             case Message.Rollback _ -> stream.discardChunks();
             default -> throw Connection.createUnexpectedMessageError(message);
         }
@@ -118,40 +122,6 @@ public final class ProducerSession implements CommitListener {
 
     public void close() {
         stream.close();
-    }
-
-    private void declareTable(Message.DeclareTable declaration) {
-        if (schemaHashesByTableId.size() == MAX_DECLARED_TABLE_COUNT) {
-            throw LockstepException.format(
-                    ErrorCode.LIMIT_EXCEEDED, "a producer may write at most %d tables", MAX_DECLARED_TABLE_COUNT);
-        }
-        schemaHashesByTableId.put(declaration.tableId(), declaration.schemaHash());
-        checkedVersionsByTableId.remove(declaration.tableId());
-    }
-
-    /** Throws if the client has declared another table under the relation's id. A match is checked once for each catalog version. */
-    private void checkDeclaration(CatalogRelation relation, Catalog catalog) {
-        if (schemaHashesByTableId.containsKey(relation.id())
-                && checkedVersionsByTableId.get(relation.id()) != catalog.getVersion()) {
-            if (!(relation instanceof CatalogTable table)
-                    || !schemaHashesByTableId.get(table.id()).stream()
-                            .allMatch(hash -> isWritableAs(table, hash, catalog))) {
-                throw LockstepException.format(
-                        ErrorCode.HISTORY_MISMATCH,
-                        "the TableDefinition with id=%d is from another cluster or a discarded history, or one of its names now denotes another table or column; call getTable again, and use a new producer",
-                        relation.id());
-            }
-            checkedVersionsByTableId.put(relation.id(), catalog.getVersion());
-        }
-    }
-
-    private static boolean isWritableAs(CatalogTable table, long schemaHash, Catalog catalog) {
-        return table.definition().computeSchemaHash() == schemaHash
-                || table.evolution().earlierSchemas().stream()
-                        .filter(schema -> schema.schemaHash() == schemaHash)
-                        .anyMatch(schema -> Objects.requireNonNullElse(catalog.findRelation(schema.tableName()), table)
-                                        .id()
-                                == table.id());
     }
 
     /** A refusal under the cached catalog may be due to a new table or grant, so only a fresh catalog's is final. */
@@ -175,11 +145,12 @@ public final class ProducerSession implements CommitListener {
 
     private @Nullable LockstepException tryAppend(Message.Append append, Catalog catalog) {
         try {
-            ValidSegment segment = ValidSegment.validate(
+            ValidSegment valid = ValidSegment.validate(
                     ChangeSegment.wrap(append.segment()),
                     catalog,
                     userName,
-                    relation -> checkDeclaration(relation, catalog));
+                    relation -> declaredTables.checkTable(relation.id(), catalog));
+            ValidSegment segment = valid.withCatalogCheck(declaredTables.createCheck(valid.tables()));
             awaitCapacity(append, append.isPartial() ? stream.appendChunk(segment) : stream.appendSegment(segment));
             return null;
         } catch (LockstepException refusal) {
@@ -212,13 +183,10 @@ public final class ProducerSession implements CommitListener {
     @Override
     public void handleFailure(LockstepException failure) {
         ErrorCode code = failure.getCode();
+        boolean isFinal = failure instanceof FinalRefusalException;
         peer.endConnection(
-                code.isRetryable() || code == ErrorCode.ALREADY_APPLIED
+                !isFinal && (code.isRetryable() || code == ErrorCode.ALREADY_APPLIED)
                         ? Message.Failure.of(Message.CONNECTION_REQUEST_ID, failure)
-                        : new Message.Refusal(code, failure.getMessage(), coversEarlierConnections(failure)));
-    }
-
-    private static boolean coversEarlierConnections(LockstepException refusal) {
-        return refusal.getCode() != ErrorCode.PRODUCER_RETIRED && !(refusal instanceof UnknownWriterException);
+                        : new Message.Refusal(code, failure.getMessage(), isFinal));
     }
 }

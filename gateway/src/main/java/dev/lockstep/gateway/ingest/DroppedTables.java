@@ -1,21 +1,29 @@
 package dev.lockstep.gateway.ingest;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Multimaps;
+import com.google.common.collect.SetMultimap;
 import com.google.common.primitives.Longs;
+import dev.lockstep.change.TransactionHashes.TableIdentity;
+import dev.lockstep.core.ValuePool;
+import dev.lockstep.expression.Expression;
+import dev.lockstep.expression.Expressions;
+import dev.lockstep.expression.evaluation.Evaluator;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogCodec;
-import dev.lockstep.plan.catalog.CatalogRelation;
 import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.plan.catalog.CatalogView;
 import dev.lockstep.sequencer.RemovedTables;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntToLongFunction;
+import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -98,12 +106,66 @@ public record DroppedTables(
                 retainedViews);
     }
 
-    /** Returns a function of table ids that is equal for a dropped table and its recreation with the same columns, and that no ALTER TABLE changes. */
-    IntToLongFunction createTableHasher(Catalog catalog) {
-        return tableId -> {
-            Entry dropped = Iterables.getFirst(entriesById.get(tableId), null);
-            CatalogRelation relation = dropped == null ? catalog.findRelation(tableId) : dropped.table();
-            return relation instanceof CatalogTable table ? table.getOriginalSchemaHash() : tableId;
-        };
+    /** Returns whether one of the tables, or a table with its name, has had other columns or defaults since {@code timestamp}. */
+    boolean hasChangedTable(Set<Integer> tableIds, long timestamp, Catalog catalog) {
+        return tableIds.stream().anyMatch(id -> {
+            List<CatalogTable> versions = entriesById.get(id).stream()
+                    .filter(entry -> entry.dropTimestamp() >= timestamp)
+                    .map(Entry::table)
+                    .toList();
+            if (versions.size() != 1 || catalog.findRelation(id) != null) {
+                return !versions.isEmpty();
+            }
+            CatalogTable dropped = versions.getFirst();
+            return catalog.findRelation(dropped.name()) instanceof CatalogTable successor
+                    && (!successor.columns().equals(dropped.columns())
+                            || !successor.declaredDefaults().equals(dropped.declaredDefaults())
+                            || successor.getOriginalSchemaHash() != dropped.getOriginalSchemaHash());
+        });
+    }
+
+    /**
+     * Returns an identity that is equal for a dropped table and its recreation with the same columns, and that no ALTER TABLE changes.
+     *
+     * @param isEncodedByClient whether a retry may be encoded with a later definition than its original, and so lack the dropped columns and have other defaults
+     */
+    TableIdentity getIdentity(int tableId, Catalog catalog, boolean isEncodedByClient) {
+        Entry dropped = Iterables.getFirst(entriesById.get(tableId), null);
+        if (!((dropped == null ? catalog.findRelation(tableId) : dropped.table()) instanceof CatalogTable table)) {
+            return new TableIdentity(tableId);
+        }
+        if (!isEncodedByClient) {
+            return new TableIdentity(table.getOriginalSchemaHash());
+        }
+        List<CatalogTable> versions = Stream.concat(tables.stream().map(Entry::table), catalog.getTables().stream())
+                .filter(version -> version.getOriginalId() == table.getOriginalId())
+                .toList();
+        // The retries of an unchanged table keep their full strictness and speed.
+        return versions.size() == 1
+                ? new TableIdentity(table.getOriginalSchemaHash())
+                : new TableIdentity(
+                        table.getOriginalSchemaHash(), listDroppedColumns(versions), hashDefaults(versions));
+    }
+
+    private static Set<Integer> listDroppedColumns(List<CatalogTable> versions) {
+        CatalogTable newest = versions.getLast();
+        return IntStream.range(0, newest.columns().size())
+                .filter(index -> newest.columns().get(index).isDropped())
+                .boxed()
+                .collect(Collectors.toSet());
+    }
+
+    private static SetMultimap<Integer, Long> hashDefaults(List<CatalogTable> versions) {
+        SetMultimap<Integer, Long> hashesByColumn = HashMultimap.create();
+        ValuePool pool = new ValuePool();
+        for (CatalogTable version : versions) {
+            List<Expression> defaults = version.defaults();
+            for (int index = 0; index < defaults.size(); index++) {
+                if (!Expressions.containsNow(defaults.get(index))) {
+                    hashesByColumn.put(index, pool.hash(Evaluator.evaluateConstant(defaults.get(index), pool)));
+                }
+            }
+        }
+        return hashesByColumn;
     }
 }

@@ -6,6 +6,7 @@ import dev.lockstep.core.LockstepException;
 import dev.lockstep.log.BlobSlice;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.Grant;
+import dev.lockstep.query.write.TableUse;
 import dev.lockstep.sequencer.EntryOutcome;
 import dev.lockstep.sequencer.InputEntry;
 import java.util.ArrayList;
@@ -41,9 +42,8 @@ final class PendingEntry {
     @Nullable
     Integer sourceId;
 
-    /** That of the last chunk. */
-    @Nullable
-    Consumer<Catalog> catalogCheck;
+    /** Those of all chunks. */
+    final List<Consumer<Catalog>> catalogChecks = new ArrayList<>(1);
 
     /** The oldest catalog version under which the tables and grants of a chunk were checked. */
     long checkedVersion = Long.MAX_VALUE;
@@ -85,7 +85,9 @@ final class PendingEntry {
         tables.addAll(segment.tables());
         userName = segment.userName();
         sourceId = segment.sourceId() == null ? sourceId : segment.sourceId();
-        catalogCheck = segment.catalogCheck();
+        if (segment.catalogCheck() != null) {
+            catalogChecks.add(segment.catalogCheck());
+        }
         checkedVersion = Math.min(checkedVersion, segment.checkedVersion());
         if (!requiredGrants.containsAll(segment.requiredGrants())) {
             requiredGrants =

@@ -24,29 +24,32 @@ final class RetryHasher {
         this.executor = service.environment.createComputeExecutor("retry-hash");
     }
 
-    CompletableFuture<TransactionHashes> hashSegment(byte[] bytes) {
+    /** See {@link DroppedTables#getIdentity} for {@code isEncodedByClient}. */
+    CompletableFuture<TransactionHashes> hashSegment(byte[] bytes, boolean isEncodedByClient) {
         Catalog catalog = service.catalogs.getCatalog();
         return service.loadDroppedTables(catalog)
                 .thenApplyAsync(
                         dropped -> TransactionHashes.hashSegment(
-                                ChangeSegment.wrap(bytes), dropped.createTableHasher(catalog)),
+                                ChangeSegment.wrap(bytes), id -> dropped.getIdentity(id, catalog, isEncodedByClient)),
                         executor)
                 .whenCompleteAsync((_, _) -> {}, service.environment.getScheduler());
     }
 
     /** Returns the hash of each transaction. Chunks are read one after another, so any size takes the memory of one. */
-    CompletableFuture<long[]> hashChunks(List<? extends PendingEntry.Chunk> chunks) {
-        CompletableFuture<TransactionHashes> hashes = hashChunk(chunks.getFirst());
+    CompletableFuture<TransactionHashes> hashChunks(
+            List<? extends PendingEntry.Chunk> chunks, boolean isEncodedByClient) {
+        CompletableFuture<TransactionHashes> hashes = hashChunk(chunks.getFirst(), isEncodedByClient);
         for (PendingEntry.Chunk chunk : chunks.subList(1, chunks.size())) {
-            hashes = hashes.thenCompose(prefix -> hashChunk(chunk).thenApply(prefix::appendChunk));
+            hashes = hashes.thenCompose(
+                    prefix -> hashChunk(chunk, isEncodedByClient).thenApply(prefix::appendChunk));
         }
-        return hashes.thenApply(TransactionHashes::getHashes);
+        return hashes;
     }
 
-    private CompletableFuture<TransactionHashes> hashChunk(PendingEntry.Chunk chunk) {
+    private CompletableFuture<TransactionHashes> hashChunk(PendingEntry.Chunk chunk, boolean isEncodedByClient) {
         return switch (chunk) {
             case PendingEntry.SavedChunk(BlobSlice slice) ->
-                log.read(slice, Lane.BULK).thenCompose(this::hashSegment);
+                log.read(slice, Lane.BULK).thenCompose(bytes -> hashSegment(bytes, isEncodedByClient));
             case PendingEntry.HashedChunk(TransactionHashes hashes) -> completedFuture(hashes);
         };
     }

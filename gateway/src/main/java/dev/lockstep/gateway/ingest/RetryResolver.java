@@ -6,8 +6,10 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
+import dev.lockstep.change.TransactionHashes;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.sequencer.InputEntry;
 import dev.lockstep.sequencer.ProducerEpoch;
 import dev.lockstep.sequencer.ProducerHistory;
@@ -101,7 +103,10 @@ final class RetryResolver {
 
     private CompletableFuture<List<Verdict>> resolveUnapplied(PendingEntry head) {
         if (isFenced()) {
-            return failStream(createFencedError());
+            // A producer without any history is not the one in which the epoch was opened.
+            return history.epoch() == null && history.lastSequence() == 0
+                    ? failStream(createFencedError())
+                    : failAllCopies(createFencedError());
         }
         long sequence = head.getNextSequence();
         LockstepException refusal =
@@ -109,7 +114,9 @@ final class RetryResolver {
         if (refusal == null) {
             return completedFuture(List.of());
         }
-        return refusal.getCode().isRetryable() ? failStream(refusal) : endEpoch(sequence, refusal);
+        return refusal.getCode().isRetryable()
+                ? failStream(refusal)
+                : endEpoch(sequence, new FinalRefusalException(refusal));
     }
 
     /** Returns whether history shows that the stream's epoch applies nothing more. */
@@ -166,7 +173,7 @@ final class RetryResolver {
         PendingEntry head = entries.getFirst();
         long sequence = head.getNextSequence();
         Writer writer = getWriter(sequence);
-        long endSequence = writer == Writer.UNKNOWN
+        long endSequence = sequence < history.streamFirstSequence()
                 ? Math.min(coveredSequence, history.streamFirstSequence() - 1)
                 : coveredSequence;
         List<SequencedEntry> originals = history.entries().stream()
@@ -178,7 +185,7 @@ final class RetryResolver {
                 : originals.getFirst().entry().getFirstAppliedSequence();
         boolean isExclusive = client != null && client.replayEndSequence() == null;
         if (writer == Writer.OTHER_STREAM && isExclusive) {
-            return failStream(createFencedError());
+            return failAllCopies(createFencedError());
         }
         if (sequence < retainedSequence) {
             return completedFuture(List.of(resolveExpired(head, writer, retainedSequence - 1)));
@@ -186,7 +193,7 @@ final class RetryResolver {
         if (!head.hasContent()) {
             LockstepException refusal = requireNonNull(head.refusal);
             return refusal.getCode().getCategory() == ErrorCode.Category.INPUT
-                    ? failStream(createContentError(sequence))
+                    ? failAllCopies(createContentError(sequence))
                     : failedFuture(refusal);
         }
         if (writer == Writer.THIS_STREAM) {
@@ -195,12 +202,13 @@ final class RetryResolver {
         // Equal content identifies a transaction only if its client may repeat those of other streams.
         return compareContent(entries, originals, endSequence)
                 .thenApply(verdicts -> isExclusive && verdicts.getFirst() instanceof Applied
-                        ? List.of(new Failed(new UnknownWriterException(createFencedError())))
+                        ? List.of(new Failed(createFencedError()))
                         : verdicts);
     }
 
     private Writer getWriter(long sequence) {
-        if (sequence < history.streamFirstSequence()) {
+        // A record that was imported from an archive does not name its stream.
+        if (sequence < history.streamFirstSequence() || history.streamId() == 0) {
             return Writer.UNKNOWN;
         }
         return history.streamId() == streamId ? Writer.THIS_STREAM : Writer.OTHER_STREAM;
@@ -217,10 +225,10 @@ final class RetryResolver {
                 return new AppliedEarlier(lastSequence - sequence + 1);
             }
             if (writer == Writer.OTHER_STREAM) {
-                return new Failed(createFencedError());
+                return new Failed(new FinalRefusalException(createFencedError()));
             }
             if (client.replayEndSequence() == null) {
-                return new Failed(new UnknownWriterException(createFencedError()));
+                return new Failed(createFencedError());
             }
         }
         return new Failed(LockstepException.format(
@@ -252,17 +260,43 @@ final class RetryResolver {
                 .takeWhile(entry -> entry.getFirstAppliedSequence() <= endSequence)
                 .map(entry -> hashFromIndex(Lists.transform(entry.chunks(), PendingEntry.SavedChunk::new), (int)
                         Math.max(entry.skipCount(), firstSequence - entry.firstSequence()))));
-        return retryHashes.thenCombine(originalHashes, (retried, original) -> {
+        return retryHashes.thenCompose(retried -> originalHashes.thenCompose(original -> {
             int count = (int) (endSequence - firstSequence + 1);
             int mismatchIndex = Arrays.mismatch(retried, 0, count, original, 0, count);
             if (mismatchIndex == 0) {
-                return List.of(new Failed(createContentError(firstSequence)));
+                return resolveMismatch(firstSequence, leadingOriginals.getFirst());
             }
-            return listPositions(
+            return completedFuture(listPositions(
                     leadingOriginals,
                     firstSequence,
-                    mismatchIndex < 0 ? endSequence : firstSequence + mismatchIndex - 1);
-        });
+                    mismatchIndex < 0 ? endSequence : firstSequence + mismatchIndex - 1));
+        }));
+    }
+
+    /** Another encoding proves other content only if the client cannot have encoded the retry with another definition than {@code original}. */
+    private CompletableFuture<List<Verdict>> resolveMismatch(long sequence, SequencedEntry original) {
+        if (client == null || client.replayEndSequence() == null) {
+            return failAllCopies(createContentError(sequence));
+        }
+        return service.retryHasher
+                .hashChunks(Lists.transform(original.entry().chunks(), PendingEntry.SavedChunk::new), true)
+                .thenCompose(hashes -> {
+                    Catalog catalog = service.catalogs.getCatalog();
+                    return service.loadDroppedTables(catalog)
+                            .thenApply(dropped ->
+                                    dropped.hasChangedTable(hashes.getTableIds(), original.timestamp(), catalog));
+                })
+                .thenComposeAsync(
+                        isChanged -> failAllCopies(
+                                isChanged
+                                        ? LockstepException.format(
+                                                ErrorCode.OUTCOME_UNKNOWN,
+                                                "producer=%s has applied sequence=%d before a change of its tables, so the contents cannot be compared; continue after its last sequence=%d",
+                                                producerId,
+                                                sequence,
+                                                history.lastSequence())
+                                        : createContentError(sequence)),
+                        service.environment.getScheduler());
     }
 
     private static <T> List<T> limitComparison(List<T> entries, ToLongFunction<T> sizeFunction) {
@@ -276,7 +310,8 @@ final class RetryResolver {
 
     private CompletableFuture<long[]> hashFromIndex(List<? extends PendingEntry.Chunk> chunks, int firstIndex) {
         return service.retryHasher
-                .hashChunks(chunks)
+                .hashChunks(chunks, client != null)
+                .thenApply(TransactionHashes::getHashes)
                 .thenApply(hashes -> Arrays.copyOfRange(hashes, firstIndex, hashes.length));
     }
 
@@ -300,6 +335,10 @@ final class RetryResolver {
 
     private static CompletableFuture<List<Verdict>> failStream(LockstepException failure) {
         return completedFuture(List.of(new Failed(failure)));
+    }
+
+    private static CompletableFuture<List<Verdict>> failAllCopies(LockstepException refusal) {
+        return failStream(new FinalRefusalException(refusal));
     }
 
     private LockstepException createContentError(long sequence) {

@@ -16,6 +16,7 @@ import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.plan.catalog.CatalogUser;
 import dev.lockstep.plan.catalog.Grant;
 import dev.lockstep.plan.catalog.Privilege;
+import dev.lockstep.query.write.TableUse;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -108,7 +109,7 @@ public record ValidSegment(
                 segment,
                 id -> tablesById.computeIfAbsent(id, resolver),
                 id -> catalog.getTable(id).getOriginalColumnCount()));
-        List<TableUse> uses = listUses(validator.getChanges(), catalog);
+        List<TableUse> uses = TableUse.listUses(validator.getChanges(), catalog);
         uses.forEach(use -> use.checkTable(catalog));
         List<TableDefinition> tables = List.copyOf(tablesById.values());
         long rowBytes = estimateRowBytes(validator.getChanges(), tables);
@@ -141,21 +142,13 @@ public record ValidSegment(
         return new ValidSegment(
                 segment.getBytes(),
                 summary.transactionCount(),
-                listUses(validator.getChanges(), catalog),
+                TableUse.listUses(validator.getChanges(), catalog),
                 rowBytes,
                 null,
                 0,
                 Set.of(),
                 null,
                 null);
-    }
-
-    private static List<TableUse> listUses(ChangeList changes, Catalog catalog) {
-        return changes.getGroups().stream()
-                .filter(group -> !group.words().isEmpty())
-                .map(group -> TableUse.forGroup(
-                        group, catalog.getTable(group.shape().getTableId()).definition()))
-                .toList();
     }
 
     private static long estimateRowBytes(byte[] segment, List<TableDefinition> tables) {
@@ -197,9 +190,7 @@ public record ValidSegment(
         if (sourceId != null && catalog.getConnectors().stream().noneMatch(source -> source.id() == sourceId)) {
             throw LockstepException.format(ErrorCode.UNDEFINED_OBJECT, "the source with id=%d was dropped", sourceId);
         }
-        if (entry.catalogCheck != null) {
-            entry.catalogCheck.accept(catalog);
-        }
+        entry.catalogChecks.forEach(check -> check.accept(catalog));
         for (TableUse use : entry.tables) {
             CatalogTable table = use.checkTable(catalog);
             if (userName != null) {

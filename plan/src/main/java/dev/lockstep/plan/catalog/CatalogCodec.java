@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CatalogCodec {
     private static final int MIN_FORMAT_VERSION = 3;
-    private static final int FORMAT_VERSION = 5;
+    private static final int FORMAT_VERSION = 6;
     private static final byte[] REMOVED = new byte[0];
     private static final String HEADER = "header/";
     private static final String TABLE = CatalogDifference.TABLE_PREFIX;

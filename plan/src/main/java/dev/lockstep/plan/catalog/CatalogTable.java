@@ -86,9 +86,14 @@ public record CatalogTable(
         return columns().size() - evolution.initialValues().size();
     }
 
-    /** Returns the {@linkplain TableDefinition#computeSchemaHash hash} of the definition with which the table was created. */
+    /** Returns the {@linkplain TableDefinition#computeSchemaHash hash} of the definition with which the table was created, before any rewrite. */
     public long getOriginalSchemaHash() {
         return evolution.originalSchemaHash() == 0 ? definition.computeSchemaHash() : evolution.originalSchemaHash();
+    }
+
+    /** Returns the id that the table had before its first rewrite. */
+    public int getOriginalId() {
+        return evolution.originalId() == 0 ? id() : evolution.originalId();
     }
 
     /** Returns each column's value in a row that has only the first {@code storedCount} columns. */
@@ -108,7 +113,12 @@ public record CatalogTable(
     /** Returns a table with this definition under {@code newId}, whose rows have all columns. */
     public CatalogTable toNewTable(int newId) {
         return new CatalogTable(
-                new TableDefinition(newId, name(), columns(), definition.primaryKey()), declaredDefaults, retention);
+                new TableDefinition(newId, name(), columns(), definition.primaryKey()),
+                declaredDefaults,
+                retention,
+                newId == id() && evolution.originalId() == 0
+                        ? TableEvolution.NONE
+                        : new TableEvolution(List.of(), 0, List.of(), getOriginalSchemaHash(), getOriginalId()));
     }
 
     /** Returns the literal that an added column has in the rows from before its addition. */
@@ -139,17 +149,21 @@ public record CatalogTable(
         return withColumn(index, column, declaredDefaults.get(index));
     }
 
-    /** Returns this table with a further column, which is the first reserved one if that holds the same words. */
+    /** Returns this table with a further column, which is the first reserved one that holds the same words, if any. The reserved ones before it stay dropped. */
     public CatalogTable withAddedColumn(Column column, Expression defaultValue, Expression initialValue) {
-        int reservedIndex = columns().size() - evolution.reservedCount();
-        return reservedIndex < columns().size()
-                        && getInitialValue(reservedIndex).equals(initialValue)
-                ? putColumn(
-                        reservedIndex,
+        for (int index = columns().size() - evolution.reservedCount();
+                index < columns().size();
+                index++) {
+            if (getInitialValue(index).equals(initialValue)) {
+                return putColumn(
+                        index,
                         column,
                         defaultValue,
-                        evolution.withColumns(evolution.initialValues(), evolution.reservedCount() - 1))
-                : appendColumn(column, defaultValue, initialValue, 0);
+                        evolution.withColumns(
+                                evolution.initialValues(), columns().size() - index - 1));
+            }
+        }
+        return appendColumn(column, defaultValue, initialValue, 0);
     }
 
     /** Returns this table with a reserved column for each that {@code later} has added. */
@@ -158,10 +172,7 @@ public record CatalogTable(
         for (int index = columns().size(); index < later.columns().size(); index++) {
             Expression value = later.getInitialValue(index);
             table = table.appendColumn(
-                    new Column("", value.type(), isNull(value)),
-                    value,
-                    value,
-                    index + 1 - columns().size());
+                    new Column("", value.type(), isNull(value)), value, value, table.evolution.reservedCount() + 1);
         }
         return table;
     }
@@ -211,6 +222,6 @@ public record CatalogTable(
                 TableDefinition.readFrom(reader),
                 reader.readList(ExpressionCodec::read),
                 reader.readNullable(_ -> TableRetention.readFrom(reader, formatVersion)),
-                formatVersion >= 5 ? TableEvolution.readFrom(reader) : TableEvolution.NONE);
+                formatVersion >= 5 ? TableEvolution.readFrom(reader, formatVersion) : TableEvolution.NONE);
     }
 }

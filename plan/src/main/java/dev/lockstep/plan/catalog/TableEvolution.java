@@ -1,13 +1,18 @@
 package dev.lockstep.plan.catalog;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import dev.lockstep.core.ByteReader;
 import dev.lockstep.core.ByteWriter;
 import dev.lockstep.core.TableDefinition;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.ExpressionCodec;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 
 /**
  * What a table's rows and writers need to know of its earlier definitions.
@@ -16,19 +21,21 @@ import java.util.function.Predicate;
  * @param reservedCount the number of last columns that a {@link PreparedPlan} has added. They are dropped until ADD COLUMN names them.
  * @param earlierSchemas the definitions with which a client may still write, oldest first
  * @param originalSchemaHash that of the definition with which the table was created, or 0 if it still has that
+ * @param originalId the id of the first table of the rewrites that have led to this one, or 0 if there were none
  */
 public record TableEvolution(
         List<Expression> initialValues,
         int reservedCount,
         List<EarlierSchema> earlierSchemas,
-        long originalSchemaHash) {
-    public static final TableEvolution NONE = new TableEvolution(List.of(), 0, List.of(), 0);
+        long originalSchemaHash,
+        int originalId) {
+    public static final TableEvolution NONE = new TableEvolution(List.of(), 0, List.of(), 0, 0);
 
-    private static final int MAX_SCHEMA_COUNT = 1000;
+    public static final int MAX_SCHEMA_COUNT = 1000;
 
     /**
      * @param schemaHash see {@link TableDefinition#computeSchemaHash}
-     * @param lostNames the names that the next definition has taken from their columns
+     * @param lostNames the names that the next definition has taken from their columns, and an empty one for each column that it has added
      */
     public record EarlierSchema(long schemaHash, String tableName, List<ColumnName> lostNames) {}
 
@@ -39,24 +46,52 @@ public record TableEvolution(
         if (before.equals(after)) {
             return this;
         }
-        List<EarlierSchema> schemas = new ArrayList<>(earlierSchemas);
-        schemas.add(new EarlierSchema(before.computeSchemaHash(), before.name(), listMissingNames(before, after)));
         List<ColumnName> newNames = listMissingNames(after, before);
-        Predicate<ColumnName> isReused = lost -> newNames.stream()
-                .anyMatch(added -> added.name.equals(lost.name) && added.columnIndex != lost.columnIndex);
+        List<ColumnName> lostNames = mergeNames(
+                listMissingNames(before, after),
+                Lists.transform(newNames, added -> new ColumnName(added.columnIndex, "")));
+        List<EarlierSchema> schemas = new ArrayList<>(earlierSchemas);
+        schemas.add(new EarlierSchema(before.computeSchemaHash(), before.name(), lostNames));
         return new TableEvolution(
                 initialValues,
                 reservedCount,
-                schemas.reversed().stream()
-                        .takeWhile(schema -> schema.lostNames.stream().noneMatch(isReused))
-                        .limit(MAX_SCHEMA_COUNT)
-                        .toList()
-                        .reversed(),
-                originalSchemaHash == 0 ? before.computeSchemaHash() : originalSchemaHash);
+                removeOutdatedSchemas(schemas, newNames),
+                originalSchemaHash == 0 ? before.computeSchemaHash() : originalSchemaHash,
+                originalId);
+    }
+
+    /** Omits the definitions in which one of {@code newNames} denotes another column. The lost names of those pass to their predecessors. */
+    private static List<EarlierSchema> removeOutdatedSchemas(List<EarlierSchema> schemas, List<ColumnName> newNames) {
+        List<EarlierSchema> kept = new ArrayList<>();
+        Set<Integer> conflictingColumns = new HashSet<>();
+        List<ColumnName> lostNames = List.of();
+        for (EarlierSchema schema : schemas.reversed()) {
+            for (ColumnName lost : schema.lostNames) {
+                if (newNames.stream()
+                        .anyMatch(added -> added.name.equals(lost.name) && added.columnIndex != lost.columnIndex)) {
+                    conflictingColumns.add(lost.columnIndex);
+                } else {
+                    conflictingColumns.remove(lost.columnIndex);
+                }
+            }
+            lostNames = mergeNames(schema.lostNames, lostNames);
+            if (conflictingColumns.isEmpty() && kept.size() < MAX_SCHEMA_COUNT) {
+                kept.add(new EarlierSchema(schema.schemaHash, schema.tableName, lostNames));
+                lostNames = List.of();
+            }
+        }
+        return List.copyOf(kept.reversed());
+    }
+
+    /** Returns {@code names}, and those of {@code others} that belong to further columns. */
+    private static List<ColumnName> mergeNames(List<ColumnName> names, List<ColumnName> others) {
+        Map<Integer, ColumnName> namesByColumn = new TreeMap<>();
+        Iterables.concat(others, names).forEach(name -> namesByColumn.put(name.columnIndex, name));
+        return List.copyOf(namesByColumn.values());
     }
 
     TableEvolution withColumns(List<Expression> newInitialValues, int newReservedCount) {
-        return new TableEvolution(newInitialValues, newReservedCount, earlierSchemas, originalSchemaHash);
+        return new TableEvolution(newInitialValues, newReservedCount, earlierSchemas, originalSchemaHash, originalId);
     }
 
     /** Returns the names that columns have in {@code table} and not in {@code other}. */
@@ -78,10 +113,10 @@ public record TableEvolution(
                                 schema.lostNames,
                                 (lost, _) ->
                                         writer.writeVarint(lost.columnIndex).writeString(lost.name)));
-        writer.writeLong(originalSchemaHash);
+        writer.writeLong(originalSchemaHash).writeVarint(originalId);
     }
 
-    static TableEvolution readFrom(ByteReader reader) {
+    static TableEvolution readFrom(ByteReader reader, int formatVersion) {
         return new TableEvolution(
                 reader.readList(ExpressionCodec::read),
                 reader.readVarintAsInt(),
@@ -89,6 +124,7 @@ public record TableEvolution(
                         reader.readLong(),
                         reader.readString(),
                         reader.readList(_ -> new ColumnName(reader.readVarintAsInt(), reader.readString())))),
-                reader.readLong());
+                reader.readLong(),
+                formatVersion >= 6 ? reader.readVarintAsInt() : 0);
     }
 }

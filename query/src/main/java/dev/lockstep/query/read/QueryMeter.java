@@ -1,6 +1,7 @@
 package dev.lockstep.query.read;
 
 import dev.lockstep.core.LockstepException;
+import dev.lockstep.core.WorkBudget;
 import dev.lockstep.dataflow.QueryExecutor;
 import dev.lockstep.query.Waiter;
 import dev.lockstep.query.budget.QueryMemory;
@@ -18,6 +19,10 @@ public final class QueryMeter implements AutoCloseable {
     private final List<LongSupplier> heapGauges = new ArrayList<>();
     private @Nullable QueryExecutor executor;
     private long retainedBytes;
+
+    /** The work of the computations since the last check. Each has a new budget, whose own check a short one never reaches. */
+    private long uncheckedUnits;
+
     private boolean hasExceededMemory;
     private @Nullable String errorCell;
 
@@ -48,6 +53,11 @@ public final class QueryMeter implements AutoCloseable {
             return waiter.runComputation(
                     () -> {
                         T result = computation.get();
+                        uncheckedUnits += WorkBudget.getCurrentChargedUnits();
+                        if (uncheckedUnits >= WorkBudget.CHECK_INTERVAL_UNITS) {
+                            uncheckedUnits = 0;
+                            waiter.checkProgress();
+                        }
                         retainedBytes = 0;
                         updateReservations();
                         return result;

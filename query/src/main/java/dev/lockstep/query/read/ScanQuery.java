@@ -49,7 +49,9 @@ record ScanQuery(int relationId, Expression filter, List<Expression> projections
         boolean isPlain = projections.stream().allMatch(ColumnReference.class::isInstance);
         return switch (operator) {
             case LogicalPlan.Project project
-            when isPlain || project.expressions().stream().allMatch(ColumnReference.class::isInstance) ->
+            when isPlain
+                    || project.expressions().stream().allMatch(ColumnReference.class::isInstance)
+                    || usesComputedColumnsOnce(project) ->
                 new ScanQuery(
                         relationId,
                         filter,
@@ -66,6 +68,19 @@ record ScanQuery(int relationId, Expression filter, List<Expression> projections
                 new ScanQuery(relationId, filter, projections, Math.min(limit, top.limit()));
             default -> null;
         };
+    }
+
+    private boolean usesComputedColumnsOnce(LogicalPlan.Project project) {
+        int[] useCounts = new int[projections.size()];
+        for (Expression expression : project.expressions()) {
+            Expressions.forEachNode(expression, node -> {
+                if (node instanceof ColumnReference column) {
+                    useCounts[column.index()]++;
+                }
+            });
+        }
+        return IntStream.range(0, useCounts.length)
+                .allMatch(index -> useCounts[index] <= 1 || projections.get(index) instanceof ColumnReference);
     }
 
     private Expression substituteColumns(Expression expression) {

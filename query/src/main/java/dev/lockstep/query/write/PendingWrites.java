@@ -21,6 +21,7 @@ import dev.lockstep.dataflow.write.WriteOutcome;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.query.Backend;
+import dev.lockstep.query.CommitFailures;
 import dev.lockstep.query.Snapshot;
 import dev.lockstep.query.TransactionWriter;
 import dev.lockstep.query.Waiter;
@@ -178,7 +179,7 @@ public final class PendingWrites {
             }
             long timestamp = lastChunkCommitter.applyAsLong(lastChunk);
             WriteOutcome outcome = isConditional
-                    ? waiter.awaitCommit(backend.fetchWriteOutcome(timestamp, transactionId))
+                    ? fetchOutcome(timestamp)
                     : new WriteOutcome(transactionId, new RowCountOffsets(), null);
             if (!WriteFailure.INPUT_CONFLICT.equals(outcome.failure())
                     || attempt + 1 == MAX_ATTEMPT_COUNT
@@ -186,6 +187,14 @@ public final class PendingWrites {
                 outcomes.finishCommit(outcome);
                 return timestamp;
             }
+        }
+    }
+
+    private WriteOutcome fetchOutcome(long timestamp) {
+        try {
+            return waiter.awaitCommit(backend.fetchWriteOutcome(timestamp, transactionId));
+        } catch (LockstepException failure) {
+            throw CommitFailures.createPartialFailure("the transaction is in the log", failure);
         }
     }
 

@@ -97,6 +97,14 @@ final class SnapshotRows implements StoredRows {
     }
 
     @Override
+    public List<Expression> listInitialValues() {
+        CatalogTable current = context.getTable(table, backend.getCachedCatalog());
+        return current.evolution().initialValues().stream()
+                .limit(Math.max(0, table.columns().size() - current.getOriginalColumnCount()))
+                .toList();
+    }
+
+    @Override
     public long estimateScanSize() {
         return 0;
     }

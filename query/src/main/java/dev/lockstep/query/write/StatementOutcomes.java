@@ -205,7 +205,9 @@ final class StatementOutcomes implements AutoCloseable {
         predictor.restartEvaluation();
         TransactionEvaluation evaluation = predictor.getEvaluation();
         RowCheck rowCheck = rowChecks.findCheck();
-        RowDigests digests = rowCheck == null ? null : RowDigests.forCheck(rowCheck, reportedCount);
+        RowDigests digests = rowCheck == null
+                ? null
+                : RowDigests.forCheck(rowCheck, reportedCount, CommitConditions.CURRENT_VERSION);
         if (digests != null) {
             evaluation.setDigests(digests);
         }

@@ -1,5 +1,6 @@
-package dev.lockstep.gateway.ingest;
+package dev.lockstep.query.write;
 
+import com.google.common.collect.Maps;
 import dev.lockstep.change.ChangeList;
 import dev.lockstep.change.ChangeShape;
 import dev.lockstep.change.RowRule;
@@ -7,16 +8,19 @@ import dev.lockstep.core.Column;
 import dev.lockstep.core.ErrorCode;
 import dev.lockstep.core.LockstepException;
 import dev.lockstep.core.TableDefinition;
+import dev.lockstep.core.ValuePool;
 import dev.lockstep.core.Words;
 import dev.lockstep.dataflow.write.WriteFailure;
 import dev.lockstep.expression.Expression;
 import dev.lockstep.expression.Expression.ColumnReference;
 import dev.lockstep.expression.Expressions;
+import dev.lockstep.expression.evaluation.Evaluator;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogTable;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -26,20 +30,35 @@ import java.util.function.Consumer;
  * @param insertWidth the fewest columns that one of its inserts has
  * @param nullColumns the columns in which it may store NULL
  * @param ruleInputs the columns that its rules read, with the types that they assume
+ * @param deferredDefaults by column, the {@linkplain #toFingerprint fingerprint} of the default that its inserts leave to the workers
  */
 public record TableUse(
-        int tableId, String tableName, int insertWidth, BitSet nullColumns, Set<ColumnReference> ruleInputs) {
+        int tableId,
+        String tableName,
+        int insertWidth,
+        BitSet nullColumns,
+        Set<ColumnReference> ruleInputs,
+        Map<Integer, Long> deferredDefaults) {
     /** Returns the needs of any changes without rules that are valid for {@code table}. */
-    static TableUse forAnyChanges(TableDefinition table) {
+    public static TableUse forAnyChanges(TableDefinition table) {
         BitSet nullColumns = new BitSet();
         for (int column = 0; column < table.columns().size(); column++) {
             nullColumns.set(column, table.columns().get(column).nullable());
         }
-        return new TableUse(table.id(), table.name(), table.columns().size(), nullColumns, Set.of());
+        return new TableUse(table.id(), table.name(), table.columns().size(), nullColumns, Set.of(), Map.of());
+    }
+
+    /** Returns the needs of changes that are valid in {@code catalog}. */
+    public static List<TableUse> listUses(ChangeList changes, Catalog catalog) {
+        return changes.getGroups().stream()
+                .filter(group -> !group.words().isEmpty())
+                .map(group -> forGroup(
+                        group, catalog.getTable(group.shape().getTableId()).definition()))
+                .toList();
     }
 
     /** Returns the needs of a valid group of changes to {@code table}. */
-    static TableUse forGroup(ChangeList.Group group, TableDefinition table) {
+    private static TableUse forGroup(ChangeList.Group group, TableDefinition table) {
         ChangeShape shape = group.shape();
         List<Integer> wordColumns = shape.getWordColumns(table);
         BitSet nullColumns = new BitSet();
@@ -52,12 +71,29 @@ public record TableUse(
             }
         }
         int insertWidth = shape.getKind().isInsert() ? shape.getWordCount() : Integer.MAX_VALUE;
+        Map<Integer, Long> deferredDefaults = shape.getKind().isInsert()
+                ? Maps.toMap(
+                        shape.getSetColumns(),
+                        column -> toFingerprint(group.words().getWord(column, 0)))
+                : Map.of();
         return new TableUse(
                 table.id(),
                 table.name(),
                 insertWidth,
                 nullColumns,
-                shape.getKind().hasRule() ? listInputs(shape.getRule(), insertWidth) : Set.of());
+                shape.getKind().hasRule() ? listInputs(shape.getRule(), insertWidth) : Set.of(),
+                deferredDefaults);
+    }
+
+    /** A writer sends the value that a deferred default has at time 0. A long value's handle belongs to a pool, so all of those are alike. */
+    private static long toFingerprint(long word) {
+        return Words.isHandle(word) ? Long.MAX_VALUE : word;
+    }
+
+    private static boolean hasFingerprint(Expression defaultValue, long fingerprint) {
+        return Expressions.containsNow(defaultValue)
+                && toFingerprint(Evaluator.evaluateConstant(Expressions.bindNow(defaultValue, 0), new ValuePool()))
+                        == fingerprint;
     }
 
     private static Set<ColumnReference> listInputs(RowRule rule, int rowWidth) {
@@ -73,7 +109,7 @@ public record TableUse(
     }
 
     /** Returns the table in {@code catalog}, or throws unless the changes are valid for it. */
-    CatalogTable checkTable(Catalog catalog) {
+    public CatalogTable checkTable(Catalog catalog) {
         if (!(catalog.findRelation(tableId) instanceof CatalogTable table)) {
             throw LockstepException.format(ErrorCode.UNDEFINED_TABLE, "table \"%s\" was dropped", tableName);
         }
@@ -90,6 +126,16 @@ public record TableUse(
                         table.name());
             }
         }
+        deferredDefaults.forEach((index, fingerprint) -> {
+            Column column = table.columns().get(index);
+            if (!column.isDropped() && !hasFingerprint(table.defaults().get(index), fingerprint)) {
+                throw LockstepException.format(
+                        ErrorCode.HISTORY_MISMATCH,
+                        "an insert omits column \"%s\" of table \"%s\", whose default used now() and has changed; call getTable again, and use a new producer",
+                        column.name(),
+                        table.name());
+            }
+        });
         for (ColumnReference input : ruleInputs) {
             if (!input.type().equals(table.columns().get(input.index()).type())) {
                 throw WriteFailure.forCatalogConflict(table.name()).toException();

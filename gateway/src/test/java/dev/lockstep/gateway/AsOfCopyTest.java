@@ -1,0 +1,91 @@
+package dev.lockstep.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.lockstep.client.LockstepClient;
+import dev.lockstep.client.QueryOptions;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A copy reads the names of its AS OF, with or without a named snapshot, and writes the newest table. */
+@Timeout(120)
+class AsOfCopyTest {
+    private final LockstepClient client = TestCluster.getShared().administrator;
+    private final String name = TestCluster.createName("copied");
+    private long timestamp;
+
+    @AfterEach
+    void dropSnapshot() {
+        execute("DROP SNAPSHOT IF EXISTS @");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void fillsTheNewestTargetFromADroppedTable(boolean isNamed) {
+        createTables(isNamed);
+        execute(
+                "DROP TABLE @ CASCADE; ALTER TABLE @_archive RENAME TO @_old; CREATE TABLE @_archive (note text, amount int)");
+
+        execute("INSERT INTO @_archive (amount) SELECT amount FROM @ AS OF #");
+        execute("BEGIN; TABLE @ AS OF #; INSERT INTO @_archive (amount) SELECT amount FROM @; COMMIT");
+
+        assertThat(query("SELECT sum(amount), count(note) FROM @_archive")).containsExactly(List.of(20L, 0L));
+        assertThat(query("TABLE @_old")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void readsTheDefinitionsOfItsTimestampAfterOwnDdl(boolean isNamed) {
+        createTables(isNamed);
+        execute("""
+                CREATE OR REPLACE VIEW @_plain AS SELECT -amount AS amount FROM @;
+                ALTER TABLE @ RENAME TO @_old; ALTER TABLE @_archive RENAME TO @""");
+
+        execute("""
+                DROP TABLE @;
+                CREATE TABLE @ AS SELECT * FROM @ AS OF #;
+                CREATE TABLE @_copy (amount int);
+                INSERT INTO @_copy SELECT amount FROM @_plain AS OF #""");
+
+        assertThat(query("SELECT id, @_copy.amount FROM @, @_copy")).containsExactly(List.of(1L, 10L));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void guardsACopyUnlessItHasItsOwnAsOf(boolean isNamed) {
+        createTables(isNamed);
+        execute("INSERT INTO @ VALUES (2, 20)");
+        String copy = "BEGIN; TABLE @_archive AS OF #; INSERT INTO @_archive TABLE @ %s; COMMIT";
+
+        for (String removal : List.of("; DELETE FROM @", "; TRUNCATE @", "; DROP TABLE @ CASCADE")) {
+            assertThatThrownBy(() -> execute(copy.formatted(removal))).hasMessageContaining("could not serialize");
+        }
+
+        execute(copy.formatted("; DELETE FROM @ WHERE amount = 10"));
+        execute(copy.formatted("AS OF #; DELETE FROM @"));
+        assertThat(query("TABLE @")).isEmpty();
+    }
+
+    private void createTables(boolean isNamed) {
+        execute("""
+                CREATE TABLE @ (id int PRIMARY KEY, amount int);
+                CREATE TABLE @_archive (id int, amount int);
+                CREATE VIEW @_plain AS SELECT amount FROM @;
+                INSERT INTO @ VALUES (1, 10)""");
+        timestamp = isNamed
+                ? client.execute("CREATE SNAPSHOT " + name).timestamp()
+                : client.query(List.of("TABLE " + name), QueryOptions.STRICT).timestamp();
+    }
+
+    private void execute(String script) {
+        client.execute(script.replace("@", name).replace("#", Long.toString(timestamp)));
+    }
+
+    private List<List<Object>> query(String query) {
+        return client.query(query.replace("@", name)).toList();
+    }
+}

@@ -1,0 +1,49 @@
+package dev.lockstep.query;
+
+import static dev.lockstep.query.Scripts.findOutcome;
+import static dev.lockstep.query.Scripts.runScript;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lockstep.testing.KnownBug;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** The rewrites that PostgreSQL completes, and Lockstep still refuses. */
+final class TableRewriteTest {
+    @AutoClose
+    private final EmbeddedBackend backend = new EmbeddedBackend(2);
+
+    private final SqlSession session = backend.openSession();
+
+    @Test
+    @KnownBug(id = "H200", failure = "(?s)the outcome of the rewrite.*40001")
+    void rewritesATableThatIsBeingWritten() {
+        runScript(session, "CREATE TABLE t AS SELECT 1 AS id");
+        runScript(session, "BEGIN; ALTER TABLE t ADD PRIMARY KEY (id)");
+        runScript(backend.openSession(), "INSERT INTO t VALUES (2)");
+
+        assertThat(findOutcome(session, "COMMIT")).as("the outcome of the rewrite").isEqualTo("ok");
+    }
+
+    @Test
+    @KnownBug(id = "R242", failure = "(?s)the outcome of the load.*0A000")
+    void addsAKeyToANewTableAfterAnUpdate() {
+        assertLoadCommits("UPDATE t SET id = amount");
+    }
+
+    @Test
+    @KnownBug(id = "R242", failure = "(?s)the outcome of the load.*23505")
+    void addsAKeyToANewTableAfterADuplicateIsDeleted() {
+        assertLoadCommits("DELETE FROM t WHERE amount = 20");
+    }
+
+    private void assertLoadCommits(String correction) {
+        String script = """
+                CREATE TABLE t (id int, amount int);
+                INSERT INTO t VALUES (1, 10), (1, 20);
+                %s;
+                ALTER TABLE t ADD PRIMARY KEY (id)""".formatted(correction);
+
+        assertThat(findOutcome(session, script)).as("the outcome of the load").isEqualTo("ok");
+    }
+}
