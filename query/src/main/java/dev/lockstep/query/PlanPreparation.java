@@ -12,6 +12,7 @@ import dev.lockstep.dataflow.control.PreparationStatus;
 import dev.lockstep.plan.catalog.Catalog;
 import dev.lockstep.plan.catalog.CatalogTable;
 import dev.lockstep.plan.catalog.CatalogView;
+import dev.lockstep.plan.catalog.Dependencies;
 import dev.lockstep.plan.catalog.PreparedPlan;
 import dev.lockstep.plan.physical.PhysicalPlan;
 import java.util.ArrayList;
@@ -24,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -95,6 +97,7 @@ public final class PlanPreparation {
     boolean tryComplete(Catalog base, Catalog next) {
         PreparedPlan prepared = base.findPreparedPlan();
         Map<String, PhysicalPlan> plans = selectPlans(base, next);
+        awaitUnpreparedPools(base, next, plans.keySet());
         if (prepared != null && isOwn(prepared)) {
             // The workers have opened the prepared tables, so their ids cannot denote other ones.
             if (next.getNextId() > idLimit
@@ -118,6 +121,29 @@ public final class PlanPreparation {
             return true;
         }
         return false;
+    }
+
+    /** A pool need not prepare a dropped NOT NULL if the plan of {@code base} does not rely on it. The plan that serves during a backfill still may. */
+    private void awaitUnpreparedPools(Catalog base, Catalog next, Set<String> preparedPools) {
+        List<Integer> relaxedIds = listRelaxedTableIds(base, next);
+        if (relaxedIds.isEmpty()) {
+            return;
+        }
+        Set<Integer> dependentIds = Dependencies.findDependents(base, relaxedIds);
+        List<CatalogView> views = base.getMaterializedViews();
+        Set<String> pools = views.stream()
+                .filter(view -> dependentIds.contains(view.id()))
+                .map(view -> base.getPlacement(view.id()).pool())
+                .filter(pool -> !preparedPools.contains(pool))
+                .collect(Collectors.toSet());
+        if (pools.contains(Pools.DEFAULT)) {
+            waiter.await(backend.awaitCatalogVersion(base.getVersion()));
+        }
+        for (CatalogView view : views) {
+            if (pools.contains(base.getPlacement(view.id()).pool())) {
+                waiter.await(backend.awaitView(base, view.id(), null));
+            }
+        }
     }
 
     /** Returns {@code next} as it is committed after {@link #tryComplete}. */

@@ -54,6 +54,14 @@ final class LongBackfillTest {
     }
 
     @Test
+    void dropsANotNullOnlyAfterTheBackfill() {
+        runScript(backend.openSession(), "ALTER TABLE t ADD amount int NOT NULL DEFAULT 0");
+
+        assertThat(findOutcome(session, "ALTER TABLE t ALTER amount DROP NOT NULL"))
+                .isEqualTo(ErrorCode.QUERY_CANCELED.getSqlState());
+    }
+
+    @Test
     @KnownBug(id = "R19", failure = "the view that restarts the backfill")
     void commitsANewViewWithWritesOnlyAfterTheBackfill() {
         assertThat(findOutcome(session, CREATE_VIEW + "; INSERT INTO t VALUES (1)"))

@@ -22,7 +22,9 @@ final class TableRewriteTest {
         runScript(session, "BEGIN; ALTER TABLE t ADD PRIMARY KEY (id)");
         runScript(backend.openSession(), "INSERT INTO t VALUES (2)");
 
-        assertThat(findOutcome(session, "COMMIT")).as("the outcome of the rewrite").isEqualTo("ok");
+        assertThat(findOutcome(session, "COMMIT"))
+                .as("the outcome of the rewrite")
+                .isEqualTo("ok");
     }
 
     @Test

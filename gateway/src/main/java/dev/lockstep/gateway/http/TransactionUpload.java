@@ -165,7 +165,7 @@ final class TransactionUpload {
     private static void checkParsedTables(Set<CatalogTable> tables, boolean isRepeatable, Catalog newest) {
         for (CatalogTable parsed : tables) {
             CatalogRelation relation = newest.findRelation(parsed.id());
-            if (parsed.equals(relation) && relation.equals(newest.findRelation(parsed.name()))) {
+            if (parsed.equals(relation) && parsed.equals(newest.findRelation(parsed.name()))) {
                 continue;
             }
             TableBinding binding = TableBinding.forAllColumns(parsed);
